@@ -1,0 +1,108 @@
+//! Desired state, as the controllers publish it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentGeneration, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId, VolumeId,
+};
+
+pub const REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeConfig {
+    pub volume_id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    /// The revision of the last change to any field. Receivers ignore a config older than the one they hold.
+    pub revision: Revision,
+    pub epoch: Epoch,
+    pub config_version: ConfigVersion,
+    /// `None` during an election: each member then seals `epoch` and sends [`crate::SealReport`].
+    pub primary: Option<Primary>,
+    /// True until the first election ends. Only then may a member be created empty.
+    pub is_new: bool,
+    /// The in-sync set.
+    pub members: Vec<Member>,
+    pub learners: Vec<Learner>,
+    pub attachment: Option<Attachment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Primary {
+    pub replica_id: ReplicaId,
+    /// The boot that sent the winning seal report. No other boot may act as primary in this epoch.
+    pub boot_id: crate::BootId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaLocation {
+    pub replica_id: ReplicaId,
+    pub server_id: ServerId,
+    /// `host:port` of the server.
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub location: ReplicaLocation,
+    /// A member without a vote counts in the size of the set, but none of its replies count.
+    pub has_vote: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Learner {
+    pub location: ReplicaLocation,
+    /// Set while the rebuild is admitted. A new epoch or a restart of the learner clears it.
+    pub session_id: Option<SessionId>,
+    /// Regions that failed a proof. The next session copies them in full.
+    pub recopy_regions: Option<std::ops::Range<u64>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attachment {
+    pub gateway_id: GatewayId,
+    pub generation: AttachmentGeneration,
+}
+
+impl VolumeConfig {
+    /// Returns the members, then the learners.
+    pub fn iter_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
+        let members = self.members.iter().map(|member| &member.location);
+        members.chain(self.learners.iter().map(|learner| &learner.location))
+    }
+
+    pub fn find_member(&self, replica_id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.location.replica_id == replica_id)
+    }
+
+    pub fn find_learner(&self, replica_id: ReplicaId) -> Option<&Learner> {
+        self.learners.iter().find(|learner| learner.location.replica_id == replica_id)
+    }
+
+    pub fn find_primary_location(&self) -> Option<&ReplicaLocation> {
+        self.find_member(self.primary?.replica_id).map(|member| &member.location)
+    }
+
+    /// The XOR of this value over a server's configs shows whether the server has missed an update.
+    pub fn compute_fingerprint(&self) -> u64 {
+        let hash = blake3::hash([self.volume_id.0.to_le_bytes(), self.revision.0.to_le_bytes()].as_flattened());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
+    }
+}
+
+/// Rebuild limits that servers apply. Operators can change them while the cluster runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RebuildSettings {
+    /// Upper bound on the base-lane bytes that one server sends per second.
+    pub max_bytes_per_second: Option<u64>,
+    /// Whether base lanes slow down when guest latency rises.
+    pub is_pacing_enabled: bool,
+    /// Whether log lanes omit overwritten payloads.
+    pub is_coalescing_enabled: bool,
+}
+
+impl Default for RebuildSettings {
+    fn default() -> Self {
+        Self { max_bytes_per_second: None, is_pacing_enabled: true, is_coalescing_enabled: true }
+    }
+}

@@ -1,0 +1,268 @@
+//! Messages to and from the controller leader. Senders repeat each request until they observe its effect.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentGeneration, BootId, ConfigVersion, Digest, DiskId, Epoch, Lsn, Position, RebuildSettings, ReplicaId,
+    Revision, Session, VolumeConfig, VolumeId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// From a server, twice per failure timeout. An unregistered `boot_id` gets `RegistrationRequired`.
+    Heartbeat(Heartbeat),
+    Register(Registration),
+    SealReport(SealReport),
+    /// From a backup or a gateway whose primary reset its connection or is silent, or from a primary that resigns.
+    SuspectPrimary {
+        volume_id: VolumeId,
+        epoch: Epoch,
+    },
+    /// From a replica that is missing, damaged or rolled back, while its config of `revision` gives it a vote.
+    SurrenderVote {
+        volume_id: VolumeId,
+        replica_id: ReplicaId,
+        revision: Revision,
+    },
+    ProposeMembers(MembershipProposal),
+    /// From a primary, until the config no longer names `session`.
+    SessionEnded {
+        volume_id: VolumeId,
+        replica_id: ReplicaId,
+        session: Session,
+        reason: SessionEndReason,
+    },
+    /// From a primary that has paused writes and whose whole log is durable on `target`.
+    HandoverReady {
+        volume_id: VolumeId,
+        epoch: Epoch,
+        target: ReplicaId,
+    },
+    VerifyReport(VerifyReport),
+    /// From a gateway. Answered by `VolumeList`: the volume called `name`, or all volumes.
+    ListVolumes {
+        request_id: u64,
+        name: Option<String>,
+    },
+    /// From a gateway. Idempotent per (`boot_id`, `request_id`); answered by `AttachResult`.
+    Attach {
+        boot_id: BootId,
+        request_id: u64,
+        name: String,
+        is_forced: bool,
+    },
+    /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
+    Detach {
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+    },
+    /// From a gateway. Answered by `Volume` or `VolumeDeleted`.
+    GetVolume {
+        volume_id: VolumeId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlCommand {
+    /// `Register` must echo the latest `nonce`, so a delayed registration of an earlier boot is ignored.
+    RegistrationRequired {
+        boot_id: BootId,
+        nonce: u64,
+    },
+    /// Every config that names the server. Sent after registration commits and on a fingerprint mismatch.
+    /// A local replica with an ID of at most `revision` that no config names was removed for good.
+    Assignments {
+        boot_id: BootId,
+        revision: Revision,
+        configs: Vec<VolumeConfig>,
+    },
+    HeartbeatReply {
+        settings: RebuildSettings,
+    },
+    /// Sent on every change to the servers that the old or new config names, and to the old and new gateway.
+    Volume(VolumeConfig),
+    VolumeDeleted {
+        volume_id: VolumeId,
+    },
+    /// Asks the primary to pause writes, for at most one failure timeout, and to send `HandoverReady`.
+    PrepareHandover {
+        volume_id: VolumeId,
+        epoch: Epoch,
+        target: ReplicaId,
+    },
+    /// Starts a comparison of all members, or polls the one with this `verify_id`. Answered by `VerifyReport`.
+    Verify {
+        volume_id: VolumeId,
+        verify_id: u64,
+    },
+    VolumeList {
+        request_id: u64,
+        volumes: Vec<VolumeSummary>,
+    },
+    AttachResult {
+        boot_id: BootId,
+        request_id: u64,
+        result: Result<VolumeConfig, AttachError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub nonce: u64,
+    pub boot_id: BootId,
+    pub name: String,
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    pub disk_id: DiskId,
+    /// Incremented durably at every start.
+    pub boot_generation: u64,
+    /// The end of the WAL as recovered at this start. It never decreases on an intact disk.
+    pub wal_position: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub boot_id: BootId,
+    /// False until this boot has received `Assignments`.
+    pub has_assignments: bool,
+    /// XOR of [`VolumeConfig::compute_fingerprint`] over the configs that name the server.
+    pub config_fingerprint: u64,
+    /// The durable end of the WAL.
+    pub wal_position: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub is_disk_full: bool,
+    pub is_disk_stalled: bool,
+    /// Only the volumes that this server leads and that are not serving, have an unreachable member or rebuild.
+    pub volumes: Vec<VolumeReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeReport {
+    pub volume_id: VolumeId,
+    pub epoch: Epoch,
+    pub is_serving: bool,
+    pub unreachable_members: Vec<ReplicaId>,
+    pub rebuilds: Vec<RebuildReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RebuildPhase {
+    Starting,
+    Copying,
+    Proving,
+    Promoting,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildReport {
+    pub replica_id: ReplicaId,
+    pub session: Session,
+    pub phase: RebuildPhase,
+    pub base_lsn: Lsn,
+    /// Bytes that the learner acknowledged on the base lane.
+    pub transferred_bytes: u64,
+    /// Bytes that the learner acknowledged on the log lane.
+    pub log_lane_bytes: u64,
+    /// Size of the allocated regions that the base lane has passed, and of all that it must pass.
+    pub completed_bytes: u64,
+    pub total_bytes: u64,
+    pub retained_log_bytes: u64,
+    pub peak_retained_log_bytes: u64,
+    pub is_guest_paced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SealReport {
+    pub volume_id: VolumeId,
+    pub replica_id: ReplicaId,
+    pub boot_id: BootId,
+    pub epoch: Epoch,
+    /// The last record, which is durable.
+    pub position: Position,
+    /// The last epoch in which this boot acted as primary. If that is the last elected epoch, this report suffices.
+    pub led_epoch: Option<Epoch>,
+    /// False if the replica restarted and no primary has since confirmed that it holds what it acknowledged.
+    pub is_confirmed: bool,
+}
+
+/// Accepted only if `epoch` and `config_version` are current, the primary is in `members`, and each joining
+/// replica has a proof from its current session. A refusal at the current `config_version` increments it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipProposal {
+    pub volume_id: VolumeId,
+    pub epoch: Epoch,
+    pub config_version: ConfigVersion,
+    pub members: Vec<ReplicaId>,
+    pub proof: Option<Proof>,
+}
+
+/// Evidence that a learner equals the primary at `target_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proof {
+    pub replica_id: ReplicaId,
+    pub session: Session,
+    pub base_lsn: Lsn,
+    pub target_lsn: Lsn,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SessionEndReason {
+    /// The learner disconnected, stalled or lost a message.
+    Interrupted,
+    /// The learner's lag reached the retention budget.
+    RetentionExceeded,
+    LearnerDiskFull,
+    /// The primary found a bad block of its own and repairs it first.
+    SourceDamaged,
+    DigestMismatch {
+        regions: Range<u64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyReport {
+    pub volume_id: VolumeId,
+    pub verify_id: u64,
+    pub completed_bytes: u64,
+    pub total_bytes: u64,
+    pub outcome: Option<VerifyOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VerifyOutcome {
+    Identical {
+        replicas: Vec<ReplicaId>,
+        lsn: Lsn,
+        digest: Digest,
+    },
+    /// `replica_id` has a bad block in `regions`, or differs there from the primary.
+    Different {
+        replica_id: ReplicaId,
+        regions: Range<u64>,
+        lsn: Lsn,
+    },
+    /// A member failed or the in-sync set changed.
+    Interrupted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeSummary {
+    pub name: String,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AttachError {
+    #[error("volume {name:?} does not exist")]
+    UnknownVolume { name: String },
+    #[error("volume {name:?} is attached to another gateway")]
+    AttachedElsewhere { name: String },
+}

@@ -1,0 +1,124 @@
+//! Messages between a gateway and a primary.
+//!
+//! A stream is one numbered sequence of requests and one of replies. A gap in either ends the stream: the gateway
+//! opens the next one and resends its unanswered requests, so a delayed duplicate is never sequenced.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttachmentGeneration, Epoch, Payload, Position, VolumeId};
+
+/// Limit on the length of one read or write.
+pub const MAX_TRANSFER_BYTES: u64 = 1 << 20;
+/// Limit on the length of one trim or allocation query.
+pub const MAX_RANGE_BYTES: u64 = 1 << 30;
+/// Limits on the unanswered requests of one stream. The bytes are those read or written.
+pub const MAX_STREAM_REQUESTS: usize = 1024;
+pub const MAX_STREAM_BYTES: u64 = 32 << 20;
+
+/// Later streams compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    pub epoch: Epoch,
+    pub generation: AttachmentGeneration,
+    /// Incremented by the gateway for every stream that it opens.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestRequest {
+    pub volume_id: VolumeId,
+    pub stream_id: StreamId,
+    pub body: GuestRequestBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GuestRequestBody {
+    /// Idempotent. Answered by `Opened` once the attachment is saved, and by `Waiting` until then.
+    Open { last_saved: Position },
+    /// `sequence` counts from 1 within the stream. The gateway never has two overlapping writes or trims in flight.
+    Operation { sequence: u64, operation: Operation },
+    /// Answered by `Pong`, unless a request is missing.
+    Ping { request_count: u64 },
+}
+
+/// Offsets and lengths are in bytes and need no alignment. Lengths are not zero.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// Returns all blocks that the range touches.
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    Write {
+        offset: u64,
+        payload: Payload,
+    },
+    /// Makes the range read as zeros and frees its whole blocks. A range that has a partial block lies within that
+    /// block.
+    Trim {
+        offset: u64,
+        length: u64,
+    },
+    /// Describes all blocks that the range touches, or a prefix of them.
+    GetAllocation {
+        offset: u64,
+        length: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestReply {
+    pub volume_id: VolumeId,
+    pub stream_id: StreamId,
+    pub body: GuestReplyBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GuestReplyBody {
+    Opened,
+    /// The primary is alive but cannot serve yet.
+    Waiting,
+    /// `reply_sequence` counts from 1 within the stream; replies need not follow request order.
+    Completed {
+        reply_sequence: u64,
+        sequence: u64,
+        result: Result<OperationOutput, OperationError>,
+    },
+    Pong {
+        reply_count: u64,
+    },
+    /// The stream lost a request or was superseded.
+    StreamClosed,
+    /// The server is not the primary of the stream's epoch, or not yet.
+    NotPrimary,
+    /// A later attachment exists.
+    Fenced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OperationOutput {
+    /// The write or trim is durable on two in-sync replicas.
+    Saved(Position),
+    Blocks(Payload),
+    Allocation(Vec<AllocationRun>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AllocationRun {
+    pub block_count: u64,
+    /// False if the blocks read as zeros.
+    pub has_data: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum OperationError {
+    #[error("offset={offset} length={length} is outside the volume or exceeds a request limit")]
+    InvalidRange { offset: u64, length: u64 },
+    #[error("a replica's disk is full")]
+    NoSpace,
+    /// Nothing was written; the gateway resends the request.
+    #[error("the payload does not match its checksums")]
+    ChecksumMismatch,
+    #[error("no reachable replica has an intact copy of a requested block")]
+    Unreadable,
+}

@@ -1,0 +1,24 @@
+//! Identifiers, log records, messages and the interface shared by all node types.
+//!
+//! Nothing in this crate reads a clock, a socket or a file.
+
+mod block;
+mod config;
+mod control;
+mod guest;
+mod identifier;
+pub mod mutation;
+mod node;
+mod peer;
+mod record;
+mod time;
+
+pub use block::*;
+pub use config::*;
+pub use control::*;
+pub use guest::*;
+pub use identifier::*;
+pub use node::*;
+pub use peer::*;
+pub use record::*;
+pub use time::*;

@@ -1,0 +1,119 @@
+//! Messages between the replicas of a volume.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockVersions, Digest, Lsn, Position, Record, ReplicaId, Session, VolumeId, VolumeState, Watermark};
+
+/// `replica_id` and `session` name the follower in both directions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fenced<Body> {
+    pub volume_id: VolumeId,
+    pub replica_id: ReplicaId,
+    pub session: Session,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PrimaryMessage {
+    /// Asks a backup to truncate what diverges from the new primary's log. `history` holds the first retained
+    /// position of each epoch.
+    MatchLog {
+        history: Vec<Position>,
+        last_lsn: Lsn,
+    },
+    /// Also the heartbeat and the read probe.
+    Append(Append),
+    StartRebuild(StartRebuild),
+    /// Base lane. `sequence` counts from 1 within the session.
+    BaseChunk {
+        sequence: u64,
+        versions: BlockVersions,
+    },
+    /// The digests of all regions before `end_region` matched.
+    Verified {
+        end_region: u64,
+    },
+    /// The barrier digests matched. The learner makes that durable and replies `RebuildCompleted`.
+    CompleteRebuild,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Append {
+    /// The LSN before `records`.
+    pub previous_lsn: Lsn,
+    pub records: Vec<Arc<Record>>,
+    pub commit_lsn: Lsn,
+    /// Every backup holds the log through this LSN, so none needs to retain it for another.
+    pub released_lsn: Lsn,
+    /// What the follower has acknowledged. A follower with less was rolled back.
+    pub acknowledged_lsn: Lsn,
+    /// Incremented at each retransmission, so that one gap causes one retransmission.
+    pub round: u64,
+    pub probe_sequence: u64,
+    pub is_reply_requested: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StartRebuild {
+    pub base: Position,
+    pub state: VolumeState,
+    /// True if no record after `base` was committed when the session started.
+    pub is_base_current: bool,
+    pub recopy_regions: Option<Range<u64>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FollowerMessage {
+    Acknowledge(Acknowledgment),
+    /// An append of `round` did not follow `last_lsn`.
+    Gap {
+        round: u64,
+        last_lsn: Lsn,
+    },
+    /// The follower is alive, but only a rebuild can bring it up to date.
+    RebuildRequired,
+    /// The follower has no state for this rebuild session.
+    SessionUnknown,
+    RebuildStarted {
+        watermarks: Vec<Watermark>,
+        is_suspect: bool,
+    },
+    /// The chunk is merged and written.
+    BaseChunkWritten {
+        sequence: u64,
+    },
+    /// The answer to the digest record at `lsn`; `None` if a block in its scope is damaged.
+    Digest {
+        lsn: Lsn,
+        digest: Option<Digest>,
+    },
+    RebuildCompleted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acknowledgment {
+    /// Cumulative.
+    pub durable_lsn: Lsn,
+    pub probe_sequence: u64,
+    pub is_disk_full: bool,
+}
+
+/// Repair copies only committed, stamped blocks under the merge rule, so it needs no session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RepairMessage {
+    /// A complete replica answers once it has applied `minimum_lsn`. `blocks` lies within one region.
+    Request {
+        volume_id: VolumeId,
+        blocks: Range<u64>,
+        minimum_lsn: Lsn,
+    },
+    Reply {
+        volume_id: VolumeId,
+        blocks: Range<u64>,
+        minimum_lsn: Lsn,
+        versions: BlockVersions,
+    },
+}

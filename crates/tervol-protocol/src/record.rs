@@ -1,0 +1,125 @@
+//! Log records and the durable state of a replica. These types are part of the disk format.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, Session, SessionId, VolumeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub position: Position,
+    pub body: RecordBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RecordBody {
+    /// The first record of an epoch. Earlier records commit only through it.
+    EpochStart,
+    /// Whole blocks.
+    Write { first_block: u64, payload: Payload },
+    /// Tombstones for ascending, disjoint block ranges.
+    Trim { blocks: Vec<Range<u64>> },
+    /// Fences every gateway with a lower generation.
+    Attach { generation: AttachmentGeneration },
+    /// Asks for a digest of the state at exactly this record.
+    Digest { audience: DigestAudience, scope: DigestScope },
+    /// On a log lane only: a write that a later committed record overwrites.
+    Omitted,
+}
+
+/// The followers that answer a digest record, in addition to the primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DigestAudience {
+    Learner(SessionId),
+    Members,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DigestScope {
+    /// Index, stamp and checksum of each stamped block in `regions`, and the data of those stamped after `watermark`.
+    Content { regions: Range<u64>, watermark: Lsn },
+    /// The [`VolumeState`], and index, stamp and checksum of every stamped block.
+    Barrier,
+}
+
+impl Record {
+    /// Approximate memory use, which windows and retention budgets count.
+    pub fn get_size_bytes(&self) -> u64 {
+        const OVERHEAD_BYTES: usize = 64;
+        let body_bytes = match &self.body {
+            RecordBody::Write { payload, .. } => payload.data.len(),
+            RecordBody::Trim { blocks } => size_of_val(blocks.as_slice()),
+            _ => 0,
+        };
+        (OVERHEAD_BYTES + body_bytes) as u64
+    }
+
+    /// Returns whether the record changes a block in `range`.
+    pub fn overlaps_blocks(&self, range: &Range<u64>) -> bool {
+        let overlaps = |other: &Range<u64>| other.start < range.end && range.start < other.end;
+        match &self.body {
+            RecordBody::Write { first_block, payload } => {
+                overlaps(&(*first_block..first_block + payload.get_block_count()))
+            }
+            RecordBody::Trim { blocks } => blocks.iter().any(overlaps),
+            _ => false,
+        }
+    }
+}
+
+/// The replicated state of a volume other than its blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeState {
+    pub size_bytes: u64,
+    pub attachment_generation: AttachmentGeneration,
+}
+
+impl VolumeState {
+    pub fn apply_record(&mut self, record: &Record) {
+        if let RecordBody::Attach { generation } = record.body {
+            self.attachment_generation = generation;
+        }
+    }
+}
+
+/// Replica state that is durable as soon as its WAL entry is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaHeader {
+    pub volume_id: VolumeId,
+    pub volume_name: String,
+    /// Messages of lower epochs are refused.
+    pub sealed_epoch: Epoch,
+    /// The last epoch whose primary this replica's log was matched with.
+    pub matched_epoch: Epoch,
+    /// The replica may lack records that it acknowledged. It does not vote, and its next proof reads all its data.
+    pub is_suspect: bool,
+}
+
+/// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the
+/// primary is at most `lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    pub end_region: u64,
+    pub lsn: Lsn,
+}
+
+/// Which blocks a replica holds. Durable only through a checkpoint, which flushes those blocks first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Coverage {
+    /// The rebuild session that last reset the replica.
+    pub session: Session,
+    /// The watermark of all regions before this one is the applied LSN.
+    pub verified_region: u64,
+    /// Ascending by `end_region`; applies from `verified_region` on. Regions after the last entry have watermark 0.
+    pub watermarks: Vec<Watermark>,
+    /// The replica passed its proof, or was created with the volume.
+    pub is_complete: bool,
+}
+
+impl Coverage {
+    /// The coverage of a replica that is created with its volume.
+    pub fn new_complete() -> Self {
+        Self { verified_region: END_REGION, is_complete: true, ..Self::default() }
+    }
+}

@@ -1,0 +1,1 @@
+//! Tervol replication.
