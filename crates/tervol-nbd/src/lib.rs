@@ -1,1 +1,3 @@
 //! Tervol nbd.
+
+pub mod client;
