@@ -1,0 +1,121 @@
+//! The boundary between storage logic and whatever executes its I/O.
+
+mod buffer;
+mod directory;
+mod file_disk;
+mod file_name;
+mod memory_disk;
+mod queue;
+
+use std::any::Any;
+use std::io;
+
+use bytes::{Bytes, BytesMut};
+
+pub(crate) use buffer::{allocate_buffer, allocate_zeroed_buffer};
+pub(crate) use directory::Directory;
+pub use file_disk::FileDisk;
+pub use file_name::FileName;
+pub use memory_disk::MemoryDisk;
+pub use queue::DiskQueue;
+
+/// Alignment of every buffer, offset and length.
+pub const PAGE_SIZE: usize = 4096;
+pub(crate) const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+/// The largest unit that a crash cannot tear.
+pub const SECTOR_SIZE: usize = 512;
+
+/// Requests in flight at the same time may be executed and completed in any order.
+pub struct DiskRequest {
+    pub id: u64,
+    pub operation: DiskOperation,
+}
+
+pub type ComputeJob = Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>;
+
+pub enum DiskOperation {
+    /// Precedes all other operations on `file` except `Remove`. A new file is durable after `SyncDirectory`.
+    Open {
+        file: FileName,
+        should_create: bool,
+    },
+    /// Holes and bytes past the end of the file read as zeros.
+    Read {
+        file: FileName,
+        offset: u64,
+        length: usize,
+    },
+    /// With `is_durable`, the written range is durable on completion.
+    Write {
+        file: FileName,
+        offset: u64,
+        data: Bytes,
+        is_durable: bool,
+    },
+    /// Makes all completed changes of `file` durable.
+    Flush {
+        file: FileName,
+    },
+    PunchHole {
+        file: FileName,
+        offset: u64,
+        length: u64,
+    },
+    /// Finds the first allocated byte at or after `offset`.
+    FindData {
+        file: FileName,
+        offset: u64,
+    },
+    Remove {
+        file: FileName,
+    },
+    List,
+    SyncDirectory,
+    GetSpace,
+    /// CPU work that is too long for the event loop.
+    Compute(ComputeJob),
+}
+
+impl DiskOperation {
+    pub fn get_file(&self) -> Option<FileName> {
+        match self {
+            Self::Open { file, .. }
+            | Self::Read { file, .. }
+            | Self::Write { file, .. }
+            | Self::Flush { file }
+            | Self::PunchHole { file, .. }
+            | Self::FindData { file, .. }
+            | Self::Remove { file } => Some(*file),
+            Self::List | Self::SyncDirectory | Self::GetSpace | Self::Compute(_) => None,
+        }
+    }
+
+    /// Returns the number of bytes read or written.
+    pub fn get_transfer_bytes(&self) -> usize {
+        match self {
+            Self::Read { length, .. } => *length,
+            Self::Write { data, .. } => data.len(),
+            _ => 0,
+        }
+    }
+}
+
+pub struct DiskCompletion {
+    pub id: u64,
+    pub result: io::Result<DiskOutput>,
+}
+
+pub enum DiskOutput {
+    Done,
+    Data(BytesMut),
+    Offset(Option<u64>),
+    Files(Vec<FileName>),
+    Space(DiskSpace),
+    Computed(Box<dyn Any + Send>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}

@@ -1,0 +1,64 @@
+//! Errors of the store.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use crate::FileName;
+
+/// After any of these the store must not be used again.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot open data directory path={}: {source}", path.display())]
+    Directory { path: PathBuf, source: io::Error },
+    #[error("data directory path={} is locked by another process", path.display())]
+    DirectoryLocked { path: PathBuf },
+    #[error("{operation} failed on file={}: {source}", file.map_or(".".to_owned(), |file| file.to_string()))]
+    Io { operation: &'static str, file: Option<FileName>, source: io::Error },
+    #[error("file={file} has format_version={format_version}, but this build supports only {supported_version}")]
+    UnsupportedVersion { file: FileName, format_version: u32, supported_version: u32 },
+    #[error("no manifest copy is intact (manifest.0: {}; manifest.1: {})", .causes[0], .causes[1])]
+    DamagedManifest { causes: [FormatError; 2] },
+    #[error("wal_bytes={wal_bytes} is less than minimum_bytes={minimum_bytes}")]
+    WalTooSmall { wal_bytes: u64, minimum_bytes: u64 },
+    #[error("a log entry of entry_bytes={entry_bytes} does not fit in half of wal_bytes={wal_bytes}")]
+    EntryTooLarge { entry_bytes: u64, wal_bytes: u64 },
+}
+
+/// Why an on-disk structure is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("the file is missing or unreadable")]
+    Unreadable,
+    #[error("magic={magic:#010x} does not equal expected_magic={expected_magic:#010x}")]
+    Magic { magic: u32, expected_magic: u32 },
+    #[error("format_version={format_version} is not supported")]
+    Version { format_version: u32 },
+    #[error("checksum={checksum:#010x} does not equal computed_checksum={computed_checksum:#010x}")]
+    Checksum { checksum: u32, computed_checksum: u32 },
+    #[error("the content is truncated or malformed")]
+    Malformed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// `blocks` lies within one region and covers its damaged blocks in the requested range.
+    #[error("blocks={blocks:?} are unreadable or do not match their checksums")]
+    Damaged { blocks: Range<u64> },
+    #[error("the replica was deleted")]
+    Deleted,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("no replica has volume_name={volume_name:?}; available_names={available_names:?}")]
+    UnknownVolume { volume_name: String, available_names: Vec<String> },
+    #[error("the replica of volume_name={volume_name:?} is incomplete: its rebuild has not finished")]
+    Incomplete { volume_name: String },
+    #[error("cannot write output={}: {source}", output.display())]
+    Output { output: PathBuf, source: io::Error },
+}
