@@ -1,1 +1,16 @@
-//! Tervol gateway.
+//! The gateway: attaches volumes, sends guest requests to their primaries and hides failovers from the guest.
+//!
+//! [`GatewayCore`] is sans-I/O and deterministic. The `runtime` module connects it to NBD clients and the network.
+
+mod attachment;
+mod counters;
+mod gateway;
+mod guest;
+mod part;
+mod range_order;
+mod request_queue;
+mod timeouts;
+
+pub use counters::Counters;
+pub use gateway::{GatewayCore, GatewayOptions};
+pub use guest::*;

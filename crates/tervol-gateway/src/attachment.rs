@@ -1,0 +1,282 @@
+//! One attached volume: its stream to the primary, and the detection of that primary's failure.
+
+use std::ops::Range;
+
+use tervol_protocol::{
+    AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message, NetworkOutput,
+    NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
+};
+
+use crate::gateway::Outputs;
+use crate::request_queue::RequestQueue;
+use crate::timeouts::Timeouts;
+use crate::{ClientId, IoError, IoRequest};
+
+#[derive(Clone, Copy)]
+enum StreamState {
+    Opening,
+    Open { request_count: u64, reply_count: u64 },
+}
+
+pub(crate) struct AttachedVolume {
+    pub config: VolumeConfig,
+    pub client_count: usize,
+    timeouts: Timeouts,
+    queue: RequestQueue,
+    last_saved: Position,
+    /// `None` during an election.
+    primary: Option<NodeId>,
+    stream_id: StreamId,
+    stream_state: StreamState,
+    /// When the last open stream ended or the primary changed. Retries back off from here.
+    outage_start: Timestamp,
+    /// When the next `Open` or `Ping` is due, along with any request to the controller.
+    next_tick: Timestamp,
+    /// When the primary last showed that it is alive, moved forward by this process's own pauses.
+    last_heard: Timestamp,
+    /// Until then, a reset may be the primary's reaction to a pause of this process.
+    pause_grace_end: Timestamp,
+    is_primary_suspected: bool,
+    is_config_suspected: bool,
+}
+
+impl AttachedVolume {
+    pub fn new(
+        now: Timestamp,
+        config: VolumeConfig,
+        generation: AttachmentGeneration,
+        timeouts: Timeouts,
+        outputs: &mut Outputs,
+    ) -> Self {
+        let mut volume = Self {
+            stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
+            config,
+            client_count: 0,
+            timeouts,
+            queue: RequestQueue::default(),
+            last_saved: Position::default(),
+            primary: None,
+            stream_state: StreamState::Opening,
+            outage_start: now,
+            next_tick: now,
+            last_heard: now,
+            pause_grace_end: now,
+            is_primary_suspected: false,
+            is_config_suspected: false,
+        };
+        volume.switch_primary(now, outputs);
+        volume
+    }
+
+    pub fn get_generation(&self) -> AttachmentGeneration {
+        self.stream_id.generation
+    }
+
+    pub fn get_summary(&self) -> VolumeSummary {
+        VolumeSummary { name: self.config.name.clone(), size_bytes: self.config.size_bytes }
+    }
+
+    pub fn get_deadline(&self) -> Timestamp {
+        if self.primary.is_some() && !self.is_primary_suspected {
+            self.next_tick.min(self.last_heard + self.timeouts.failure_timeout)
+        } else {
+            self.next_tick
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.client_count == 0 && self.queue.is_empty()
+    }
+
+    pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {
+        self.queue.fail_requests(error, outputs);
+    }
+
+    pub fn submit_request(
+        &mut self,
+        client_id: ClientId,
+        tag: u64,
+        request: &IoRequest,
+        range: Range<u64>,
+        outputs: &mut Outputs,
+    ) {
+        self.queue.push_request(client_id, tag, request, range, outputs);
+        self.send_operations(outputs);
+    }
+
+    /// `config` is newer than the current one and names this attachment.
+    pub fn update_config(&mut self, now: Timestamp, config: VolumeConfig, outputs: &mut Outputs) {
+        let previous = std::mem::replace(&mut self.config, config);
+        if previous.epoch != self.config.epoch
+            || previous.find_primary_location() != self.config.find_primary_location()
+        {
+            self.switch_primary(now, outputs);
+        }
+    }
+
+    fn switch_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        self.primary = self.config.find_primary_location().map(|location| {
+            let node_id = NodeId::Server(location.server_id);
+            outputs.network.push_back(NetworkOutput::SetAddress { node_id, address: location.address.clone() });
+            node_id
+        });
+        self.end_stream(now, outputs);
+        self.record_liveness(now);
+        self.outage_start = now;
+        self.next_tick = now;
+    }
+
+    /// Starts the next stream. Only the end of an open stream is followed by an immediate `Open`, so a primary that
+    /// refuses every `Open` causes no busy loop.
+    fn end_stream(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        if let StreamState::Open { .. } = self.stream_state {
+            self.outage_start = now;
+            self.next_tick = now;
+        }
+        self.stream_id.epoch = self.config.epoch;
+        self.stream_id.sequence += 1;
+        self.stream_state = StreamState::Opening;
+        self.queue.requeue_in_flight(outputs);
+    }
+
+    fn record_liveness(&mut self, now: Timestamp) {
+        self.last_heard = now;
+        self.is_primary_suspected = false;
+        self.is_config_suspected = false;
+    }
+
+    /// Handles a reply other than `Fenced`.
+    pub fn handle_reply(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        stream_id: StreamId,
+        body: GuestReplyBody,
+        outputs: &mut Outputs,
+    ) {
+        if stream_id != self.stream_id || Some(source) != self.primary {
+            outputs.counters.stale_replies += 1;
+            return;
+        }
+        match (body, &mut self.stream_state) {
+            (GuestReplyBody::Opened, StreamState::Opening) => {
+                outputs.counters.opened_streams += 1;
+                self.stream_state = StreamState::Open { request_count: 0, reply_count: 0 };
+                self.next_tick = now + self.timeouts.ping_interval;
+                self.record_liveness(now);
+                self.send_operations(outputs);
+            }
+            (GuestReplyBody::Waiting, _) => self.record_liveness(now),
+            (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
+                if reply_sequence > *reply_count =>
+            {
+                let has_gap = reply_sequence > *reply_count + 1;
+                *reply_count = reply_sequence;
+                self.record_liveness(now);
+                if let Ok(OperationOutput::Saved(position)) = result {
+                    self.last_saved = self.last_saved.max(position);
+                }
+                // The reply after a gap is still a valid answer.
+                self.queue.finish_operation(sequence, result, outputs);
+                if has_gap {
+                    outputs.counters.reply_gaps += 1;
+                    self.end_stream(now, outputs);
+                }
+                self.send_operations(outputs);
+            }
+            (GuestReplyBody::Pong { reply_count: sent_count }, StreamState::Open { reply_count, .. }) => {
+                let has_gap = sent_count > *reply_count;
+                self.record_liveness(now);
+                if has_gap {
+                    outputs.counters.reply_gaps += 1;
+                    self.end_stream(now, outputs);
+                }
+            }
+            // Neither refusal counts as liveness: a primary that only refuses must be replaced.
+            (GuestReplyBody::StreamClosed, _) => self.end_stream(now, outputs),
+            (GuestReplyBody::NotPrimary, _) => {
+                self.is_config_suspected = true;
+                self.end_stream(now, outputs);
+            }
+            _ => outputs.counters.stale_replies += 1,
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
+        if Some(peer) != self.primary {
+            return;
+        }
+        self.discount_pause(now);
+        // If the primary is dead, the reconnection is refused, and that is reported.
+        let is_caused_by_pause = now < std::mem::take(&mut self.pause_grace_end);
+        if !is_caused_by_pause {
+            self.suspect_primary(now, outputs);
+        }
+        self.end_stream(now, outputs);
+    }
+
+    fn suspect_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        if !self.is_primary_suspected {
+            self.is_primary_suspected = true;
+            self.next_tick = now;
+            outputs.counters.primary_suspicions += 1;
+        }
+    }
+
+    /// A tick that is far overdue shows that this process did not run, so it could not have heard the primary.
+    fn discount_pause(&mut self, now: Timestamp) {
+        let delay = now - self.next_tick;
+        if delay > self.timeouts.ping_interval / 2 {
+            self.last_heard = now.min(self.last_heard + delay);
+            self.pause_grace_end = now + self.timeouts.ping_interval;
+            self.next_tick = now;
+        }
+    }
+
+    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        self.discount_pause(now);
+        if self.primary.is_some() && now - self.last_heard >= self.timeouts.failure_timeout {
+            self.suspect_primary(now, outputs);
+        }
+        if now < self.next_tick {
+            return;
+        }
+        let (body, delay) = match self.stream_state {
+            StreamState::Opening => (
+                GuestRequestBody::Open { last_saved: self.last_saved },
+                self.timeouts.get_retry_delay(now - self.outage_start),
+            ),
+            StreamState::Open { request_count, .. } => {
+                (GuestRequestBody::Ping { request_count }, self.timeouts.ping_interval)
+            }
+        };
+        self.send_request(body, outputs);
+        self.next_tick = now + delay;
+        let volume_id = self.config.volume_id;
+        if self.is_primary_suspected {
+            outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch: self.config.epoch });
+        }
+        // The controller pushes each new config, but that message may be lost.
+        if self.is_primary_suspected || self.is_config_suspected || self.primary.is_none() {
+            outputs.send_control(ControlRequest::GetVolume { volume_id });
+        }
+    }
+
+    fn send_operations(&mut self, outputs: &mut Outputs) {
+        while let StreamState::Open { request_count, .. } = &mut self.stream_state
+            && let Some(operation) = self.queue.start_operation(*request_count + 1)
+        {
+            *request_count += 1;
+            let body = GuestRequestBody::Operation { sequence: *request_count, operation };
+            self.send_request(body, outputs);
+        }
+    }
+
+    fn send_request(&self, body: GuestRequestBody, outputs: &mut Outputs) {
+        if let Some(destination) = self.primary {
+            let request = GuestRequest { volume_id: self.config.volume_id, stream_id: self.stream_id, body };
+            let message = Message::GuestRequest(request);
+            outputs.network.push_back(NetworkOutput::Send { destination, lane: Lane::Foreground, message });
+        }
+    }
+}

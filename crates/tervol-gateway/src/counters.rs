@@ -1,0 +1,28 @@
+//! Totals since the process started, for metrics.
+
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counters {
+    pub read_requests: u64,
+    pub read_bytes: u64,
+    pub write_requests: u64,
+    pub write_bytes: u64,
+    pub trim_requests: u64,
+    pub flush_requests: u64,
+    pub allocation_requests: u64,
+    /// Requests that completed with an error.
+    pub failed_requests: u64,
+    /// Writes and trims that waited for an earlier, overlapping one.
+    pub overlapping_operations: u64,
+    /// Operations that were unanswered when their stream ended.
+    pub resent_operations: u64,
+    pub checksum_mismatches: u64,
+    pub opened_streams: u64,
+    pub reply_gaps: u64,
+    /// Duplicates, and replies of an earlier stream or attachment.
+    pub stale_replies: u64,
+    pub primary_suspicions: u64,
+    pub attachments: u64,
+    pub fenced_attachments: u64,
+}

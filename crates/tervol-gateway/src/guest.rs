@@ -1,0 +1,98 @@
+//! Types of the guest-side API, which the NBD runtime and the simulator share.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tervol_protocol::{AttachError, VolumeSummary};
+
+/// One user of a volume, such as an NBD connection. All clients of a volume share its attachment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QueryId(pub u64);
+
+/// Offsets and lengths are in bytes, need no alignment and are limited only by the volume's size.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IoRequest {
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// Makes the range read as zeros and frees its whole blocks.
+    Trim {
+        offset: u64,
+        length: u64,
+    },
+    /// Makes the range read as zeros and allocates its blocks.
+    WriteZeros {
+        offset: u64,
+        length: u64,
+    },
+    GetAllocation {
+        offset: u64,
+        length: u64,
+    },
+    /// Completes at once, because every completed write is already saved.
+    Flush,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IoOutput {
+    /// The write, trim or flush is saved.
+    Done,
+    /// The concatenation of the segments is the requested range.
+    Data(Vec<Bytes>),
+    /// Consecutive extents that cover the requested range or a prefix of it.
+    Allocation(Vec<Extent>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u64,
+    /// False if the extent reads as zeros.
+    pub has_data: bool,
+}
+
+/// After an error, any part of a write or trim may or may not have taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    #[error("offset={offset} length={length} is outside the volume")]
+    InvalidRange { offset: u64, length: u64 },
+    #[error("a replica's disk is full")]
+    NoSpace,
+    #[error("no reachable replica has an intact copy of a requested block")]
+    Unreadable,
+    #[error("the data failed verification in attempt_count={attempt_count} transfers")]
+    CorruptTransfer { attempt_count: u32 },
+    #[error("the attachment was revoked or replaced by a later one")]
+    Fenced,
+    #[error("the volume was deleted")]
+    VolumeDeleted,
+    #[error("the client is not attached to a volume")]
+    NotAttached,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ControlError {
+    #[error(transparent)]
+    Refused(#[from] AttachError),
+    #[error("no controller answered within timeout={timeout:?}")]
+    ControllerUnavailable { timeout: Duration },
+    #[error("pending_limit={pending_limit} requests already wait for a controller")]
+    TooManyRequests { pending_limit: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GuestEvent {
+    /// Answers `list_volumes` and `describe_volume`.
+    Listed { query_id: QueryId, result: Result<Vec<VolumeSummary>, ControlError> },
+    /// Answers `attach_volume`. After an error, the client needs no release.
+    Attached { client_id: ClientId, result: Result<VolumeSummary, ControlError> },
+    /// Answers `submit_request`, exactly once, also if the client was released since.
+    Completed { client_id: ClientId, tag: u64, result: Result<IoOutput, IoError> },
+}

@@ -1,0 +1,44 @@
+//! Orders overlapping writes by arrival.
+//!
+//! Each byte maps to the latest unfinished write that covers it. A new write waits only for those: they in turn wait
+//! for every earlier write of the same bytes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+#[derive(Clone, Copy)]
+struct Segment {
+    end: u64,
+    owner: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct RangeOrder {
+    /// Disjoint segments by start offset.
+    segments: BTreeMap<u64, Segment>,
+}
+
+impl RangeOrder {
+    /// Makes `owner` the latest write of `range`. Calls `add_predecessor` once per displaced segment.
+    pub fn insert_range(&mut self, range: Range<u64>, owner: usize, mut add_predecessor: impl FnMut(usize)) {
+        while let Some((&start, &segment)) = self.segments.range(..range.end).next_back()
+            && segment.end > range.start
+        {
+            add_predecessor(segment.owner);
+            if segment.end > range.end {
+                self.segments.insert(range.end, segment);
+            }
+            if start < range.start {
+                self.segments.insert(start, Segment { end: range.start, ..segment });
+            } else {
+                self.segments.remove(&start);
+            }
+        }
+        self.segments.insert(range.start, Segment { end: range.end, owner });
+    }
+
+    /// Removes the segments of `range` that no later write has displaced.
+    pub fn remove_range(&mut self, range: Range<u64>, owner: usize) {
+        self.segments.extract_if(range, |_, segment| segment.owner == owner).for_each(drop);
+    }
+}

@@ -1,0 +1,186 @@
+//! The unfinished requests of one attachment.
+//!
+//! A part is blocked (behind an overlapping write), ready, or in flight on the current stream. It keeps its position in
+//! the write order until it is answered, however often it is resent.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tervol_protocol::{MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput};
+
+use crate::gateway::Outputs;
+use crate::part::{Part, PartOutput, split_request};
+use crate::range_order::RangeOrder;
+use crate::{ClientId, IoError, IoOutput, IoRequest};
+
+/// Corruption in transit is transient. This many mismatches of one part indicate faulty memory instead.
+const MAX_TRANSFER_ATTEMPTS: u32 = 16;
+
+struct PendingRequest {
+    client_id: ClientId,
+    tag: u64,
+    unfinished_part_count: usize,
+    /// The output so far, or the first error.
+    result: Result<IoOutput, IoError>,
+}
+
+struct PendingPart {
+    part: Part,
+    request_key: usize,
+    part_index: usize,
+    predecessor_count: usize,
+    successors: Vec<usize>,
+    mismatch_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestQueue {
+    requests: Slab<PendingRequest>,
+    parts: Slab<PendingPart>,
+    write_order: RangeOrder,
+    ready_parts: VecDeque<usize>,
+    /// Part keys by operation sequence.
+    in_flight_parts: FxHashMap<u64, usize>,
+    in_flight_bytes: u64,
+}
+
+impl RequestQueue {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// `range` holds the bytes of `request` and is not empty.
+    pub fn push_request(
+        &mut self,
+        client_id: ClientId,
+        tag: u64,
+        request: &IoRequest,
+        range: Range<u64>,
+        outputs: &mut Outputs,
+    ) {
+        let request_key = self.requests.vacant_key();
+        let mut part_count = 0;
+        for part in split_request(request, range) {
+            let part_key = self.parts.vacant_key();
+            let mut predecessor_count = 0;
+            if part.is_mutation() {
+                self.write_order.insert_range(part.range.clone(), part_key, |predecessor| {
+                    self.parts[predecessor].successors.push(part_key);
+                    predecessor_count += 1;
+                });
+            }
+            if predecessor_count == 0 {
+                self.ready_parts.push_back(part_key);
+            } else {
+                outputs.counters.overlapping_operations += 1;
+            }
+            self.parts.insert(PendingPart {
+                part,
+                request_key,
+                part_index: part_count,
+                predecessor_count,
+                successors: Vec::new(),
+                mismatch_count: 0,
+            });
+            part_count += 1;
+        }
+        let output = match request {
+            IoRequest::Read { .. } => IoOutput::Data(vec![Bytes::new(); part_count]),
+            _ => IoOutput::Done,
+        };
+        self.requests.insert(PendingRequest { client_id, tag, unfinished_part_count: part_count, result: Ok(output) });
+    }
+
+    /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
+    pub fn start_operation(&mut self, sequence: u64) -> Option<Operation> {
+        let part_key = *self.ready_parts.front()?;
+        let part = &self.parts[part_key].part;
+        let in_flight_bytes = self.in_flight_bytes + part.get_transfer_bytes();
+        if self.in_flight_parts.len() >= MAX_STREAM_REQUESTS || in_flight_bytes > MAX_STREAM_BYTES {
+            return None;
+        }
+        self.ready_parts.pop_front();
+        self.in_flight_parts.insert(sequence, part_key);
+        self.in_flight_bytes = in_flight_bytes;
+        Some(part.build_operation())
+    }
+
+    pub fn finish_operation(
+        &mut self,
+        sequence: u64,
+        result: Result<OperationOutput, OperationError>,
+        outputs: &mut Outputs,
+    ) {
+        let Some(part_key) = self.in_flight_parts.remove(&sequence) else {
+            outputs.counters.stale_replies += 1;
+            return;
+        };
+        let pending = &mut self.parts[part_key];
+        self.in_flight_bytes -= pending.part.get_transfer_bytes();
+        let verified_result = match result {
+            Ok(output) => pending.part.decode_output(output).map(Ok),
+            Err(OperationError::ChecksumMismatch) => None,
+            Err(OperationError::InvalidRange { offset, length }) => Some(Err(IoError::InvalidRange { offset, length })),
+            Err(OperationError::NoSpace) => Some(Err(IoError::NoSpace)),
+            Err(OperationError::Unreadable) => Some(Err(IoError::Unreadable)),
+        };
+        if let Some(result) = verified_result {
+            return self.finish_part(part_key, result, outputs);
+        }
+        outputs.counters.checksum_mismatches += 1;
+        pending.mismatch_count += 1;
+        if pending.mismatch_count < MAX_TRANSFER_ATTEMPTS {
+            self.ready_parts.push_front(part_key);
+        } else {
+            let error = IoError::CorruptTransfer { attempt_count: MAX_TRANSFER_ATTEMPTS };
+            self.finish_part(part_key, Err(error), outputs);
+        }
+    }
+
+    fn finish_part(&mut self, part_key: usize, result: Result<PartOutput, IoError>, outputs: &mut Outputs) {
+        let pending = self.parts.remove(part_key);
+        if pending.part.is_mutation() {
+            self.write_order.remove_range(pending.part.range, part_key);
+        }
+        for successor_key in pending.successors {
+            let successor = &mut self.parts[successor_key];
+            successor.predecessor_count -= 1;
+            if successor.predecessor_count == 0 {
+                self.ready_parts.push_back(successor_key);
+            }
+        }
+        let request = &mut self.requests[pending.request_key];
+        match (&mut request.result, result) {
+            (Ok(IoOutput::Data(segments)), Ok(PartOutput::Data(data))) => segments[pending.part_index] = data,
+            (Ok(output), Ok(PartOutput::Allocation(extents))) => *output = IoOutput::Allocation(extents),
+            (Ok(_), Err(error)) => request.result = Err(error),
+            _ => {}
+        }
+        // Even a failed request waits for all its parts, so that none takes effect after the guest has its answer.
+        request.unfinished_part_count -= 1;
+        if request.unfinished_part_count == 0 {
+            let request = self.requests.remove(pending.request_key);
+            outputs.complete_request(request.client_id, request.tag, request.result);
+        }
+    }
+
+    /// Makes the in-flight parts ready again, ahead of the others and in their original order.
+    pub fn requeue_in_flight(&mut self, outputs: &mut Outputs) {
+        let mut unanswered: Vec<_> = self.in_flight_parts.drain().collect();
+        unanswered.sort_unstable();
+        outputs.counters.resent_operations += unanswered.len() as u64;
+        for (_, part_key) in unanswered.into_iter().rev() {
+            self.ready_parts.push_front(part_key);
+        }
+        self.in_flight_bytes = 0;
+    }
+
+    pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {
+        for (_, request) in self.requests {
+            outputs.complete_request(request.client_id, request.tag, Err(error));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! All of the gateway's timers, derived from the failure timeout.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timeouts {
+    pub failure_timeout: Duration,
+    pub ping_interval: Duration,
+    /// How long a listing or an attach waits for a controller. It covers several leader elections.
+    pub control_timeout: Duration,
+    min_retry_delay: Duration,
+}
+
+impl Timeouts {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self {
+            failure_timeout,
+            ping_interval: failure_timeout / 5,
+            control_timeout: failure_timeout * 10,
+            min_retry_delay: failure_timeout / 100,
+        }
+    }
+
+    /// The delay is a fraction of `outage_duration`, so retries add little to a short failover and little load to a
+    /// long outage.
+    pub fn get_retry_delay(&self, outage_duration: Duration) -> Duration {
+        (outage_duration / 8).clamp(self.min_retry_delay, self.ping_interval)
+    }
+}
