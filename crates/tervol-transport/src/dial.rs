@@ -1,0 +1,103 @@
+//! Outbound connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{select_all, select_ok};
+use futures::stream::FuturesUnordered;
+use tervol_protocol::{Lane, NodeId};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+
+use crate::Role;
+use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
+use crate::tls::get_server_name;
+
+/// The kernel retransmits a SYN only after a second, so further attempts start in parallel at this interval.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Endpoint {
+    pub fn get_redial_delay(&self) -> Duration {
+        self.failure_timeout / 20
+    }
+
+    /// A server has one address. For the controller, all `addresses` are dialed at once and only the leader answers.
+    pub async fn dial_peer(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        addresses: &[String],
+    ) -> Result<Established, HandshakeError> {
+        let handshake_timeout = self.get_handshake_timeout();
+        let attempt = async {
+            if peer != NodeId::Controller {
+                return self.dial_address(peer, lane, &addresses[0]).await;
+            }
+            Ok(select_all(addresses.iter().map(|address| Box::pin(self.await_leader(lane, address)))).await.0)
+        };
+        timeout(handshake_timeout, attempt).await.unwrap_or(Err(HandshakeError::Timeout { timeout: handshake_timeout }))
+    }
+
+    async fn await_leader(&self, lane: Lane, address: &str) -> Established {
+        let mut retry_delay = self.get_redial_delay();
+        let mut is_logged = false;
+        loop {
+            match self.dial_address(NodeId::Controller, lane, address).await {
+                Ok(established) => return established,
+                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                    tracing::debug!(address, %error, "controller is unreachable");
+                }
+                Err(error) if !std::mem::replace(&mut is_logged, true) => {
+                    tracing::warn!(address, %error, "handshake with a controller failed");
+                }
+                Err(_) => {}
+            }
+            sleep(retry_delay).await;
+            retry_delay = (2 * retry_delay).min(self.failure_timeout / 4);
+        }
+    }
+
+    async fn dial_address(&self, expected: NodeId, lane: Lane, address: &str) -> Result<Established, HandshakeError> {
+        let socket = self.connect_host(address).await?;
+        self.configure_socket(&socket, lane)?;
+        let mut stream = match expected {
+            NodeId::Controller => self.controller_connector.connect(get_server_name(Role::Controller), socket).await?,
+            _ => self.server_connector.connect(get_server_name(Role::Server), socket).await?,
+        };
+        let (peer, identity) = identify_peer(stream.get_ref().1)?;
+        if peer != expected {
+            return Err(HandshakeError::WrongPeer { expected, identity });
+        }
+        Hello { lane, incarnation: self.incarnation }.write_to(&mut stream).await?;
+        let hello = Hello { lane, ..Hello::read_from(&mut stream).await? };
+        let (socket, tls) = stream.into_inner();
+        let dialed_address = Some(address.into());
+        Ok(Established { socket, tls: tls.into(), peer, peer_name: identity.name, hello, dialed_address })
+    }
+
+    async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {
+        let is_routable = |target: &SocketAddr| self.source_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4());
+        let targets: Vec<_> = lookup_host(address).await?.filter(is_routable).collect();
+        if targets.is_empty() {
+            let source_ip = self.source_ip;
+            return Err(io::Error::other(format!("address={address} has no IP in the family of {source_ip:?}")));
+        }
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(select_ok(targets.iter().map(|&target| Box::pin(self.connect_socket(target)))));
+            if let Ok(Some(result)) = timeout(CONNECT_INTERVAL, attempts.next()).await {
+                return result.map(|(socket, _)| socket);
+            }
+        }
+    }
+
+    async fn connect_socket(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if let Some(source_ip) = self.source_ip {
+            socket.bind(SocketAddr::new(source_ip, 0))?;
+        }
+        socket.connect(target).await
+    }
+}

@@ -1,0 +1,123 @@
+//! What both ends of a new connection do: socket options, identification and the exchange of hellos.
+
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tervol_protocol::{Lane, NodeId};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Identity;
+
+const MAGIC: u32 = u32::from_be_bytes(*b"TRVL");
+/// Increment with every incompatible change of the frames or messages.
+const PROTOCOL_VERSION: u32 = 1;
+const LANES: [Lane; 3] = [Lane::Foreground, Lane::Log, Lane::Base];
+/// Keeps a bulk lane's backlog in its message queue, where it is neither copied nor encrypted yet.
+const BULK_UNSENT_BYTES: u32 = 256 << 10;
+/// Two retransmissions at the kernel's minimum retransmission timeout of 200 ms.
+const MIN_ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(600);
+const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(30));
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    #[error("the peer's magic={magic:#010x} is not that of the Tervol node protocol")]
+    WrongMagic { magic: u32 },
+    #[error("peer_version={peer_version} of the node protocol does not equal local_version={PROTOCOL_VERSION}")]
+    VersionMismatch { peer_version: u32 },
+    #[error("lane_index={lane_index} is unknown")]
+    UnknownLane { lane_index: u8 },
+    #[error("the peer's certificate is not that of a controller, server or gateway")]
+    NotANode,
+    #[error("expected {expected:?}, but the address belongs to {identity}")]
+    WrongPeer { expected: NodeId, identity: Identity },
+    #[error("no handshake within timeout={timeout:?}")]
+    Timeout { timeout: Duration },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The state that a node's handshakes share.
+pub(crate) struct Endpoint {
+    pub acceptor: TlsAcceptor,
+    pub server_connector: TlsConnector,
+    pub controller_connector: TlsConnector,
+    pub source_ip: Option<IpAddr>,
+    /// Random per process, so that peers recognize a restart.
+    pub incarnation: u64,
+    pub failure_timeout: Duration,
+}
+
+impl Endpoint {
+    pub fn get_handshake_timeout(&self) -> Duration {
+        MIN_HANDSHAKE_TIMEOUT.max(2 * self.failure_timeout)
+    }
+
+    pub fn configure_socket(&self, socket: &TcpStream, lane: Lane) -> io::Result<()> {
+        let socket = SockRef::from(socket);
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
+        // The kernel ends a connection without acknowledgments before its retransmission backoff grows. Any
+        // progress restarts this timeout, so a throttled link does not reach it.
+        let timeout = MIN_ACKNOWLEDGMENT_TIMEOUT.max(self.failure_timeout);
+        if lane == Lane::Foreground {
+            return socket.set_tcp_user_timeout(Some(timeout));
+        }
+        socket.set_tcp_notsent_lowat(BULK_UNSENT_BYTES)?;
+        socket.set_tcp_user_timeout(Some(2 * timeout))
+    }
+}
+
+/// An authenticated connection on which no frame has been sent.
+pub(crate) struct Established {
+    pub socket: TcpStream,
+    pub tls: rustls::Connection,
+    pub peer: NodeId,
+    pub peer_name: String,
+    pub hello: Hello,
+    /// `None` for an inbound connection.
+    pub dialed_address: Option<String>,
+}
+
+pub(crate) fn identify_peer(tls: &rustls::CommonState) -> Result<(NodeId, Identity), HandshakeError> {
+    let identity = Identity::from_peer(tls).ok_or(HandshakeError::NotANode)?;
+    Ok((identity.get_node_id().ok_or(HandshakeError::NotANode)?, identity))
+}
+
+/// The dialer sends its hello first. The magic number and the version keep their offsets in all versions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Hello {
+    pub lane: Lane,
+    pub incarnation: u64,
+}
+
+impl Hello {
+    pub async fn write_to(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let fields: [&[u8]; 4] = [
+            &MAGIC.to_be_bytes(),
+            &PROTOCOL_VERSION.to_be_bytes(),
+            &[self.lane as u8],
+            &self.incarnation.to_be_bytes(),
+        ];
+        stream.write_all(&fields.concat()).await?;
+        stream.flush().await
+    }
+
+    pub async fn read_from(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HandshakeError> {
+        let magic = stream.read_u32().await?;
+        if magic != MAGIC {
+            return Err(HandshakeError::WrongMagic { magic });
+        }
+        let peer_version = stream.read_u32().await?;
+        if peer_version != PROTOCOL_VERSION {
+            return Err(HandshakeError::VersionMismatch { peer_version });
+        }
+        let lane_index = stream.read_u8().await?;
+        let lane = *LANES.get(usize::from(lane_index)).ok_or(HandshakeError::UnknownLane { lane_index })?;
+        Ok(Self { lane, incarnation: stream.read_u64().await? })
+    }
+}

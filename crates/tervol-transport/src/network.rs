@@ -1,0 +1,369 @@
+//! The message network of one node. All frame I/O runs inside the caller's task; only handshakes are spawned.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tervol_protocol::{Lane, Message, NetworkOutput, Node, NodeId, Timestamp};
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior};
+
+use crate::authorization::is_authorized;
+use crate::frame::Frame;
+use crate::handshake::{Endpoint, Established};
+use crate::link::Link;
+use crate::listener::accept_connections;
+use crate::wakeups::Wakeups;
+use crate::{Credentials, Role};
+
+/// Limit per foreground connection, direction and batch.
+const FOREGROUND_BATCH_BYTES: usize = 512 << 10;
+/// Limit for all bulk connections together, per direction and batch.
+const BULK_BATCH_BYTES: usize = 256 << 10;
+/// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
+const CONTENDED_BULK_BATCH_BYTES: usize = 64 << 10;
+const ACCEPT_QUEUE_CAPACITY: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct NetworkOptions {
+    pub credentials: Credentials,
+    /// `None` for a gateway, which only dials.
+    pub listen_address: Option<SocketAddr>,
+    /// The source of outbound connections. Defaults to the IP of `listen_address`, unless that is a wildcard.
+    pub source_ip: Option<IpAddr>,
+    /// `host:port` of each controller's node listener. Empty on a controller.
+    pub controller_addresses: Vec<String>,
+    pub failure_timeout: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NetworkEvent {
+    Message {
+        source: NodeId,
+        message: Message,
+    },
+    /// The foreground connection to `peer` was reset, refused or timed out.
+    Disconnect {
+        peer: NodeId,
+    },
+}
+
+impl NetworkEvent {
+    pub fn deliver_to(self, node: &mut impl Node, now: Timestamp) {
+        match self {
+            Self::Message { source, message } => node.handle_message(now, source, message),
+            Self::Disconnect { peer } => node.handle_disconnect(now, peer),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("cannot listen on address={address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+}
+
+/// Indexes of the links that can make progress, in round-robin order.
+#[derive(Default)]
+struct Schedule {
+    readers: VecDeque<usize>,
+    writers: VecDeque<usize>,
+}
+
+/// Messages to one peer on one lane arrive in order, but any of them may be lost.
+///
+/// A driver loops over [`Self::receive_events`], [`NetworkEvent::deliver_to`], [`Node::advance`] and
+/// [`Self::send_outputs`]. Connections make progress only while it does.
+pub struct Network {
+    endpoint: Arc<Endpoint>,
+    local_address: Option<SocketAddr>,
+    addresses: FxHashMap<NodeId, Vec<String>>,
+    links: Vec<Link>,
+    link_indexes: FxHashMap<(NodeId, Lane), usize>,
+    foreground: Schedule,
+    bulk: Schedule,
+    wakeups: Arc<Wakeups>,
+    accepted_connections: mpsc::Receiver<Established>,
+    is_accepting: watch::Sender<bool>,
+    /// Aborts the listener task on drop.
+    _listener_task: JoinSet<()>,
+    leader_check: Interval,
+    must_yield: bool,
+    read_buffer: Vec<u8>,
+    received_frames: Vec<Frame>,
+    woken_links: Vec<usize>,
+}
+
+impl Network {
+    /// A controller accepts no connection until [`Self::set_accepting`] is called.
+    pub async fn start(options: NetworkOptions) -> Result<Self, NetworkError> {
+        let NetworkOptions { credentials, listen_address, source_ip, controller_addresses, failure_timeout } = options;
+        let endpoint = Arc::new(Endpoint {
+            acceptor: Arc::new(credentials.build_server_config()).into(),
+            server_connector: Arc::new(credentials.build_client_config(Role::Server)).into(),
+            controller_connector: Arc::new(credentials.build_client_config(Role::Controller)).into(),
+            source_ip: source_ip.or(listen_address.map(|address| address.ip())).filter(|ip| !ip.is_unspecified()),
+            incarnation: rand::random(),
+            failure_timeout,
+        });
+        let is_accepting = watch::Sender::new(credentials.get_identity().role != Role::Controller);
+        let (connection_sender, accepted_connections) = mpsc::channel(ACCEPT_QUEUE_CAPACITY);
+        let mut listener_task = JoinSet::new();
+        let mut local_address = None;
+        if let Some(address) = listen_address {
+            let listener = TcpListener::bind(address).await.map_err(|error| NetworkError::Listen { address, error })?;
+            local_address = listener.local_addr().ok();
+            listener_task.spawn(accept_connections(
+                listener,
+                endpoint.clone(),
+                is_accepting.subscribe(),
+                connection_sender,
+            ));
+        }
+        let mut addresses = FxHashMap::default();
+        if !controller_addresses.is_empty() {
+            addresses.insert(NodeId::Controller, controller_addresses);
+        }
+        let mut leader_check = tokio::time::interval((failure_timeout / 8).max(Duration::from_millis(1)));
+        leader_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            endpoint,
+            local_address,
+            addresses,
+            links: Vec::new(),
+            link_indexes: FxHashMap::default(),
+            foreground: Schedule::default(),
+            bulk: Schedule::default(),
+            wakeups: Arc::default(),
+            accepted_connections,
+            is_accepting,
+            _listener_task: listener_task,
+            leader_check,
+            must_yield: false,
+            read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
+            received_frames: Vec::new(),
+            woken_links: Vec::new(),
+        })
+    }
+
+    pub fn get_local_address(&self) -> Option<SocketAddr> {
+        self.local_address
+    }
+
+    /// A controller passes whether it is the leader. `false` closes all connections.
+    pub fn set_accepting(&mut self, is_accepting: bool) {
+        if *self.is_accepting.borrow() == is_accepting {
+            return;
+        }
+        self.is_accepting.send_replace(is_accepting);
+        for link in self.links.iter_mut().filter(|link| !is_accepting && link.get_connection().is_some()) {
+            link.close(&"this controller is no longer the leader");
+        }
+    }
+
+    /// Sets the `host:port` for later dials to a server.
+    pub fn set_address(&mut self, node_id: NodeId, address: String) {
+        self.addresses.insert(node_id, vec![address]);
+    }
+
+    /// Queues `message`. It is dropped if `destination` has neither a connection on `lane` nor an address.
+    pub fn send(&mut self, destination: NodeId, lane: Lane, message: Message) {
+        let index = self.get_link_index(destination, lane);
+        let link = &mut self.links[index];
+        if link.get_connection().is_none() && !link.is_dialing() {
+            let Some(addresses) = self.addresses.get(&destination) else { return };
+            link.start_dial(&self.endpoint, addresses.clone());
+        }
+        link.enqueue_frame(Frame::Message(message));
+        self.schedule_write(index);
+    }
+
+    /// Performs all outputs of `node`, then flushes.
+    pub fn send_outputs(&mut self, node: &mut impl Node) {
+        while let Some(output) = node.poll_network_output() {
+            match output {
+                NetworkOutput::Send { destination, lane, message } => self.send(destination, lane, message),
+                NetworkOutput::SetAddress { node_id, address } => self.set_address(node_id, address),
+            }
+        }
+        self.flush();
+    }
+
+    /// Writes one batch to each foreground connection now. [`Self::receive_events`] writes everything else.
+    pub fn flush(&mut self) {
+        for _ in 0..self.foreground.writers.len() {
+            let index = self.foreground.writers.pop_front().expect("the loop is bounded by the length");
+            self.write_link(index, FOREGROUND_BATCH_BYTES);
+        }
+    }
+
+    /// Performs I/O until it has appended a batch to `events`. Cancel-safe.
+    pub async fn receive_events(&mut self, events: &mut Vec<NetworkEvent>) {
+        poll_fn(|context| self.poll_events(context, events)).await;
+    }
+
+    pub fn poll_events(&mut self, context: &mut Context, events: &mut Vec<NetworkEvent>) -> Poll<()> {
+        if std::mem::take(&mut self.must_yield) {
+            return yield_to_reactor(context);
+        }
+        let initial_event_count = events.len();
+        while self.leader_check.poll_tick(context).is_ready() {
+            self.check_leader();
+        }
+        while let Poll::Ready(Some(established)) = self.accepted_connections.poll_recv(context) {
+            if *self.is_accepting.borrow() {
+                self.add_connection(established, events);
+            }
+        }
+        self.wakeups.drain_into(context.waker(), &mut self.woken_links);
+        while let Some(index) = self.woken_links.pop() {
+            if let Some(established) = self.links[index].poll_dial() {
+                self.add_connection(established, events);
+            }
+            self.schedule_read(index);
+            self.schedule_write(index);
+        }
+
+        self.flush();
+        for _ in 0..self.foreground.readers.len() {
+            let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
+            self.read_link(index, FOREGROUND_BATCH_BYTES, events);
+        }
+        let is_contended = events.len() > initial_event_count;
+        self.serve_bulk_links(if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES }, events);
+
+        let has_backlog =
+            [&self.foreground, &self.bulk].iter().any(|links| !links.readers.is_empty() || !links.writers.is_empty());
+        if events.len() > initial_event_count {
+            self.must_yield = has_backlog;
+            return Poll::Ready(());
+        }
+        if has_backlog { yield_to_reactor(context) } else { Poll::Pending }
+    }
+
+    fn serve_bulk_links(&mut self, limit_bytes: usize, events: &mut Vec<NetworkEvent>) {
+        let (mut written_bytes, mut read_bytes) = (0, 0);
+        while written_bytes < limit_bytes
+            && let Some(index) = self.bulk.writers.pop_front()
+        {
+            written_bytes += self.write_link(index, limit_bytes);
+        }
+        while read_bytes < limit_bytes
+            && let Some(index) = self.bulk.readers.pop_front()
+        {
+            read_bytes += self.read_link(index, limit_bytes, events);
+        }
+    }
+
+    fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
+        self.links[index].is_write_scheduled = false;
+        self.links[index].write_frames(limit_bytes).inspect(|_| self.schedule_write(index)).unwrap_or(0)
+    }
+
+    fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {
+        let link = &mut self.links[index];
+        link.is_read_scheduled = false;
+        let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_frames);
+        let source = link.peer;
+        if source == NodeId::Controller && read_bytes > 0 {
+            link.last_received_at = std::time::Instant::now();
+            link.cancel_dial();
+        }
+        for frame in self.received_frames.drain(..) {
+            match frame {
+                Frame::Message(message) if is_authorized(source, &message) => {
+                    events.push(NetworkEvent::Message { source, message });
+                }
+                Frame::Message(_) => {
+                    link.close(&"the peer sent a message that its role may not send");
+                    break;
+                }
+                Frame::Ping if source != NodeId::Controller => link.enqueue_frame(Frame::Ping),
+                Frame::Ping => {}
+            }
+        }
+        if link.take_disconnect() {
+            events.push(NetworkEvent::Disconnect { peer: source });
+        }
+        if read_bytes >= limit_bytes {
+            self.schedule_read(index);
+        }
+        self.schedule_write(index);
+        read_bytes
+    }
+
+    fn schedule_read(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        if !std::mem::replace(&mut link.is_read_scheduled, true) {
+            let schedule = if link.lane == Lane::Foreground { &mut self.foreground } else { &mut self.bulk };
+            schedule.readers.push_back(index);
+        }
+    }
+
+    fn schedule_write(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        if link.has_unsent_frames() && !std::mem::replace(&mut link.is_write_scheduled, true) {
+            let schedule = if link.lane == Lane::Foreground { &mut self.foreground } else { &mut self.bulk };
+            schedule.writers.push_back(index);
+        }
+    }
+
+    fn get_link_index(&mut self, peer: NodeId, lane: Lane) -> usize {
+        *self.link_indexes.entry((peer, lane)).or_insert_with(|| {
+            let index = self.links.len();
+            self.links.push(Link::new(peer, lane, self.wakeups.create_waker(index)));
+            index
+        })
+    }
+
+    fn add_connection(&mut self, established: Established, events: &mut Vec<NetworkEvent>) {
+        let peer = established.peer;
+        for lane in [Lane::Foreground, Lane::Log, Lane::Base] {
+            let Some(&index) = self.link_indexes.get(&(peer, lane)) else { continue };
+            let link = &mut self.links[index];
+            if link.get_connection().is_some_and(|old| old.peer_incarnation != established.hello.incarnation) {
+                link.close(&"another process has taken the peer's identity");
+            }
+            // The disconnect must precede the messages of the new connection.
+            if link.take_disconnect() {
+                events.push(NetworkEvent::Disconnect { peer });
+            }
+        }
+        let index = self.get_link_index(peer, established.hello.lane);
+        self.links[index].add_connection(established, &self.endpoint);
+    }
+
+    /// Keeps a connection to the controller leader. A silent leader keeps its connection until another controller
+    /// accepts one, so a false alarm loses no message.
+    fn check_leader(&mut self) {
+        let Some(mut addresses) = self.addresses.get(&NodeId::Controller).cloned() else { return };
+        let index = self.get_link_index(NodeId::Controller, Lane::Foreground);
+        let link = &mut self.links[index];
+        let silence = link.last_received_at.elapsed();
+        if let Some(connection) = link.get_connection() {
+            addresses.retain(|address| Some(address) != connection.dialed_address.as_ref());
+            if silence > self.endpoint.failure_timeout / 4 {
+                link.enqueue_frame(Frame::Ping);
+            }
+        }
+        let is_leader_missing = link.get_connection().is_none() || silence > self.endpoint.failure_timeout / 2;
+        if is_leader_missing && !link.is_dialing() && !addresses.is_empty() {
+            link.start_dial(&self.endpoint, addresses);
+        }
+        self.schedule_write(index);
+    }
+}
+
+/// Resumes after tokio has polled the sockets, so that a backlog cannot hide a new foreground message.
+fn yield_to_reactor(context: &mut Context) -> Poll<()> {
+    let _ = pin!(tokio::task::yield_now()).poll(context);
+    Poll::Pending
+}
