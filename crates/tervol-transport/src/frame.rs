@@ -89,3 +89,68 @@ fn decode_frame(frame: &[u8]) -> Result<Frame, FrameError> {
         (_, remainder) => Err(FrameError::TrailingBytes { trailing_bytes: remainder.len() }),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use tervol_protocol::{GuestRequest, GuestRequestBody, Operation, Payload};
+
+    use super::*;
+
+    fn generate_stream(random: &mut StdRng) -> (Vec<Frame>, Vec<u8>) {
+        let generate_frame = |_| {
+            if random.random_ratio(1, 5) {
+                return Frame::Ping;
+            }
+            let data: Vec<u8> = (0..1 << random.random_range(0..14)).map(|_| random.random()).collect();
+            let operation = Operation::Write { offset: random.random(), payload: Payload::new(data.into()) };
+            let body = GuestRequestBody::Operation { sequence: random.random(), operation };
+            let request = GuestRequest { volume_id: Default::default(), stream_id: Default::default(), body };
+            Frame::Message(Message::GuestRequest(request))
+        };
+        let frames: Vec<_> = (0..6).map(generate_frame).collect();
+        let mut stream = Vec::new();
+        frames.iter().for_each(|frame| frame.encode(&mut stream));
+        (frames, stream)
+    }
+
+    fn decode_chunks(stream: &[u8], chunk_bytes: usize) -> (Vec<Frame>, Result<(), String>) {
+        let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+        let result = stream.chunks(chunk_bytes).try_for_each(|chunk| decoder.decode(chunk, &mut frames));
+        (frames, result.map_err(|error| error.to_string()))
+    }
+
+    #[test]
+    fn decode_frames_at_any_chunk_size() {
+        for seed in 0..300 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let (expected, stream) = generate_stream(random);
+            assert_eq!(expected.iter().map(|frame| HEADER_BYTES + frame.compute_length()).sum::<usize>(), stream.len());
+            let chunk_bytes = random.random_range(1..=1 << (seed % 15));
+            assert_eq!(decode_chunks(&stream, chunk_bytes), (expected, Ok(())), "seed={seed}");
+        }
+    }
+
+    #[test]
+    fn decode_corrupt_streams_independently_of_chunk_size() {
+        let mut error_count = 0;
+        for seed in 0..5000 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let (_, mut stream) = generate_stream(random);
+            for _ in 0..random.random_range(1..6) {
+                let index = random.random_range(0..stream.len().min(64));
+                stream[index] = if random.random() { random.random() } else { random.random_range(0..8) };
+            }
+            let expected = decode_chunks(&stream, stream.len());
+            assert_eq!(decode_chunks(&stream, random.random_range(1..100)), expected, "seed={seed}");
+            error_count += usize::from(expected.1.is_err());
+        }
+        assert!(error_count > 1000, "error_count={error_count}");
+    }
+
+    #[test]
+    fn refuse_oversized_frame_at_its_header() {
+        let (_, result) = decode_chunks(&(MAX_FRAME_BYTES as u32 + 1).to_le_bytes(), 1);
+        assert_eq!(result.unwrap_err(), "frame_bytes=16777217 exceeds the limit of 16777216");
+    }
+}

@@ -121,3 +121,20 @@ impl Hello {
         Ok(Self { lane, incarnation: stream.read_u64().await? })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn name_both_versions_on_mismatch() {
+        let expected = Hello { lane: Lane::Base, incarnation: 7 };
+        let mut encoded = Vec::new();
+        expected.write_to(&mut encoded).await.unwrap();
+        assert_eq!(Hello::read_from(&mut &encoded[..]).await.unwrap(), expected);
+        encoded[7] = 99;
+        let message = Hello::read_from(&mut &encoded[..8]).await.unwrap_err().to_string();
+        assert!(message.contains("peer_version=99"), "{message}");
+        assert!(message.contains(&format!("local_version={PROTOCOL_VERSION}")), "{message}");
+    }
+}
