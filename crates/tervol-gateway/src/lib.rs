@@ -1,6 +1,6 @@
 //! The gateway: attaches volumes, sends guest requests to their primaries and hides failovers from the guest.
 //!
-//! [`GatewayCore`] is sans-I/O and deterministic. The `runtime` module connects it to NBD clients and the network.
+//! [`GatewayCore`] is sans-I/O and deterministic. The [`runtime`] module connects it to NBD clients and the network.
 
 mod attachment;
 mod counters;
@@ -9,6 +9,7 @@ mod guest;
 mod part;
 mod range_order;
 mod request_queue;
+pub mod runtime;
 mod timeouts;
 
 pub use counters::Counters;

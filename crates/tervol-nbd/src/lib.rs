@@ -1,3 +1,17 @@
-//! Tervol nbd.
+//! An NBD server for any [`Backend`], and a small blocking client.
+//!
+//! The handshake, the request parser and the reply encoder are sans-I/O; `connection` drives them over a socket.
 
+mod backend;
 pub mod client;
+mod connection;
+mod handshake;
+mod listener;
+mod reply;
+mod request;
+mod wire;
+
+pub use backend::*;
+pub use connection::{ConnectionError, serve_connection};
+pub use listener::{ListenError, Listener};
+pub use wire::{MAX_PAYLOAD_BYTES, ProtocolError};

@@ -1,0 +1,65 @@
+//! Runs a [`GatewayCore`] between an NBD socket and the cluster network.
+//!
+//! One task per NBD connection submits requests to the core, and the driver task does the core's network I/O and
+//! timers. On a `current_thread` runtime, a wake-up between them is a push onto the run queue.
+
+mod backend;
+mod driver;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tervol_nbd::{ListenError, Listener};
+use tervol_transport::Network;
+use tokio::sync::watch;
+use tokio::task::{JoinError, JoinSet};
+
+use self::backend::VolumeBackend;
+use self::driver::{SharedCore, drive_core};
+use crate::{Counters, GatewayCore, GatewayOptions};
+
+#[derive(Clone, Debug)]
+pub struct RuntimeConfig {
+    pub options: GatewayOptions,
+    /// The NBD socket. Export names are volume names.
+    pub socket_path: PathBuf,
+    /// Whether a connection fences another gateway that holds its volume, instead of being refused.
+    pub is_attach_forced: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RuntimeError {
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error("the gateway's driver task failed: {0}")]
+    Driver(#[from] JoinError),
+}
+
+/// Serves NBD until `shutdown` completes. Then closes all connections, and waits up to two failure timeouts for
+/// requests to drain and volumes to detach. `counters` is kept current without notifying its receivers.
+pub async fn run(
+    config: RuntimeConfig,
+    network: Network,
+    counters: watch::Sender<Counters>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), RuntimeError> {
+    let listener = Listener::bind(&config.socket_path).await?;
+    tracing::info!(socket_path = ?config.socket_path, "serving NBD");
+    let drain_timeout = config.options.failure_timeout * 2;
+    let shared = Arc::new(SharedCore::new(GatewayCore::new(config.options)));
+    // Waking a spawned task needs no system call, unlike waking the future that the runtime blocks on.
+    let mut driver = JoinSet::new();
+    driver.spawn(drive_core(shared.clone(), network, counters));
+    let backend = VolumeBackend { shared: shared.clone(), is_attach_forced: config.is_attach_forced };
+    tokio::select! {
+        () = shutdown => {}
+        never = listener.serve_connections(Arc::new(backend)) => match never {},
+        Some(result) = driver.join_next() => result?,
+    }
+    shared.update_state(|state| state.is_stopping = true);
+    match tokio::time::timeout(drain_timeout, driver.join_next()).await {
+        Ok(result) => _ = result.transpose()?,
+        Err(_) => tracing::warn!(?drain_timeout, "stopping while volumes may still be attached"),
+    }
+    Ok(())
+}

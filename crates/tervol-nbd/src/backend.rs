@@ -1,0 +1,104 @@
+//! What the server needs from the storage behind it.
+
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+
+pub trait Backend: Send + Sync + 'static {
+    type Export: Export;
+
+    fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, ExportError>> + Send;
+
+    /// Returns the export's size in bytes, without opening it.
+    fn describe_export(&self, name: &str) -> impl Future<Output = Result<u64, ExportError>> + Send;
+
+    fn open_export(&self, name: &str) -> impl Future<Output = Result<Self::Export, ExportError>> + Send;
+}
+
+/// One connection's handle on an export. It is dropped when the connection ends, possibly with commands in flight.
+///
+/// A completed write must be durable and visible on all connections. That satisfies FUA and multi-conn.
+pub trait Export: Send + 'static {
+    fn get_size_bytes(&self) -> u64;
+
+    /// Starts `command`, whose range is within the export and not empty.
+    fn submit_command(&mut self, tag: usize, command: Command);
+
+    /// Returns each submitted command's result once, in any order. After `Pending`, the next completion wakes the
+    /// task, even if its command is submitted later.
+    fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExportError {
+    #[error("export {name:?} does not exist")]
+    Unknown { name: String },
+    /// The export is in use elsewhere.
+    #[error("{reason}")]
+    Refused { reason: String },
+    /// A later attempt may succeed.
+    #[error("{reason}")]
+    Unavailable { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// The range must then read as zeros, because WRITE_ZEROES without NO_HOLE maps to this command too.
+    Trim {
+        offset: u64,
+        length: u32,
+    },
+    /// The range must then be allocated.
+    WriteZeros {
+        offset: u64,
+        length: u32,
+    },
+    GetAllocation {
+        offset: u64,
+        length: u32,
+    },
+    Flush,
+}
+
+pub type CommandResult = Result<CommandOutput, CommandError>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CommandOutput {
+    Done,
+    /// The concatenation of the segments is the requested range.
+    Data(Vec<Bytes>),
+    /// One or more consecutive extents that cover the requested range or a prefix of it.
+    Allocation(Vec<Extent>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u32,
+    /// False for a hole, which reads as zeros.
+    pub has_data: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommandError {
+    pub code: ErrorCode,
+    /// Sent to clients that negotiated structured replies.
+    pub message: String,
+}
+
+/// The values are the protocol's, whatever the host's `errno` values are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorCode {
+    Io = 5,
+    Invalid = 22,
+    NoSpace = 28,
+    Overflow = 75,
+    NotSupported = 95,
+}

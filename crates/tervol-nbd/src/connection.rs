@@ -1,0 +1,207 @@
+//! Drives one connection through the handshake and the transmission phase.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::handshake::{Handshake, Step};
+use crate::reply::ReplyQueue;
+use crate::request::{Header, Request, RequestParser};
+use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
+use crate::{Backend, Export, ExportError};
+
+/// The time that a client has to read one option's replies and send the next option.
+const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection is not read while this many requests are in flight or have unsent replies.
+const MAX_CONNECTION_REQUESTS: usize = 1024;
+/// Nor while they hold more than this many bytes. The last request admitted can add one more payload.
+const MAX_CONNECTION_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
+/// After this many bytes in one direction, the connection yields to other tasks.
+const BATCH_BYTES: usize = 512 << 10;
+const MAX_WRITE_SLICES: usize = 128;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Protocol(#[from] ProtocolError),
+    #[error(transparent)]
+    Export(#[from] ExportError),
+    #[error("the client sent no complete option within timeout={timeout:?}")]
+    HandshakeTimeout { timeout: Duration },
+}
+
+/// Serves `stream` until the client disconnects. Writes to `stream` must be unbuffered.
+pub async fn serve_connection<S, B>(mut stream: S, backend: &B) -> Result<(), ConnectionError>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    B: Backend,
+{
+    let mut input = BytesMut::new();
+    let Some((export, negotiated)) = negotiate_export(&mut stream, &mut input, backend).await? else { return Ok(()) };
+    let mut transmission = Transmission {
+        stream,
+        export,
+        parser: RequestParser::new(negotiated, input),
+        replies: ReplyQueue::new(negotiated.has_structured_replies),
+        in_flight: Slab::new(),
+        memory_bytes: 0,
+        is_disconnecting: false,
+    };
+    poll_fn(|context| transmission.poll_until_closed(context)).await
+}
+
+/// Returns `None` if the client left without opening an export.
+async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
+    stream: &mut S,
+    input: &mut BytesMut,
+    backend: &B,
+) -> Result<Option<(B::Export, Negotiated)>, ConnectionError> {
+    let mut handshake = Handshake::new();
+    loop {
+        match apply_timeout(exchange_option(stream, input, &mut handshake)).await? {
+            Step::Continue => {}
+            Step::Abort => {
+                // The client need not wait for the acknowledgment.
+                let _ = apply_timeout(send_output(stream, &mut handshake)).await;
+                return Ok(None);
+            }
+            Step::List => handshake.answer_list(backend.list_exports().await),
+            Step::Describe(query) => match backend.describe_export(&query.name).await {
+                Ok(size_bytes) => _ = handshake.answer_export(&query, size_bytes),
+                Err(error) => handshake.refuse_export(&query, &error),
+            },
+            Step::Open(query) => match backend.open_export(&query.name).await {
+                Ok(export) => {
+                    let negotiated = handshake.answer_export(&query, export.get_size_bytes());
+                    apply_timeout(send_output(stream, &mut handshake)).await?;
+                    return Ok(Some((export, negotiated)));
+                }
+                Err(error) if query.has_error_reply() => handshake.refuse_export(&query, &error),
+                Err(error) => return Err(error.into()),
+            },
+        }
+    }
+}
+
+async fn apply_timeout<T>(future: impl Future<Output = Result<T, ConnectionError>>) -> Result<T, ConnectionError> {
+    let timeout = OPTION_TIMEOUT;
+    tokio::time::timeout(timeout, future).await.map_err(|_| ConnectionError::HandshakeTimeout { timeout })?
+}
+
+async fn send_output(stream: &mut (impl AsyncWrite + Unpin), handshake: &mut Handshake) -> Result<(), ConnectionError> {
+    Ok(stream.write_all(&std::mem::take(&mut handshake.output)).await?)
+}
+
+async fn exchange_option<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: &mut S,
+    input: &mut BytesMut,
+    handshake: &mut Handshake,
+) -> Result<Step, ConnectionError> {
+    send_output(stream, handshake).await?;
+    loop {
+        if let Some(step) = handshake.parse_step(input)? {
+            return Ok(step);
+        }
+        input.reserve(4096);
+        if stream.read_buf(input).await? == 0 {
+            return Ok(Step::Abort);
+        }
+    }
+}
+
+struct Transmission<S, E> {
+    stream: S,
+    export: E,
+    parser: RequestParser,
+    replies: ReplyQueue,
+    /// The keys are the commands' tags. Cookies are only echoed, so a client that reuses one harms nothing.
+    in_flight: Slab<Header>,
+    memory_bytes: u64,
+    is_disconnecting: bool,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
+    fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionError>> {
+        while let Poll::Ready((tag, result)) = self.export.poll_completion(context) {
+            let header = self.in_flight.remove(tag);
+            self.replies.push_reply(header, result, header.get_memory_bytes());
+        }
+        // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
+        // executed later, when they could overwrite the writes of its next connection.
+        self.send_replies(context)?;
+        let reply_count = self.replies.get_reply_count();
+        if self.receive_requests(context)?.is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        if self.replies.get_reply_count() > reply_count {
+            context.waker().wake_by_ref();
+        }
+        if self.is_disconnecting && self.get_request_count() == 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn get_request_count(&self) -> usize {
+        self.in_flight.len() + self.replies.get_reply_count()
+    }
+
+    fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let mut batch_bytes = 0;
+        while self.replies.get_reply_count() > 0 {
+            if batch_bytes >= BATCH_BYTES {
+                yield_task(context);
+                break;
+            }
+            let mut slices = [IoSlice::new(&[]); MAX_WRITE_SLICES];
+            let slice_count = self.replies.fill_slices(&mut slices);
+            match Pin::new(&mut self.stream).poll_write_vectored(context, &slices[..slice_count])? {
+                Poll::Pending => break,
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(byte_count) => {
+                    batch_bytes += byte_count;
+                    self.memory_bytes -= self.replies.consume_bytes(byte_count);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ready at the end of the stream. A truncated request is not executed.
+    fn receive_requests(&mut self, context: &mut Context<'_>) -> Result<Poll<()>, ConnectionError> {
+        let mut batch_bytes = 0;
+        while !self.is_disconnecting
+            && self.get_request_count() < MAX_CONNECTION_REQUESTS
+            && self.memory_bytes <= MAX_CONNECTION_BYTES
+        {
+            match self.parser.parse_request()? {
+                Some(Request::Valid(header, command)) => {
+                    self.memory_bytes += header.get_memory_bytes();
+                    self.export.submit_command(self.in_flight.insert(header), command);
+                }
+                Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0),
+                Some(Request::Disconnect) => self.is_disconnecting = true,
+                None if batch_bytes >= BATCH_BYTES => {
+                    yield_task(context);
+                    break;
+                }
+                None => match pin!(self.stream.read_buf(&mut self.parser.get_receive_buffer())).poll(context)? {
+                    Poll::Pending => break,
+                    Poll::Ready(0) => return Ok(Poll::Ready(())),
+                    Poll::Ready(byte_count) => batch_bytes += byte_count,
+                },
+            }
+        }
+        Ok(Poll::Pending)
+    }
+}
+
+/// Reschedules the task after the runtime has polled its sockets, so that a backlog does not delay other connections.
+fn yield_task(context: &mut Context<'_>) {
+    let _ = pin!(tokio::task::yield_now()).poll(context);
+}

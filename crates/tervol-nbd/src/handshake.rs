@@ -1,0 +1,302 @@
+//! Fixed newstyle negotiation, sans-I/O.
+
+use bytes::{Buf, BufMut, BytesMut};
+
+use crate::ExportError;
+use crate::wire::{
+    ALLOCATION_CONTEXT_ID, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message,
+};
+
+const SERVER_MAGIC: u64 = u64::from_be_bytes(*b"NBDMAGIC");
+const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
+const OPTION_REPLY_MAGIC: u64 = 0x3_e889_0455_65a9;
+const OPTION_HEADER_BYTES: usize = 16;
+/// A longer option is discarded as it arrives.
+const MAX_OPTION_BYTES: u32 = 64 << 10;
+
+const FLAG_FIXED_NEWSTYLE: u32 = 1 << 0;
+const FLAG_NO_ZEROES: u32 = 1 << 1;
+
+const OPT_EXPORT_NAME: u32 = 1;
+const OPT_ABORT: u32 = 2;
+const OPT_LIST: u32 = 3;
+const OPT_INFO: u32 = 6;
+const OPT_GO: u32 = 7;
+const OPT_STRUCTURED_REPLY: u32 = 8;
+const OPT_LIST_META_CONTEXT: u32 = 9;
+const OPT_SET_META_CONTEXT: u32 = 10;
+
+const REP_ACK: u32 = 1;
+const REP_SERVER: u32 = 2;
+const REP_INFO: u32 = 3;
+const REP_META_CONTEXT: u32 = 4;
+const REP_ERR_UNSUP: u32 = (1 << 31) + 1;
+const REP_ERR_POLICY: u32 = (1 << 31) + 2;
+const REP_ERR_INVALID: u32 = (1 << 31) + 3;
+const REP_ERR_UNKNOWN: u32 = (1 << 31) + 6;
+const REP_ERR_SHUTDOWN: u32 = (1 << 31) + 7;
+const REP_ERR_TOO_BIG: u32 = (1 << 31) + 9;
+
+const INFO_EXPORT: u16 = 0;
+const INFO_NAME: u16 = 1;
+const INFO_BLOCK_SIZE: u16 = 3;
+
+const FLAG_HAS_FLAGS: u16 = 1 << 0;
+const FLAG_SEND_FLUSH: u16 = 1 << 2;
+const FLAG_SEND_FUA: u16 = 1 << 3;
+const FLAG_SEND_TRIM: u16 = 1 << 5;
+const FLAG_SEND_WRITE_ZEROES: u16 = 1 << 6;
+const FLAG_SEND_DF: u16 = 1 << 7;
+const FLAG_CAN_MULTI_CONN: u16 = 1 << 8;
+const FLAG_SEND_FAST_ZERO: u16 = 1 << 11;
+
+/// Minimum, preferred and maximum.
+const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];
+const ALLOCATION_CONTEXT: &[u8] = b"base:allocation";
+
+/// What the driver must do after one option.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Continue,
+    Abort,
+    /// Call [`Handshake::answer_list`].
+    List,
+    /// Call [`Handshake::answer_export`] without opening the export.
+    Describe(ExportQuery),
+    /// Open the export, then call [`Handshake::answer_export`]. Success ends the handshake.
+    Open(ExportQuery),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct ExportQuery {
+    pub name: String,
+    option: u32,
+    is_name_requested: bool,
+}
+
+impl ExportQuery {
+    /// EXPORT_NAME has no error reply: the server can only close the connection.
+    pub fn has_error_reply(&self) -> bool {
+        self.option != OPT_EXPORT_NAME
+    }
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    ClientFlags,
+    Option,
+    Discard { option: u32, length: u32, remaining_bytes: usize },
+}
+
+pub(crate) struct Handshake {
+    /// The bytes to send next. The driver drains them after every step.
+    pub output: Vec<u8>,
+    state: State,
+    client_flags: u32,
+    has_structured_replies: bool,
+    /// The export for which `base:allocation` is selected.
+    allocation_export: Option<String>,
+}
+
+impl Handshake {
+    pub fn new() -> Self {
+        let mut output = Vec::new();
+        output.put_u64(SERVER_MAGIC);
+        output.put_u64(OPTION_MAGIC);
+        output.put_u16((FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) as u16);
+        let state = State::ClientFlags;
+        Self { output, state, client_flags: 0, has_structured_replies: false, allocation_export: None }
+    }
+
+    /// Consumes at most one option. Returns `None` if `input` is too short.
+    pub fn parse_step(&mut self, input: &mut BytesMut) -> Result<Option<Step>, ProtocolError> {
+        match self.state {
+            State::ClientFlags => {
+                let Ok(client_flags) = input.try_get_u32() else { return Ok(None) };
+                if client_flags & !(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) != 0 {
+                    return Err(ProtocolError::UnknownClientFlags { client_flags });
+                }
+                self.client_flags = client_flags;
+                self.state = State::Option;
+                self.parse_step(input)
+            }
+            State::Option => self.parse_option(input),
+            State::Discard { option, length, remaining_bytes } => {
+                let discarded_bytes = remaining_bytes.min(input.len());
+                input.advance(discarded_bytes);
+                if discarded_bytes < remaining_bytes {
+                    self.state = State::Discard { option, length, remaining_bytes: remaining_bytes - discarded_bytes };
+                    return Ok(None);
+                }
+                self.state = State::Option;
+                let is_known = matches!(option, OPT_ABORT | OPT_LIST | OPT_INFO..=OPT_SET_META_CONTEXT);
+                let message = format!("length={length} exceeds max_option_bytes={MAX_OPTION_BYTES}");
+                Ok(Some(self.refuse_option(option, if is_known { REP_ERR_TOO_BIG } else { REP_ERR_UNSUP }, &message)))
+            }
+        }
+    }
+
+    fn parse_option(&mut self, input: &mut BytesMut) -> Result<Option<Step>, ProtocolError> {
+        let Some(mut header) = input.get(..OPTION_HEADER_BYTES) else { return Ok(None) };
+        let (magic, option, length) = (header.get_u64(), header.get_u32(), header.get_u32());
+        if magic != OPTION_MAGIC {
+            return Err(ProtocolError::InvalidMagic { magic, expected_magic: OPTION_MAGIC });
+        }
+        if option == OPT_EXPORT_NAME && length as usize > MAX_STRING_BYTES {
+            return Err(ProtocolError::InvalidExportName { length });
+        }
+        if option != OPT_EXPORT_NAME && self.client_flags & FLAG_FIXED_NEWSTYLE == 0 {
+            return Err(ProtocolError::FixedNewstyleRequired { option });
+        }
+        if option == OPT_SET_META_CONTEXT {
+            // Even a failed selection replaces the previous one.
+            self.allocation_export = None;
+        }
+        if length > MAX_OPTION_BYTES {
+            input.advance(OPTION_HEADER_BYTES);
+            self.state = State::Discard { option, length, remaining_bytes: length as usize };
+            return self.parse_step(input);
+        }
+        if input.len() < OPTION_HEADER_BYTES + length as usize {
+            return Ok(None);
+        }
+        input.advance(OPTION_HEADER_BYTES);
+        let data = input.split_to(length as usize);
+        let step = match option {
+            OPT_EXPORT_NAME => {
+                let name = String::from_utf8(data.into()).map_err(|_| ProtocolError::InvalidExportName { length })?;
+                Some(Step::Open(ExportQuery { name, option, is_name_requested: false }))
+            }
+            OPT_ABORT => {
+                self.put_reply(option, REP_ACK, &[]);
+                Some(Step::Abort)
+            }
+            OPT_LIST => data.is_empty().then_some(Step::List),
+            OPT_STRUCTURED_REPLY => data.is_empty().then(|| {
+                self.has_structured_replies = true;
+                self.put_reply(option, REP_ACK, &[]);
+                Step::Continue
+            }),
+            OPT_INFO => parse_export_query(option, &data).map(Step::Describe),
+            OPT_GO => parse_export_query(option, &data).map(Step::Open),
+            OPT_SET_META_CONTEXT if !self.has_structured_replies => {
+                Some(self.refuse_option(option, REP_ERR_INVALID, "metadata contexts need structured replies"))
+            }
+            OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => self.handle_context_option(option, &data),
+            _ => Some(self.refuse_option(option, REP_ERR_UNSUP, &format!("option={option} is not supported"))),
+        };
+        Ok(Some(step.unwrap_or_else(|| {
+            self.refuse_option(option, REP_ERR_INVALID, &format!("option={option} with length={length} is malformed"))
+        })))
+    }
+
+    /// Returns `None` if `data` is malformed. All exports have the same context, so the name is not looked up.
+    fn handle_context_option(&mut self, option: u32, mut data: &[u8]) -> Option<Step> {
+        let is_listing = option == OPT_LIST_META_CONTEXT;
+        let name = take_string(&mut data)?;
+        let query_count = data.try_get_u32().ok()?;
+        let mut is_matched = is_listing && query_count == 0;
+        for _ in 0..query_count {
+            let query = take_string(&mut data)?;
+            is_matched |= query.as_bytes() == ALLOCATION_CONTEXT || (is_listing && query == "base:");
+        }
+        if !data.is_empty() {
+            return None;
+        }
+        if is_matched {
+            let context_id = if is_listing { 0 } else { ALLOCATION_CONTEXT_ID };
+            self.put_reply(option, REP_META_CONTEXT, &[&context_id.to_be_bytes(), ALLOCATION_CONTEXT]);
+            if !is_listing {
+                self.allocation_export = Some(name.to_owned());
+            }
+        }
+        self.put_reply(option, REP_ACK, &[]);
+        Some(Step::Continue)
+    }
+
+    pub fn answer_list(&mut self, result: Result<Vec<String>, ExportError>) {
+        match result {
+            Ok(names) => {
+                for name in names {
+                    self.put_reply(OPT_LIST, REP_SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
+                }
+                self.put_reply(OPT_LIST, REP_ACK, &[]);
+            }
+            Err(error) => self.put_export_error(OPT_LIST, &error),
+        }
+    }
+
+    /// Returns what applies if the export was opened.
+    pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64) -> Negotiated {
+        let flags = FLAG_HAS_FLAGS
+            | FLAG_SEND_FLUSH
+            | FLAG_SEND_FUA
+            | FLAG_SEND_TRIM
+            | FLAG_SEND_WRITE_ZEROES
+            | FLAG_SEND_FAST_ZERO
+            | FLAG_CAN_MULTI_CONN
+            | if self.has_structured_replies { FLAG_SEND_DF } else { 0 };
+        let option = query.option;
+        if option == OPT_EXPORT_NAME {
+            self.output.put_u64(size_bytes);
+            self.output.put_u16(flags);
+            self.output.put_bytes(0, if self.client_flags & FLAG_NO_ZEROES == 0 { 124 } else { 0 });
+        } else {
+            let block_sizes = BLOCK_SIZES.map(u32::to_be_bytes);
+            let export_info: [&[u8]; 3] = [&INFO_EXPORT.to_be_bytes(), &size_bytes.to_be_bytes(), &flags.to_be_bytes()];
+            self.put_reply(option, REP_INFO, &export_info);
+            self.put_reply(option, REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), block_sizes.as_flattened()]);
+            if query.is_name_requested {
+                self.put_reply(option, REP_INFO, &[&INFO_NAME.to_be_bytes(), query.name.as_bytes()]);
+            }
+            self.put_reply(option, REP_ACK, &[]);
+        }
+        Negotiated {
+            size_bytes,
+            has_structured_replies: self.has_structured_replies,
+            has_allocation_context: self.allocation_export.as_ref() == Some(&query.name),
+        }
+    }
+
+    /// `query` must have an error reply.
+    pub fn refuse_export(&mut self, query: &ExportQuery, error: &ExportError) {
+        self.put_export_error(query.option, error);
+    }
+
+    fn put_export_error(&mut self, option: u32, error: &ExportError) {
+        let reply_type = match error {
+            ExportError::Unknown { .. } => REP_ERR_UNKNOWN,
+            ExportError::Refused { .. } => REP_ERR_POLICY,
+            // The only error that the protocol defines as temporary.
+            ExportError::Unavailable { .. } => REP_ERR_SHUTDOWN,
+        };
+        self.refuse_option(option, reply_type, &error.to_string());
+    }
+
+    fn refuse_option(&mut self, option: u32, reply_type: u32, message: &str) -> Step {
+        self.put_reply(option, reply_type, &[truncate_message(message)]);
+        Step::Continue
+    }
+
+    fn put_reply(&mut self, option: u32, reply_type: u32, fields: &[&[u8]]) {
+        let data = fields.concat();
+        self.output.put_u64(OPTION_REPLY_MAGIC);
+        self.output.put_u32(option);
+        self.output.put_u32(reply_type);
+        self.output.put_u32(data.len() as u32);
+        self.output.extend(data);
+    }
+}
+
+fn take_string<'a>(data: &mut &'a [u8]) -> Option<&'a str> {
+    let length = data.try_get_u32().ok()? as usize;
+    let bytes = data.split_off(..length).filter(|bytes| bytes.len() <= MAX_STRING_BYTES)?;
+    str::from_utf8(bytes).ok()
+}
+
+fn parse_export_query(option: u32, mut data: &[u8]) -> Option<ExportQuery> {
+    let name = take_string(&mut data)?.to_owned();
+    let request_count = usize::from(data.try_get_u16().ok()?);
+    let is_name_requested = data.chunks(2).any(|request| request == INFO_NAME.to_be_bytes());
+    (data.len() == request_count * 2).then_some(ExportQuery { name, option, is_name_requested })
+}

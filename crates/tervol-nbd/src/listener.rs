@@ -1,0 +1,111 @@
+//! The owner-only Unix socket, and the loop that accepts its connections.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::fs::Mode;
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
+use tokio::task::JoinSet;
+
+use crate::{Backend, ConnectionError, serve_connection};
+
+/// The size of `sun_path`, less its terminator.
+const MAX_SOCKET_PATH_BYTES: usize = 107;
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTIONS: usize = 1024;
+const LISTEN_BACKLOG: u32 = 1024;
+/// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Follows a failed accept, such as for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    #[error("socket_path={path:?} has {length} bytes, but the limit is {MAX_SOCKET_PATH_BYTES}; choose a shorter path")]
+    PathTooLong { path: PathBuf, length: usize },
+    #[error("another process listens on socket_path={path:?}")]
+    InUse { path: PathBuf },
+    #[error("socket_path={path:?} exists and is not a socket")]
+    NotSocket { path: PathBuf },
+    #[error("cannot listen on socket_path={path:?}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+}
+
+/// Removes its socket file when dropped.
+#[derive(Debug)]
+pub struct Listener {
+    socket: UnixListener,
+    path: PathBuf,
+}
+
+impl Listener {
+    /// Creates a socket of mode 0600 at `path`. Replaces a socket on which nobody listens.
+    pub async fn bind(path: &Path) -> Result<Self, ListenError> {
+        let path = path.to_owned();
+        let length = path.as_os_str().len();
+        if length > MAX_SOCKET_PATH_BYTES {
+            return Err(ListenError::PathTooLong { path, length });
+        }
+        let convert_error = |error| ListenError::Io { path: path.clone(), error };
+        if let Ok(metadata) = path.symlink_metadata() {
+            if !metadata.file_type().is_socket() {
+                return Err(ListenError::NotSocket { path });
+            }
+            match UnixStream::connect(&path).await {
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    std::fs::remove_file(&path).map_err(convert_error)?;
+                }
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(convert_error(error)),
+                _ => return Err(ListenError::InUse { path }),
+            }
+        }
+        let socket = create_socket(&path).map_err(convert_error)?;
+        Ok(Self { socket, path })
+    }
+
+    /// Serves each connection in its own task. Dropping the future closes them all.
+    pub async fn serve_connections(self, backend: Arc<impl Backend>) -> Infallible {
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                result = self.socket.accept(), if connections.len() < MAX_CONNECTIONS => match result {
+                    Ok((stream, _)) => _ = connections.spawn(serve_stream(stream, backend.clone())),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an NBD connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                Some(_) = connections.join_next() => {}
+            }
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        // A leftover file is harmless: the next `bind` replaces it.
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+fn create_socket(path: &Path) -> io::Result<UnixListener> {
+    let socket = UnixSocket::new_stream()?;
+    // Linux creates the file with the unbound socket's mode, so the file never has a wider one.
+    rustix::fs::fchmod(&socket, Mode::RUSR | Mode::WUSR)?;
+    socket.bind(path)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn serve_stream(stream: UnixStream, backend: Arc<impl Backend>) {
+    // The default size is only slower.
+    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
+    match serve_connection(stream, &*backend).await {
+        Ok(()) => {}
+        Err(ConnectionError::Io(error)) => tracing::debug!(%error, "NBD connection was lost"),
+        Err(error) => tracing::warn!(%error, "closed an NBD connection"),
+    }
+}

@@ -1,0 +1,145 @@
+//! Encodes replies and queues them for vectored writes, sans-I/O.
+
+use std::collections::VecDeque;
+use std::io::IoSlice;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::request::Header;
+use crate::wire::{ALLOCATION_CONTEXT_ID, truncate_message};
+use crate::{CommandOutput, CommandResult};
+
+const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
+const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
+const FLAG_DONE: u16 = 1 << 0;
+
+const TYPE_OFFSET_DATA: u16 = 1;
+const TYPE_BLOCK_STATUS: u16 = 5;
+const TYPE_ERROR: u16 = (1 << 15) + 1;
+
+const STATE_HOLE: u32 = 1 << 0;
+const STATE_ZERO: u32 = 1 << 1;
+
+/// Spare capacity for headers, so that most replies need no allocation.
+const HEADER_BUFFER_BYTES: usize = 4096;
+
+struct UnsentReply {
+    /// The value of `sent_bytes` once the reply is sent.
+    end_position: u64,
+    memory_bytes: u64,
+}
+
+/// Every reply is a single chunk, so DF always holds. Read data is referenced, not copied.
+#[derive(Default)]
+pub(crate) struct ReplyQueue {
+    is_structured: bool,
+    segments: VecDeque<Bytes>,
+    /// Encoded bytes that follow `segments`.
+    tail: BytesMut,
+    unsent_replies: VecDeque<UnsentReply>,
+    /// Total length of all segments ever queued.
+    queued_bytes: u64,
+    sent_bytes: u64,
+}
+
+impl ReplyQueue {
+    pub fn new(is_structured: bool) -> Self {
+        Self { is_structured, ..Self::default() }
+    }
+
+    pub fn get_reply_count(&self) -> usize {
+        self.unsent_replies.len()
+    }
+
+    /// `consume_bytes` returns `memory_bytes` once the reply is sent.
+    pub fn push_reply(&mut self, header: Header, result: CommandResult, memory_bytes: u64) {
+        if self.tail.capacity() - self.tail.len() < 64 {
+            self.tail.reserve(HEADER_BUFFER_BYTES);
+        }
+        match result {
+            Ok(CommandOutput::Done) => self.put_simple_header(header, 0),
+            Ok(CommandOutput::Data(segments)) => {
+                let length: usize = segments.iter().map(Bytes::len).sum();
+                assert_eq!(length, header.length as usize, "the backend returned data of another length");
+                if self.is_structured {
+                    self.put_chunk_header(header, TYPE_OFFSET_DATA, 8 + length);
+                    self.tail.put_u64(header.offset);
+                } else {
+                    self.put_simple_header(header, 0);
+                }
+                self.push_tail();
+                segments.into_iter().for_each(|segment| self.push_segment(segment));
+            }
+            Ok(CommandOutput::Allocation(extents)) => {
+                let extents = if header.is_one_extent_requested() { &extents[..1] } else { &extents[..] };
+                self.put_chunk_header(header, TYPE_BLOCK_STATUS, 4 + 8 * extents.len());
+                self.tail.put_u32(ALLOCATION_CONTEXT_ID);
+                for extent in extents {
+                    self.tail.put_u32(extent.length);
+                    self.tail.put_u32(if extent.has_data { 0 } else { STATE_HOLE | STATE_ZERO });
+                }
+            }
+            Err(error) if self.is_structured => {
+                let message = truncate_message(&error.message);
+                self.put_chunk_header(header, TYPE_ERROR, 6 + message.len());
+                self.tail.put_u32(error.code as u32);
+                self.tail.put_u16(message.len() as u16);
+                self.tail.put_slice(message);
+            }
+            Err(error) => self.put_simple_header(header, error.code as u32),
+        }
+        let end_position = self.queued_bytes + self.tail.len() as u64;
+        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes });
+    }
+
+    /// Points `slices` at the next bytes to send, and returns how many it filled.
+    pub fn fill_slices<'a>(&'a mut self, slices: &mut [IoSlice<'a>]) -> usize {
+        self.push_tail();
+        for (slice, segment) in slices.iter_mut().zip(&self.segments) {
+            *slice = IoSlice::new(segment);
+        }
+        slices.len().min(self.segments.len())
+    }
+
+    /// Removes sent bytes, and returns the memory of the replies that they completed.
+    pub fn consume_bytes(&mut self, mut byte_count: usize) -> u64 {
+        self.sent_bytes += byte_count as u64;
+        while let Some(segment) = self.segments.pop_front_if(|segment| segment.len() <= byte_count) {
+            byte_count -= segment.len();
+        }
+        if let Some(segment) = self.segments.front_mut() {
+            segment.advance(byte_count);
+        }
+        let mut memory_bytes = 0;
+        while let Some(reply) = self.unsent_replies.pop_front_if(|reply| reply.end_position <= self.sent_bytes) {
+            memory_bytes += reply.memory_bytes;
+        }
+        memory_bytes
+    }
+
+    fn put_simple_header(&mut self, header: Header, error_code: u32) {
+        self.tail.put_u32(SIMPLE_REPLY_MAGIC);
+        self.tail.put_u32(error_code);
+        self.tail.put_u64(header.cookie);
+    }
+
+    fn put_chunk_header(&mut self, header: Header, chunk_type: u16, length: usize) {
+        self.tail.put_u32(STRUCTURED_REPLY_MAGIC);
+        self.tail.put_u16(FLAG_DONE);
+        self.tail.put_u16(chunk_type);
+        self.tail.put_u64(header.cookie);
+        self.tail.put_u32(length as u32);
+    }
+
+    fn push_tail(&mut self) {
+        let segment = self.tail.split().freeze();
+        self.push_segment(segment);
+    }
+
+    fn push_segment(&mut self, segment: Bytes) {
+        if !segment.is_empty() {
+            self.queued_bytes += segment.len() as u64;
+            self.segments.push_back(segment);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Parses and validates the requests of the transmission phase, sans-I/O.
+
+use bytes::{Buf, BufMut, BytesMut};
+
+use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
+use crate::{Command, CommandError, ErrorCode};
+
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const REQUEST_HEADER_BYTES: usize = 28;
+/// The most that one read from the socket adds to the input buffer.
+const INPUT_BUFFER_BYTES: usize = 128 << 10;
+
+const CMD_READ: u16 = 0;
+const CMD_WRITE: u16 = 1;
+const CMD_DISC: u16 = 2;
+const CMD_FLUSH: u16 = 3;
+const CMD_TRIM: u16 = 4;
+const CMD_WRITE_ZEROES: u16 = 6;
+const CMD_BLOCK_STATUS: u16 = 7;
+
+const FLAG_FUA: u16 = 1 << 0;
+const FLAG_NO_HOLE: u16 = 1 << 1;
+const FLAG_DF: u16 = 1 << 2;
+const FLAG_REQ_ONE: u16 = 1 << 3;
+const FLAG_FAST_ZERO: u16 = 1 << 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    flags: u16,
+    command_type: u16,
+    pub cookie: u64,
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Header {
+    pub fn is_one_extent_requested(&self) -> bool {
+        self.flags & FLAG_REQ_ONE != 0
+    }
+
+    /// Returns an upper estimate of the memory that a valid request holds until its reply is sent.
+    pub fn get_memory_bytes(&self) -> u64 {
+        u64::from(match self.command_type {
+            CMD_READ | CMD_WRITE => self.length,
+            CMD_WRITE_ZEROES if self.flags & FLAG_NO_HOLE != 0 => self.length.min(MAX_PAYLOAD_BYTES),
+            // At worst, every 4 KiB is an extent of 16 bytes.
+            CMD_BLOCK_STATUS => self.length / 256,
+            _ => 0,
+        })
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Request {
+    Valid(Header, Command),
+    Invalid(Header, CommandError),
+    Disconnect,
+}
+
+enum State {
+    Header,
+    /// Each payload has its own allocation, so a slow write pins only its own bytes.
+    Payload(Header, BytesMut),
+    /// The payload of an invalid write is skipped, so the next request is still found.
+    Discard {
+        header: Header,
+        error: CommandError,
+        remaining_bytes: usize,
+    },
+}
+
+pub(crate) struct RequestParser {
+    negotiated: Negotiated,
+    input: BytesMut,
+    state: State,
+}
+
+impl RequestParser {
+    /// `input` holds any bytes that followed the handshake.
+    pub fn new(negotiated: Negotiated, input: BytesMut) -> Self {
+        Self { negotiated, input, state: State::Header }
+    }
+
+    /// Returns the destination of the next received bytes. Call it only after `parse_request` returned `None`.
+    pub fn get_receive_buffer(&mut self) -> impl BufMut {
+        match &mut self.state {
+            // A long payload is received in place. For a short remainder, one read of several requests is cheaper.
+            State::Payload(header, data) if header.length as usize - data.len() >= INPUT_BUFFER_BYTES / 2 => {
+                let remaining_bytes = header.length as usize - data.len();
+                data.limit(remaining_bytes)
+            }
+            _ => {
+                let free_bytes = INPUT_BUFFER_BYTES - self.input.len();
+                self.input.reserve(free_bytes);
+                (&mut self.input).limit(free_bytes)
+            }
+        }
+    }
+
+    /// Returns `None` if more input is needed.
+    pub fn parse_request(&mut self) -> Result<Option<Request>, ProtocolError> {
+        loop {
+            match std::mem::replace(&mut self.state, State::Header) {
+                State::Header => {
+                    let Some(header) = self.take_header()? else { return Ok(None) };
+                    self.state = match (header.command_type, self.validate_header(header)) {
+                        (CMD_DISC, _) => return Ok(Some(Request::Disconnect)),
+                        (CMD_WRITE, Ok(())) => State::Payload(header, BytesMut::with_capacity(header.length as usize)),
+                        (CMD_WRITE, Err(error)) => {
+                            State::Discard { header, error, remaining_bytes: header.length as usize }
+                        }
+                        (_, Ok(())) => return Ok(Some(Request::Valid(header, build_command(header)))),
+                        (_, Err(error)) => return Ok(Some(Request::Invalid(header, error))),
+                    };
+                }
+                State::Payload(header, mut data) => {
+                    data.put((&mut self.input).take(header.length as usize - data.len()));
+                    if data.len() == header.length as usize {
+                        let command = Command::Write { offset: header.offset, data: data.freeze() };
+                        return Ok(Some(Request::Valid(header, command)));
+                    }
+                    self.state = State::Payload(header, data);
+                    return Ok(None);
+                }
+                State::Discard { header, error, remaining_bytes } => {
+                    let discarded_bytes = remaining_bytes.min(self.input.len());
+                    self.input.advance(discarded_bytes);
+                    if discarded_bytes == remaining_bytes {
+                        return Ok(Some(Request::Invalid(header, error)));
+                    }
+                    self.state = State::Discard { header, error, remaining_bytes: remaining_bytes - discarded_bytes };
+                    return Ok(None);
+                }
+            }
+        }
+    }
+
+    fn take_header(&mut self) -> Result<Option<Header>, ProtocolError> {
+        let input = &mut self.input;
+        if input.len() < REQUEST_HEADER_BYTES {
+            return Ok(None);
+        }
+        let magic = input.get_u32();
+        if magic != REQUEST_MAGIC {
+            return Err(ProtocolError::InvalidMagic { magic: magic.into(), expected_magic: REQUEST_MAGIC.into() });
+        }
+        Ok(Some(Header {
+            flags: input.get_u16(),
+            command_type: input.get_u16(),
+            cookie: input.get_u64(),
+            offset: input.get_u64(),
+            length: input.get_u32(),
+        }))
+    }
+
+    fn validate_header(&self, header: Header) -> Result<(), CommandError> {
+        let Header { flags, command_type, offset, length, .. } = header;
+        let Negotiated { size_bytes, has_structured_replies, has_allocation_context } = self.negotiated;
+        let refuse = |code, message| Err(CommandError { code, message });
+        // The protocol requires a server to accept FUA on every command.
+        let valid_flags = FLAG_FUA
+            | match command_type {
+                CMD_READ if has_structured_replies => FLAG_DF,
+                CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_DISC => 0,
+                CMD_WRITE_ZEROES => FLAG_NO_HOLE | FLAG_FAST_ZERO,
+                CMD_BLOCK_STATUS if has_allocation_context => FLAG_REQ_ONE,
+                _ => return refuse(ErrorCode::Invalid, format!("command={command_type} is unknown or not negotiated")),
+            };
+        if flags & !valid_flags != 0 {
+            return refuse(ErrorCode::Invalid, format!("flags={flags:#x} are not valid for command={command_type}"));
+        }
+        let has_range = !matches!(command_type, CMD_FLUSH | CMD_DISC);
+        let is_range_valid = if has_range { length > 0 } else { offset == 0 && length == 0 };
+        if !is_range_valid {
+            let message = format!("offset={offset} length={length} is not valid for command={command_type}");
+            return refuse(ErrorCode::Invalid, message);
+        }
+        if matches!(command_type, CMD_READ | CMD_WRITE) && length > MAX_PAYLOAD_BYTES {
+            let code = if flags & FLAG_DF == 0 { ErrorCode::Invalid } else { ErrorCode::Overflow };
+            return refuse(code, format!("length={length} exceeds max_payload_bytes={MAX_PAYLOAD_BYTES}"));
+        }
+        if offset.checked_add(length.into()).is_none_or(|end| end > size_bytes) {
+            let is_write = matches!(command_type, CMD_WRITE | CMD_WRITE_ZEROES);
+            let code = if is_write { ErrorCode::NoSpace } else { ErrorCode::Invalid };
+            return refuse(code, format!("offset={offset} length={length} exceeds size_bytes={size_bytes}"));
+        }
+        if flags & FLAG_FAST_ZERO != 0 && flags & FLAG_NO_HOLE != 0 {
+            return refuse(ErrorCode::NotSupported, "zeroing with NO_HOLE is no faster than a write".to_owned());
+        }
+        Ok(())
+    }
+}
+
+/// `header` is valid and has no payload.
+fn build_command(header: Header) -> Command {
+    let Header { offset, length, .. } = header;
+    match header.command_type {
+        CMD_READ => Command::Read { offset, length },
+        CMD_FLUSH => Command::Flush,
+        CMD_WRITE_ZEROES if header.flags & FLAG_NO_HOLE != 0 => Command::WriteZeros { offset, length },
+        CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim { offset, length },
+        CMD_BLOCK_STATUS => Command::GetAllocation { offset, length },
+        command_type => unreachable!("command={command_type} passed validation"),
+    }
+}

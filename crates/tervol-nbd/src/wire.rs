@@ -1,0 +1,33 @@
+//! Limits, negotiated features and errors shared by both phases of the protocol.
+
+/// Limit on the length of one read or write.
+pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
+/// The protocol's limit on export names and error messages.
+pub(crate) const MAX_STRING_BYTES: usize = 4096;
+/// The ID under which `base:allocation`, the only metadata context, is selected.
+pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
+
+/// The outcome of the handshake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Negotiated {
+    pub size_bytes: u64,
+    pub has_structured_replies: bool,
+    pub has_allocation_context: bool,
+}
+
+/// A violation that has no error reply, so the connection is closed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("client_flags={client_flags:#x} has an unknown bit")]
+    UnknownClientFlags { client_flags: u32 },
+    #[error("magic={magic:#x} does not equal expected_magic={expected_magic:#x}")]
+    InvalidMagic { magic: u64, expected_magic: u64 },
+    #[error("option={option} needs fixed newstyle negotiation, which the client did not request")]
+    FixedNewstyleRequired { option: u32 },
+    #[error("the export name of length={length} is too long or is not UTF-8")]
+    InvalidExportName { length: u32 },
+}
+
+pub(crate) fn truncate_message(message: &str) -> &[u8] {
+    &message.as_bytes()[..message.floor_char_boundary(MAX_STRING_BYTES)]
+}
