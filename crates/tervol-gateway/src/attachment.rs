@@ -3,14 +3,27 @@
 use std::ops::Range;
 
 use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message, NetworkOutput,
-    NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
+    AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, MAX_STREAM_BYTES,
+    MAX_TRANSFER_BYTES, Message, NetworkOutput, NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig,
+    VolumeSummary,
 };
 
 use crate::gateway::Outputs;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, IoError, IoRequest};
+
+/// The streams to one server get equal shares of this many unanswered bytes, so that together they fit the queue of
+/// their connection. Unlike a common pool, a share cannot be held by a stalled volume.
+const MAX_SERVER_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ServerLoad {
+    /// The attached volumes that the server leads.
+    pub volume_count: u64,
+    /// When it last completed an operation.
+    pub last_progress: Timestamp,
+}
 
 #[derive(Clone, Copy)]
 enum StreamState {
@@ -34,6 +47,8 @@ pub(crate) struct AttachedVolume {
     next_tick: Timestamp,
     /// When the primary last showed that it is alive, moved forward by this process's own pauses.
     last_heard: Timestamp,
+    /// When the primary's server last completed an operation of any volume, moved forward likewise.
+    last_server_progress: Timestamp,
     /// Until then, a reset may be the primary's reaction to a pause of this process.
     pause_grace_end: Timestamp,
     is_primary_suspected: bool,
@@ -60,6 +75,7 @@ impl AttachedVolume {
             outage_start: now,
             next_tick: now,
             last_heard: now,
+            last_server_progress: now,
             pause_grace_end: now,
             is_primary_suspected: false,
             is_config_suspected: false,
@@ -78,10 +94,29 @@ impl AttachedVolume {
 
     pub fn get_deadline(&self) -> Timestamp {
         if self.primary.is_some() && !self.is_primary_suspected {
-            self.next_tick.min(self.last_heard + self.timeouts.failure_timeout)
+            self.next_tick.min(self.get_silence_deadline())
         } else {
             self.next_tick
         }
+    }
+
+    /// Volumes share a connection, so on a slow link a ping can wait behind the data of other volumes. Their
+    /// completions therefore extend the timeout, up to a limit.
+    fn get_silence_deadline(&self) -> Timestamp {
+        let last_progress = if self.is_config_suspected { self.last_heard } else { self.last_server_progress };
+        let deadline = self.last_heard.max(last_progress) + self.timeouts.failure_timeout;
+        deadline.min(self.last_heard + self.timeouts.congestion_timeout)
+    }
+
+    pub fn get_primary(&self) -> Option<NodeId> {
+        self.primary
+    }
+
+    /// Applies the state that this volume shares with the others on its primary's server.
+    pub fn update_server_load(&mut self, load: ServerLoad, outputs: &mut Outputs) {
+        self.last_server_progress = self.last_server_progress.max(load.last_progress);
+        self.queue.byte_limit = (MAX_SERVER_BYTES / load.volume_count).clamp(MAX_TRANSFER_BYTES, MAX_STREAM_BYTES);
+        self.send_operations(outputs);
     }
 
     pub fn is_unused(&self) -> bool {
@@ -228,6 +263,7 @@ impl AttachedVolume {
         let delay = now - self.next_tick;
         if delay > self.timeouts.ping_interval / 2 {
             self.last_heard = now.min(self.last_heard + delay);
+            self.last_server_progress = now.min(self.last_server_progress + delay);
             self.pause_grace_end = now + self.timeouts.ping_interval;
             self.next_tick = now;
         }
@@ -235,7 +271,7 @@ impl AttachedVolume {
 
     pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.discount_pause(now);
-        if self.primary.is_some() && now - self.last_heard >= self.timeouts.failure_timeout {
+        if self.primary.is_some() && now >= self.get_silence_deadline() {
             self.suspect_primary(now, outputs);
         }
         if now < self.next_tick {

@@ -9,7 +9,7 @@ use tervol_protocol::{
     GuestReplyBody, Lane, Message, NetworkOutput, Node, NodeId, Revision, Timestamp, VolumeConfig, VolumeId,
 };
 
-use crate::attachment::AttachedVolume;
+use crate::attachment::{AttachedVolume, ServerLoad};
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoOutput, IoRequest, QueryId};
 
@@ -83,6 +83,7 @@ pub struct GatewayCore {
     /// Each attached client's volume, or the error that ended its attachment.
     clients: FxHashMap<ClientId, Result<VolumeId, IoError>>,
     volumes: BTreeMap<VolumeId, AttachedVolume>,
+    server_loads: FxHashMap<NodeId, ServerLoad>,
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
     attaches: BTreeMap<u64, PendingAttach>,
@@ -102,6 +103,7 @@ impl GatewayCore {
             last_id: (options.boot_id.0 << 33) >> 1,
             clients: FxHashMap::default(),
             volumes: BTreeMap::new(),
+            server_loads: FxHashMap::default(),
             queries: BTreeMap::new(),
             attaches: BTreeMap::new(),
             detaches: BTreeMap::new(),
@@ -243,6 +245,9 @@ impl GatewayCore {
     }
 
     fn handle_reply(&mut self, now: Timestamp, source: NodeId, reply: GuestReply) {
+        if let (GuestReplyBody::Completed { .. }, Some(load)) = (&reply.body, self.server_loads.get_mut(&source)) {
+            load.last_progress = now;
+        }
         let volume = self.volumes.get_mut(&reply.volume_id);
         let Some(volume) = volume.filter(|volume| volume.get_generation() == reply.stream_id.generation) else {
             self.outputs.counters.stale_replies += 1;
@@ -333,11 +338,18 @@ impl GatewayCore {
     }
 
     fn advance_volumes(&mut self, now: Timestamp) {
+        self.server_loads.retain(|_, load| std::mem::take(&mut load.volume_count) > 0);
+        for primary in self.volumes.values().filter_map(AttachedVolume::get_primary) {
+            self.server_loads.entry(primary).or_default().volume_count += 1;
+        }
         self.volumes.retain(|&volume_id, volume| {
             if volume.is_unused() {
                 let (generation, revision) = (volume.get_generation(), volume.config.revision);
                 self.detaches.insert(volume_id, PendingDetach { generation, revision, next_send: now });
                 return false;
+            }
+            if let Some(primary) = volume.get_primary() {
+                volume.update_server_load(self.server_loads[&primary], &mut self.outputs);
             }
             volume.advance(now, &mut self.outputs);
             self.deadline = self.deadline.min(volume.get_deadline());

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use tervol_protocol::{MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput};
+use tervol_protocol::{MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput};
 
 use crate::gateway::Outputs;
 use crate::part::{Part, PartOutput, split_request};
@@ -45,6 +45,8 @@ pub(crate) struct RequestQueue {
     /// Part keys by operation sequence.
     in_flight_parts: FxHashMap<u64, usize>,
     in_flight_bytes: u64,
+    /// Limit on `in_flight_bytes`.
+    pub byte_limit: u64,
 }
 
 impl RequestQueue {
@@ -99,7 +101,7 @@ impl RequestQueue {
         let part_key = *self.ready_parts.front()?;
         let part = &self.parts[part_key].part;
         let in_flight_bytes = self.in_flight_bytes + part.get_transfer_bytes();
-        if self.in_flight_parts.len() >= MAX_STREAM_REQUESTS || in_flight_bytes > MAX_STREAM_BYTES {
+        if self.in_flight_parts.len() >= MAX_STREAM_REQUESTS || in_flight_bytes > self.byte_limit {
             return None;
         }
         self.ready_parts.pop_front();

@@ -8,6 +8,8 @@ pub(crate) struct Timeouts {
     pub ping_interval: Duration,
     /// How long a listing or an attach waits for a controller. It covers several leader elections.
     pub control_timeout: Duration,
+    /// How long a primary may be silent about one volume while it completes the operations of others.
+    pub congestion_timeout: Duration,
     min_retry_delay: Duration,
 }
 
@@ -17,6 +19,7 @@ impl Timeouts {
             failure_timeout,
             ping_interval: failure_timeout / 5,
             control_timeout: failure_timeout * 10,
+            congestion_timeout: failure_timeout * 10,
             min_retry_delay: failure_timeout / 100,
         }
     }

@@ -13,5 +13,5 @@ mod wire;
 
 pub use backend::*;
 pub use connection::{ConnectionError, serve_connection};
-pub use listener::{ListenError, Listener};
+pub use listener::{ListenError, Listener, format_export_uri};
 pub use wire::{MAX_PAYLOAD_BYTES, ProtocolError};

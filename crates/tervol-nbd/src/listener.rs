@@ -2,11 +2,13 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::fs::Mode;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::task::JoinSet;
@@ -90,6 +92,13 @@ impl Drop for Listener {
         // A leftover file is harmless: the next `bind` replaces it.
         let _ = std::fs::remove_file(&self.path);
     }
+}
+
+/// Returns the `nbd+unix` URI of an export.
+pub fn format_export_uri(socket_path: &Path, export_name: &str) -> String {
+    const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+    let export_name = percent_encode(export_name.as_bytes(), ESCAPED_BYTES);
+    format!("nbd+unix:///{export_name}?socket={}", percent_encode(socket_path.as_os_str().as_bytes(), ESCAPED_BYTES))
 }
 
 fn create_socket(path: &Path) -> io::Result<UnixListener> {
