@@ -19,9 +19,12 @@
 //! # }
 //! ```
 
+pub mod acceptance;
+pub mod bench;
 pub mod checker;
 pub mod cluster;
 pub mod export;
+pub mod figures;
 pub mod load;
 pub mod network;
 pub mod process;

@@ -1,0 +1,9 @@
+//! The main-job benchmark: guest latency and rebuild time after a server fails under load.
+
+mod analysis;
+pub mod external;
+mod link_limit;
+pub mod main_job;
+mod plot;
+mod timeline;
+mod workload;
