@@ -1,1 +1,17 @@
-//! Tervol replication.
+//! Replication and rebuild as sans-I/O state machines.
+//!
+//! A [`Replica`] is either a follower (backup or learner) or the primary of its volume. Its owner feeds it
+//! messages and completions, then calls [`Replica::advance`]; all effects go through [`ReplicaIo`].
+
+mod context;
+mod counters;
+mod follower;
+mod log;
+mod primary;
+mod rebuild;
+mod repair;
+mod replica;
+
+pub use context::*;
+pub use counters::Counters;
+pub use replica::{Replica, ReplicaSnapshot, StoredReplica};

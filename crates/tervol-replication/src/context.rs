@@ -1,0 +1,170 @@
+//! What a replica needs from its server: effects, limits and state shared between replicas.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tervol_protocol::{
+    AllocationRun, BlockVersions, BootId, ControlRequest, Coverage, Digest, DigestScope, Epoch, Lane, Lsn, Message,
+    NodeId, Payload, Position, RebuildSettings, Record, ReplicaHeader, ServerId, Session, Timestamp, VolumeState,
+};
+
+use crate::Counters;
+use crate::rebuild::pacing::ServerPacer;
+
+/// The effects of one replica. No method blocks.
+pub trait ReplicaIo {
+    fn send_message(&mut self, destination: NodeId, lane: Lane, message: Message);
+
+    /// Each write is later confirmed, in order, by one call of [`crate::Replica::handle_write_completion`].
+    fn write_log(&mut self, write: LogWrite);
+
+    /// Later jobs see the records through `lsn`; earlier jobs do not.
+    fn apply_through(&mut self, lsn: Lsn);
+
+    /// Drops the unapplied log and continues at `base`. Durable after the next [`Job::Checkpoint`].
+    fn reset_replica(&mut self, base: Position, state: VolumeState, coverage: Coverage);
+
+    /// Durable after the next [`Job::Checkpoint`].
+    fn set_coverage(&mut self, coverage: Coverage);
+
+    /// The result returns, with `tag`, through [`crate::Replica::handle_job_result`].
+    fn start_job(&mut self, tag: JobTag, job: Job);
+
+    fn find_allocated_region(&self, first_region: u64) -> Option<u64>;
+
+    fn count_allocated_regions(&self) -> u64;
+}
+
+pub enum LogWrite {
+    Append(Arc<Record>),
+    Truncate { last_lsn: Lsn },
+    Header(ReplicaHeader),
+}
+
+pub enum Job {
+    ReadBlocks(Range<u64>),
+    ReadAllocation(Range<u64>),
+    ReadVersions { blocks: Range<u64>, stamps: RangeInclusive<Lsn> },
+    ComputeDigest(DigestScope),
+    MergeVersions(BlockVersions),
+    Checkpoint,
+}
+
+pub enum JobOutput {
+    Blocks(Payload),
+    Allocation(Vec<AllocationRun>),
+    Versions(BlockVersions),
+    Digest(Digest),
+    Done,
+    /// The job needed a block in this range that fails its checksum.
+    Damaged(Range<u64>),
+}
+
+/// Says why a job was started. A result whose epoch or session has ended is discarded.
+#[derive(Clone, Debug)]
+pub enum JobTag {
+    GuestRead { epoch: Epoch, read_id: u64 },
+    PartialWriteRead { epoch: Epoch, block: u64, read_id: u64 },
+    BaseRead { session: Session, region: u64 },
+    BaseWrite { session: Session, sequence: u64 },
+    PrimaryDigest { epoch: Epoch, lsn: Lsn },
+    FollowerDigest { session: Session, lsn: Lsn },
+    LearnerCheckpoint { session: Session, is_complete: bool },
+    RepairRead { requester: ServerId, blocks: Range<u64>, minimum_lsn: Lsn },
+    RepairWrite,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicationLimits {
+    /// Bound on the log that one volume keeps in memory.
+    pub volume_retention_bytes: u64,
+    /// Bound on the log that all replicas of a server keep in memory.
+    pub server_retention_bytes: u64,
+    /// Bound on a primary's unapplied records, and on what it has in flight to one backup.
+    pub window_bytes: u64,
+    /// A primary admits no write while the server has more than this waiting for the WAL.
+    pub wal_backlog_bytes: u64,
+}
+
+impl Default for ReplicationLimits {
+    fn default() -> Self {
+        Self {
+            volume_retention_bytes: 192 << 20,
+            server_retention_bytes: 512 << 20,
+            window_bytes: 16 << 20,
+            wal_backlog_bytes: 64 << 20,
+        }
+    }
+}
+
+/// State that all replicas of a server share.
+pub struct ServerState {
+    pub now: Timestamp,
+    pub boot_id: BootId,
+    pub failure_timeout: Duration,
+    pub limits: ReplicationLimits,
+    pub settings: RebuildSettings,
+    pub counters: Counters,
+    pub is_disk_full: bool,
+    pub wal_backlog_bytes: u64,
+    /// The end of this process's last pause or disk stall. Silence before it is not the peer's fault.
+    pub responsive_since: Timestamp,
+    /// When each peer last sent any message.
+    pub peer_receive_times: FxHashMap<ServerId, Timestamp>,
+    pub(crate) retained_bytes: u64,
+    pub(crate) pacer: ServerPacer,
+}
+
+impl ServerState {
+    pub fn new(boot_id: BootId, failure_timeout: Duration, limits: ReplicationLimits) -> Self {
+        Self {
+            now: Timestamp::default(),
+            boot_id,
+            failure_timeout,
+            limits,
+            settings: RebuildSettings::default(),
+            counters: Counters::default(),
+            is_disk_full: false,
+            wal_backlog_bytes: 0,
+            responsive_since: Timestamp::default(),
+            peer_receive_times: FxHashMap::default(),
+            retained_bytes: 0,
+            pacer: ServerPacer::default(),
+        }
+    }
+
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.retained_bytes
+    }
+
+    /// The time since `start`, without the part before this process last became responsive.
+    pub(crate) fn get_elapsed(&self, start: Timestamp) -> Duration {
+        self.now - start.max(self.responsive_since)
+    }
+
+    /// A volume's messages may queue behind other volumes' data, so they get longer than the peer as a whole.
+    pub(crate) fn is_peer_silent(&self, peer: ServerId, volume_receive_time: Timestamp) -> bool {
+        let peer_receive_time = self.peer_receive_times.get(&peer).copied().unwrap_or_default();
+        self.get_elapsed(peer_receive_time.max(volume_receive_time)) > self.failure_timeout
+            || self.get_elapsed(volume_receive_time) > 3 * self.failure_timeout
+    }
+
+    /// Returns true once per heartbeat interval. Intervals are aligned, so that volumes share system calls.
+    pub(crate) fn poll_heartbeat(&self, last_interval: &mut Option<u64>) -> bool {
+        let interval = (self.now.0.as_micros() / (self.failure_timeout / 5).as_micros().max(1)) as u64;
+        last_interval.replace(interval) != Some(interval)
+    }
+}
+
+pub struct Context<'a> {
+    pub server: &'a mut ServerState,
+    pub io: &'a mut dyn ReplicaIo,
+}
+
+impl Context<'_> {
+    pub(crate) fn send_to_controller(&mut self, request: ControlRequest) {
+        self.io.send_message(NodeId::Controller, Lane::Foreground, Message::ControlRequest(Box::new(request)));
+    }
+}

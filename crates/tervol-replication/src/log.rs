@@ -1,0 +1,231 @@
+//! The in-memory suffix of a replica's log, and how far it is durable, committed and applied.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{Epoch, Lsn, Position, Record, RecordBody, ReplicaHeader, VolumeState};
+
+use crate::{Context, LogWrite};
+
+struct Entry {
+    record: Arc<Record>,
+    /// Cumulative size of the log through this record.
+    end_offset: u64,
+}
+
+/// Invariant: `floor.lsn <= applied_lsn <= min(commit_lsn, durable_lsn) <= last LSN`.
+#[derive(Default)]
+pub(crate) struct Log {
+    /// The position before the first retained record.
+    floor: Position,
+    floor_offset: u64,
+    entries: VecDeque<Entry>,
+    durable_lsn: Lsn,
+    commit_lsn: Lsn,
+    applied_lsn: Lsn,
+    applied_state: VolumeState,
+    /// The last LSN found at startup. Blocks on disk may be ahead of `applied_lsn` until it reaches this.
+    recovered_lsn: Lsn,
+    /// For each write in flight, the last LSN at the time it was issued.
+    pending_writes: VecDeque<Lsn>,
+    /// How many of `pending_writes` must complete before the last header or truncation is durable.
+    pending_fence_count: usize,
+}
+
+impl Log {
+    pub fn new(applied: Position, applied_state: VolumeState, unapplied: Vec<Arc<Record>>) -> Self {
+        let mut log = Self::default();
+        log.reset(applied, applied_state);
+        unapplied.into_iter().for_each(|record| log.push_entry(record));
+        log.durable_lsn = log.get_last_lsn();
+        log.recovered_lsn = log.durable_lsn;
+        log
+    }
+
+    pub fn reset(&mut self, base: Position, state: VolumeState) {
+        self.entries.clear();
+        self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
+        self.floor = base;
+        self.applied_state = state;
+        (self.durable_lsn, self.commit_lsn, self.applied_lsn) = (base.lsn, base.lsn, base.lsn);
+        self.recovered_lsn = base.lsn;
+    }
+
+    pub fn get_floor_lsn(&self) -> Lsn {
+        self.floor.lsn
+    }
+
+    pub fn get_last_lsn(&self) -> Lsn {
+        Lsn(self.floor.lsn.0 + self.entries.len() as u64)
+    }
+
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.durable_lsn
+    }
+
+    /// The LSN that this replica contributes to a commit.
+    pub fn get_acknowledged_lsn(&self) -> Lsn {
+        if mutation::is_enabled(Mutation::AcknowledgeBeforeFlush) { self.get_last_lsn() } else { self.durable_lsn }
+    }
+
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.commit_lsn
+    }
+
+    pub fn get_applied_lsn(&self) -> Lsn {
+        self.applied_lsn
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.applied_lsn < self.recovered_lsn
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.pending_writes.is_empty()
+    }
+
+    /// Returns whether every header and truncation is durable.
+    pub fn is_fence_durable(&self) -> bool {
+        self.pending_fence_count == 0
+    }
+
+    /// `lsn` must be retained, or be the floor.
+    pub fn get_position(&self, lsn: Lsn) -> Position {
+        if lsn == self.floor.lsn { self.floor } else { self.get_record(lsn).position }
+    }
+
+    pub fn get_record(&self, lsn: Lsn) -> &Arc<Record> {
+        &self.entries[(lsn.0 - self.floor.lsn.0 - 1) as usize].record
+    }
+
+    /// Returns the records after `after` through `through`, which must all be retained.
+    pub fn iter_records(&self, after: Lsn, through: Lsn) -> impl DoubleEndedIterator<Item = &Arc<Record>> {
+        (after.0 + 1..=through.0).map(|lsn| self.get_record(Lsn(lsn)))
+    }
+
+    pub fn iter_unapplied(&self) -> impl DoubleEndedIterator<Item = &Arc<Record>> {
+        self.iter_records(self.applied_lsn, self.get_last_lsn())
+    }
+
+    /// The state after the record at `lsn`, which must not be less than the applied LSN.
+    pub fn compute_state(&self, lsn: Lsn) -> VolumeState {
+        let mut state = self.applied_state;
+        self.iter_records(self.applied_lsn, lsn).for_each(|record| state.apply_record(record));
+        state
+    }
+
+    /// The size of the retained records after `after` through `through`.
+    pub fn count_bytes(&self, after: Lsn, through: Lsn) -> u64 {
+        let get_offset = |lsn: Lsn| match lsn.0.checked_sub(self.floor.lsn.0 + 1) {
+            Some(index) => self.entries[index as usize].end_offset,
+            None => self.floor_offset,
+        };
+        get_offset(through).saturating_sub(get_offset(after))
+    }
+
+    pub fn count_bytes_after(&self, lsn: Lsn) -> u64 {
+        self.count_bytes(lsn, self.get_last_lsn())
+    }
+
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.count_bytes_after(self.floor.lsn)
+    }
+
+    /// The first retained position of each epoch, starting with the floor.
+    pub fn get_history(&self) -> Vec<Position> {
+        let mut history = vec![self.floor];
+        let mut index = 0;
+        while index < self.entries.len() {
+            let epoch = history[history.len() - 1].epoch;
+            index = self.entries.partition_point(|entry| entry.record.position.epoch <= epoch);
+            history.extend(self.entries.get(index).map(|entry| entry.record.position));
+        }
+        history
+    }
+
+    /// Returns the last LSN that this log shares with one that has `history` and ends at `other_last_lsn`.
+    /// Logs that agree on the epoch of an LSN agree on all records through it.
+    pub fn find_common_lsn(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
+        (self.commit_lsn.0..=self.get_last_lsn().min(other_last_lsn).0).rev().map(Lsn).find(|&lsn| {
+            let epoch_start = history.iter().rfind(|position| position.lsn <= lsn);
+            epoch_start.is_some_and(|position| position.epoch == self.get_position(lsn).epoch)
+        })
+    }
+
+    fn push_entry(&mut self, record: Arc<Record>) {
+        assert_eq!(record.position.lsn, self.get_last_lsn().next(), "appended record is not consecutive");
+        let start_offset = self.entries.back().map_or(self.floor_offset, |entry| entry.end_offset);
+        self.entries.push_back(Entry { end_offset: start_offset + record.get_size_bytes(), record });
+    }
+
+    fn start_write(&mut self, context: &mut Context, write: LogWrite) {
+        self.pending_writes.push_back(self.get_last_lsn());
+        if !matches!(write, LogWrite::Append(_)) {
+            self.pending_fence_count = self.pending_writes.len();
+        }
+        context.io.write_log(write);
+    }
+
+    pub fn append(&mut self, context: &mut Context, record: Arc<Record>) {
+        self.push_entry(record.clone());
+        self.start_write(context, LogWrite::Append(record));
+    }
+
+    /// Assigns the next LSN to `body` and appends it.
+    pub fn sequence_record(&mut self, context: &mut Context, epoch: Epoch, body: RecordBody) -> Lsn {
+        let lsn = self.get_last_lsn().next();
+        self.append(context, Arc::new(Record { position: Position { epoch, lsn }, body }));
+        lsn
+    }
+
+    pub fn write_header(&mut self, context: &mut Context, header: &ReplicaHeader) {
+        self.start_write(context, LogWrite::Header(header.clone()));
+    }
+
+    pub fn truncate(&mut self, context: &mut Context, last_lsn: Lsn) {
+        assert!(last_lsn >= self.commit_lsn, "truncation at last_lsn={last_lsn} removes committed records");
+        self.entries.truncate((last_lsn.0 - self.floor.lsn.0) as usize);
+        let limited = self.pending_writes.iter_mut().chain([&mut self.durable_lsn, &mut self.recovered_lsn]);
+        limited.for_each(|lsn| *lsn = last_lsn.min(*lsn));
+        self.start_write(context, LogWrite::Truncate { last_lsn });
+    }
+
+    pub fn handle_write_completion(&mut self) {
+        let lsn = self.pending_writes.pop_front().expect("each completion follows a write");
+        self.durable_lsn = self.durable_lsn.max(lsn);
+        self.pending_fence_count = self.pending_fence_count.saturating_sub(1);
+    }
+
+    pub fn commit_through(&mut self, lsn: Lsn) {
+        self.commit_lsn = self.commit_lsn.max(lsn.min(self.get_last_lsn()));
+    }
+
+    /// Applies the committed, durable records. Stops after a digest record and returns it, so that the caller can
+    /// start the digest at exactly that LSN.
+    pub fn apply_until_digest(&mut self, context: &mut Context) -> Option<Arc<Record>> {
+        let (start_lsn, end_lsn) = (self.applied_lsn, self.commit_lsn.min(self.durable_lsn));
+        let mut digest_record = None;
+        while self.applied_lsn < end_lsn && digest_record.is_none() {
+            self.applied_lsn = self.applied_lsn.next();
+            let record = &self.entries[(self.applied_lsn.0 - self.floor.lsn.0 - 1) as usize].record;
+            self.applied_state.apply_record(record);
+            // While recovering, the disk is ahead of the applied LSN and would give a wrong digest.
+            if matches!(record.body, RecordBody::Digest { .. }) && !self.is_recovering() {
+                digest_record = Some(record.clone());
+            }
+        }
+        if self.applied_lsn > start_lsn {
+            context.io.apply_through(self.applied_lsn);
+        }
+        digest_record
+    }
+
+    /// Frees the applied records through `lsn`.
+    pub fn release_through(&mut self, lsn: Lsn) {
+        while self.floor.lsn < lsn.min(self.applied_lsn) {
+            let entry = self.entries.pop_front().expect("records after the floor are retained");
+            (self.floor, self.floor_offset) = (entry.record.position, entry.end_offset);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Accepts the attached gateway's requests and fences all others.
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{
+    AttachmentGeneration, GatewayId, GuestReplyBody, GuestRequest, GuestRequestBody, Lsn, MAX_RANGE_BYTES,
+    MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, Position, RecordBody, StreamId,
+};
+
+use super::reads::ReadQueue;
+use super::stream::{self, Stream, StreamState};
+use super::writes::{self, WriteQueue};
+use crate::Context;
+use crate::replica::LocalState;
+
+pub(super) struct Frontend {
+    pub stream: Option<Stream>,
+    pub reads: ReadQueue,
+    pub writes: WriteQueue,
+    /// The generation as of the last sequenced record.
+    generation: AttachmentGeneration,
+    /// A stream opens once this record is saved: the epoch's start, or a later attachment.
+    attachment_lsn: Lsn,
+    epoch_start_lsn: Lsn,
+}
+
+impl Frontend {
+    pub fn new(local: &LocalState, epoch_start_lsn: Lsn) -> Self {
+        Self {
+            stream: None,
+            reads: ReadQueue::default(),
+            writes: WriteQueue::default(),
+            generation: local.log.compute_state(epoch_start_lsn).attachment_generation,
+            attachment_lsn: epoch_start_lsn,
+            epoch_start_lsn,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        gateway_id: GatewayId,
+        request: GuestRequest,
+    ) {
+        let GuestRequest { volume_id, stream_id, body } = request;
+        let is_fencing = !mutation::is_enabled(Mutation::SkipAttachmentFencing);
+        if stream_id.generation < self.generation && is_fencing {
+            context.server.counters.fenced_guest_requests += 1;
+            return stream::send_reply(context, gateway_id, volume_id, stream_id, GuestReplyBody::Fenced);
+        }
+        if let GuestRequestBody::Open { last_saved } = body
+            && self
+                .stream
+                .as_ref()
+                .is_none_or(|stream| if is_fencing { stream_id > stream.id } else { stream_id != stream.id })
+        {
+            return self.open_stream(local, context, gateway_id, stream_id, last_saved);
+        }
+        let Some(stream) = self.stream.as_mut().filter(|stream| stream.id == stream_id) else {
+            return stream::send_reply(context, gateway_id, volume_id, stream_id, GuestReplyBody::StreamClosed);
+        };
+        let pending_count = (stream.request_count - stream.reply_count) as usize;
+        let reply = match (stream.state, body) {
+            (StreamState::Opening, _) => GuestReplyBody::Waiting,
+            (StreamState::Open, GuestRequestBody::Open { .. }) => GuestReplyBody::Opened,
+            (StreamState::Open, GuestRequestBody::Ping { request_count }) if request_count <= stream.request_count => {
+                GuestReplyBody::Pong { reply_count: stream.reply_count }
+            }
+            (StreamState::Open, GuestRequestBody::Operation { sequence, .. }) if sequence <= stream.request_count => {
+                return;
+            }
+            (StreamState::Open, GuestRequestBody::Operation { sequence, operation })
+                if sequence == stream.request_count + 1 && pending_count < MAX_STREAM_REQUESTS =>
+            {
+                stream.request_count = sequence;
+                match (validate_operation(&operation, local.config.size_bytes), operation) {
+                    (Err(error), _) => stream.complete_operation(context, sequence, Err(error)),
+                    (_, Operation::Read { offset, length }) => {
+                        self.reads.push(local, context, sequence, offset, length, false)
+                    }
+                    (_, Operation::GetAllocation { offset, length }) => {
+                        self.reads.push(local, context, sequence, offset, length, true)
+                    }
+                    (_, Operation::Write { offset, payload }) => {
+                        self.writes.push_write(local, context, sequence, offset, payload)
+                    }
+                    (_, Operation::Trim { offset, length }) => {
+                        self.writes.push_trim(local, context, sequence, offset, length)
+                    }
+                }
+                return;
+            }
+            _ => {
+                stream.state = StreamState::Closed;
+                GuestReplyBody::StreamClosed
+            }
+        };
+        stream.send(context, reply);
+    }
+
+    fn open_stream(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        gateway_id: GatewayId,
+        id: StreamId,
+        last_saved: Position,
+    ) {
+        if last_saved.epoch < id.epoch && last_saved.lsn >= self.epoch_start_lsn {
+            // This replica was elected without a saved write, so its disk was rolled back.
+            context.server.counters.rollbacks_detected += 1;
+            return local.mark_suspect(context);
+        }
+        if id.generation > self.generation {
+            self.generation = id.generation;
+            self.attachment_lsn =
+                local.log.sequence_record(context, id.epoch, RecordBody::Attach { generation: id.generation });
+        }
+        // No request of an earlier stream gets an LSN from here on.
+        self.reads.clear();
+        self.writes.clear();
+        self.stream = Some(Stream::new(local.header.volume_id, gateway_id, id));
+    }
+
+    /// Answers everything that `saved_lsn` and `confirmed_probe_sequence` allow.
+    pub fn send_replies(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        saved_lsn: Lsn,
+        confirmed_probe_sequence: u64,
+    ) {
+        let Some(stream) = &mut self.stream else { return };
+        if stream.state == StreamState::Opening && saved_lsn >= self.attachment_lsn {
+            stream.state = StreamState::Open;
+            stream.send(context, GuestReplyBody::Opened);
+        }
+        self.writes.send_replies(context, stream, saved_lsn);
+        self.reads.advance(local, context, stream, saved_lsn, confirmed_probe_sequence);
+    }
+}
+
+fn validate_operation(operation: &Operation, size_bytes: u64) -> Result<(), OperationError> {
+    let (offset, length, max_length) = match *operation {
+        Operation::Read { offset, length } => (offset, length, MAX_TRANSFER_BYTES),
+        Operation::Write { offset, ref payload } => (offset, payload.data.len() as u64, MAX_TRANSFER_BYTES),
+        Operation::Trim { offset, length } | Operation::GetAllocation { offset, length } => {
+            (offset, length, MAX_RANGE_BYTES)
+        }
+    };
+    let is_in_range =
+        (1..=max_length).contains(&length) && offset.checked_add(length).is_some_and(|end| end <= size_bytes);
+    match operation {
+        _ if !is_in_range => Err(OperationError::InvalidRange { offset, length }),
+        Operation::Trim { .. }
+            if !writes::is_aligned(offset, length) && writes::get_touched_blocks(offset, length).count() > 1 =>
+        {
+            Err(OperationError::InvalidRange { offset, length })
+        }
+        Operation::Write { payload, .. } if !payload.is_valid() => Err(OperationError::ChecksumMismatch),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,271 @@
+//! The primary's view of one follower: what it was sent, what it holds, and whether it is alive.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tervol_protocol::{
+    Acknowledgment, Append, Fenced, Lane, Lsn, Message, NodeId, PrimaryMessage, Record, RecordBody, ReplicaId,
+    ReplicaLocation, ServerId, Session, Timestamp, VolumeId,
+};
+
+use crate::log::Log;
+use crate::{Context, ServerState};
+
+/// An append grows past this by at most one record. Small appends keep acknowledgments, and so pacing, smooth.
+const APPEND_BYTES: u64 = 128 << 10;
+/// Limit on the credit that a follower's acknowledgments give the guest.
+const MAX_CREDIT_BYTES: i64 = 256 << 10;
+
+pub(crate) struct Endpoint {
+    pub volume_id: VolumeId,
+    pub replica_id: ReplicaId,
+    pub server_id: ServerId,
+    pub session: Session,
+}
+
+impl Endpoint {
+    pub fn send(&self, context: &mut Context, lane: Lane, body: PrimaryMessage) {
+        let fenced = Fenced { volume_id: self.volume_id, replica_id: self.replica_id, session: self.session, body };
+        context.io.send_message(NodeId::Server(self.server_id), lane, Message::Primary(fenced));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LinkState {
+    /// The log is retained for the follower, but its position is not confirmed.
+    Starting,
+    Streaming,
+    /// No log is retained for the follower.
+    Detached,
+}
+
+struct SentAppend {
+    last_lsn: Lsn,
+    byte_count: u64,
+    send_time: Timestamp,
+}
+
+/// What every append tells all followers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Announcement {
+    pub released_lsn: Lsn,
+    pub probe_sequence: u64,
+    pub is_heartbeat: bool,
+}
+
+pub(crate) struct Link {
+    pub endpoint: Endpoint,
+    pub state: LinkState,
+    pub lane: Lane,
+    pub sent_lsn: Lsn,
+    pub acknowledged_lsn: Lsn,
+    /// Size on the wire of the acknowledged appends.
+    pub acknowledged_bytes: u64,
+    pub confirmed_probe_sequence: u64,
+    pub is_disk_full: bool,
+    pub announcement: Announcement,
+    /// The lag beyond which the guest may write only what `credit_bytes` allows.
+    pub lag_target_bytes: u64,
+    credit_bytes: i64,
+    sent_appends: VecDeque<SentAppend>,
+    in_flight_bytes: u64,
+    sent_commit_lsn: Lsn,
+    sent_probe_sequence: u64,
+    round: u64,
+    receive_time: Timestamp,
+    /// When the follower last acknowledged a record or had none in flight.
+    progress_time: Timestamp,
+}
+
+impl Link {
+    pub fn new(
+        volume_id: VolumeId,
+        location: &ReplicaLocation,
+        session: Session,
+        lane: Lane,
+        log: &Log,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            endpoint: Endpoint { volume_id, replica_id: location.replica_id, server_id: location.server_id, session },
+            state: LinkState::Starting,
+            lane,
+            sent_lsn: log.get_floor_lsn(),
+            acknowledged_lsn: log.get_floor_lsn(),
+            acknowledged_bytes: 0,
+            confirmed_probe_sequence: 0,
+            is_disk_full: false,
+            announcement: Announcement::default(),
+            lag_target_bytes: u64::MAX,
+            credit_bytes: 0,
+            sent_appends: VecDeque::new(),
+            in_flight_bytes: 0,
+            sent_commit_lsn: Lsn(0),
+            sent_probe_sequence: 0,
+            round: 0,
+            receive_time: now,
+            progress_time: now,
+        }
+    }
+
+    /// Continues after `lsn`, which the log must retain.
+    pub fn restart(&mut self, server: &ServerState, state: LinkState, lsn: Lsn) {
+        (self.state, self.acknowledged_lsn) = (state, lsn);
+        (self.receive_time, self.progress_time) = (server.now, server.now);
+        self.rewind(lsn);
+    }
+
+    fn rewind(&mut self, lsn: Lsn) {
+        self.round += 1;
+        self.sent_lsn = lsn;
+        self.sent_appends.clear();
+        (self.in_flight_bytes, self.sent_probe_sequence) = (0, 0);
+    }
+
+    pub fn detach(&mut self) {
+        self.state = LinkState::Detached;
+        self.rewind(self.acknowledged_lsn);
+    }
+
+    pub fn record_receipt(&mut self, now: Timestamp) {
+        self.receive_time = now;
+    }
+
+    pub fn is_silent(&self, server: &ServerState) -> bool {
+        server.is_peer_silent(self.endpoint.server_id, self.receive_time)
+    }
+
+    /// Returns whether the follower is silent, or answers without making anything durable.
+    pub fn has_failed(&self, server: &ServerState) -> bool {
+        self.state == LinkState::Detached
+            || self.is_silent(server)
+            || server.get_elapsed(self.progress_time) > 10 * server.failure_timeout
+    }
+
+    /// Returns whether an append has been in flight for much longer than a round trip should take.
+    pub fn is_congested(&self, server: &ServerState) -> bool {
+        self.sent_appends.front().is_some_and(|append| server.now - append.send_time > server.failure_timeout / 20)
+    }
+
+    pub fn get_lag_bytes(&self, log: &Log) -> u64 {
+        log.count_bytes(self.acknowledged_lsn, log.get_commit_lsn())
+    }
+
+    /// Returns whether the follower lags but progresses. A stalled follower never slows the guest.
+    fn is_lagging(&self, log: &Log, server: &ServerState) -> bool {
+        let stall_duration = server.failure_timeout / if self.lane == Lane::Log { 3 } else { 16 };
+        self.state == LinkState::Streaming
+            && self.get_lag_bytes(log) > self.lag_target_bytes
+            && server.now - self.progress_time < stall_duration
+    }
+
+    pub fn is_pacing_guest(&self, log: &Log, server: &ServerState) -> bool {
+        self.credit_bytes <= 0 && self.is_lagging(log, server)
+    }
+
+    pub fn charge_credit(&mut self, log: &Log, server: &ServerState, byte_count: u64) {
+        if self.is_lagging(log, server) {
+            self.credit_bytes -= byte_count as i64;
+        }
+    }
+
+    pub fn handle_acknowledgment(&mut self, log: &Log, server: &ServerState, acknowledgment: Acknowledgment) {
+        let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
+        self.is_disk_full = acknowledgment.is_disk_full;
+        self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);
+        if self.state != LinkState::Streaming {
+            // A learner's position is set by its session. A backup acknowledges only a log that it has matched.
+            if self.lane == Lane::Foreground && durable_lsn >= log.get_floor_lsn().max(self.acknowledged_lsn) {
+                self.restart(server, LinkState::Streaming, durable_lsn);
+            }
+            return;
+        }
+        if durable_lsn <= self.acknowledged_lsn {
+            return;
+        }
+        // The guest gets less than the follower acknowledged, so the lag falls back to its target.
+        let (lag, target) = (self.get_lag_bytes(log) as f64, self.lag_target_bytes as f64);
+        let share = (2.0 * target / (target + lag)).clamp(0.5, 1.0);
+        let earned_bytes = (log.count_bytes(self.acknowledged_lsn, durable_lsn) as f64 * share) as i64;
+        self.credit_bytes = (self.credit_bytes + earned_bytes).min(MAX_CREDIT_BYTES.max(earned_bytes));
+        (self.acknowledged_lsn, self.progress_time) = (durable_lsn, server.now);
+        self.sent_lsn = self.sent_lsn.max(durable_lsn);
+        while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
+            self.in_flight_bytes -= append.byte_count;
+            self.acknowledged_bytes += append.byte_count;
+        }
+    }
+
+    pub fn handle_gap(&mut self, context: &mut Context, round: u64, last_lsn: Lsn) {
+        if self.state == LinkState::Streaming && round == self.round {
+            context.server.counters.log_retransmissions += 1;
+            self.rewind(last_lsn.clamp(self.acknowledged_lsn, self.sent_lsn));
+        }
+    }
+
+    /// Sends the records through `sendable_lsn` that fit the window, or else an empty append if one is needed.
+    pub fn send_records(
+        &mut self,
+        log: &Log,
+        context: &mut Context,
+        sendable_lsn: Lsn,
+        mut reduce_record: impl FnMut(&Arc<Record>) -> Arc<Record>,
+    ) {
+        if self.state != LinkState::Streaming {
+            return;
+        }
+        let now = context.server.now;
+        if self.sent_appends.is_empty() {
+            self.progress_time = now;
+        }
+        let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
+        while self.sent_lsn < sendable_lsn && self.in_flight_bytes < window_bytes {
+            let (mut records, mut byte_count) = (Vec::new(), 0);
+            for record in log.iter_records(self.sent_lsn, sendable_lsn) {
+                let record = reduce_record(record);
+                context.server.counters.omitted_records += u64::from(record.body == RecordBody::Omitted);
+                byte_count += record.get_size_bytes();
+                records.push(record);
+                if byte_count >= APPEND_BYTES {
+                    break;
+                }
+            }
+            self.send_append(log, context, records);
+            self.in_flight_bytes += byte_count;
+            self.sent_appends.push_back(SentAppend { last_lsn: self.sent_lsn, byte_count, send_time: now });
+        }
+        // Backups can apply later, so the commit LSN normally waits for the next append. A digest cannot wait.
+        let commit_lsn = log.get_commit_lsn().min(self.sent_lsn);
+        let mut unannounced = log.iter_records(self.sent_commit_lsn.max(log.get_floor_lsn()), commit_lsn);
+        let is_digest_committed = unannounced.any(|record| matches!(record.body, RecordBody::Digest { .. }));
+        if self.announcement.is_heartbeat
+            || self.announcement.probe_sequence > self.sent_probe_sequence
+            || is_digest_committed
+        {
+            self.send_append(log, context, Vec::new());
+        }
+    }
+
+    /// The log after this LSN is retained for the follower.
+    pub fn get_required_lsn(&self) -> Option<Lsn> {
+        (self.state != LinkState::Detached).then_some(self.acknowledged_lsn)
+    }
+
+    fn send_append(&mut self, log: &Log, context: &mut Context, records: Vec<Arc<Record>>) {
+        let previous_lsn = self.sent_lsn;
+        self.sent_lsn = Lsn(previous_lsn.0 + records.len() as u64);
+        self.sent_commit_lsn = log.get_commit_lsn().min(self.sent_lsn);
+        self.sent_probe_sequence = self.announcement.probe_sequence;
+        let append = Append {
+            previous_lsn,
+            records,
+            commit_lsn: log.get_commit_lsn(),
+            released_lsn: self.announcement.released_lsn,
+            acknowledged_lsn: self.acknowledged_lsn,
+            round: self.round,
+            probe_sequence: self.sent_probe_sequence,
+            is_reply_requested: std::mem::take(&mut self.announcement.is_heartbeat),
+        };
+        self.endpoint.send(context, self.lane, PrimaryMessage::Append(append));
+    }
+}

@@ -1,0 +1,156 @@
+//! Quorums, and the rule by which the primary changes the in-sync set.
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{
+    ConfigVersion, ControlRequest, Lsn, MembershipProposal, Proof, ReplicaId, Timestamp, VolumeConfig,
+};
+
+use super::Peer;
+use super::link::{Link, LinkState};
+use crate::replica::LocalState;
+use crate::{Context, ServerState};
+
+struct Change {
+    members: Vec<ReplicaId>,
+    proof: Option<Proof>,
+    config_version: ConfigVersion,
+    /// Two of `members` must hold the log through this LSN before the change is proposed.
+    required_lsn: Lsn,
+    start_time: Timestamp,
+    /// From here on the controller may accept the change at any time, so only a newer config ends it.
+    is_proposed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Membership {
+    members: Vec<ReplicaId>,
+    change: Option<Change>,
+}
+
+/// Returns the greatest value that two of `members` have reached, or the value of a sole member.
+fn compute_set_quorum(members: &[ReplicaId], get_value: impl Fn(ReplicaId) -> u64) -> u64 {
+    let (highest, second_highest) = members
+        .iter()
+        .map(|&id| get_value(id))
+        .fold((0, 0), |(first, second), value| (value.max(first), value.min(first).max(second)));
+    if members.len() == 1 { highest } else { second_highest }
+}
+
+/// Returns `own_value` for the primary, and 0 for a replica without a vote.
+fn get_vote(
+    local: &LocalState,
+    peers: &[Peer],
+    id: ReplicaId,
+    own_value: u64,
+    get_value: &impl Fn(&Link) -> u64,
+) -> u64 {
+    match peers.iter().find(|peer| peer.link.endpoint.replica_id == id) {
+        _ if id == local.replica_id => own_value,
+        Some(peer) if peer.has_vote => get_value(&peer.link),
+        _ => 0,
+    }
+}
+
+impl Membership {
+    pub fn apply_config(&mut self, config: &VolumeConfig) {
+        self.members = config.members.iter().map(|member| member.location.replica_id).collect();
+        self.change.take_if(|change| config.config_version > change.config_version);
+    }
+
+    /// Returns whether the controller may yet make `replica_id` a member.
+    pub fn is_joining(&self, replica_id: ReplicaId) -> bool {
+        self.change.as_ref().and_then(|change| change.proof).is_some_and(|proof| proof.replica_id == replica_id)
+    }
+
+    /// Returns whether a quorum has two members, as guest I/O requires.
+    pub fn is_redundant(&self) -> bool {
+        self.members.len() > 1 && self.change.as_ref().is_none_or(|change| change.members.len() > 1)
+    }
+
+    /// Returns the greatest value that a quorum of the current set, and of the next one if any, has reached.
+    pub fn compute_quorum(
+        &self,
+        local: &LocalState,
+        peers: &[Peer],
+        own_value: u64,
+        get_value: impl Fn(&Link) -> u64,
+    ) -> u64 {
+        let get_value = |id| get_vote(local, peers, id, own_value, &get_value);
+        let current = compute_set_quorum(&self.members, get_value);
+        match &self.change {
+            Some(change) if !mutation::is_enabled(Mutation::SkipJointMembership) => {
+                current.min(compute_set_quorum(&change.members, get_value))
+            }
+            _ => current,
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        peers: &[Peer],
+        epoch_start_lsn: Lsn,
+        is_heartbeat: bool,
+    ) {
+        let server = &*context.server;
+        self.change.take_if(|change| !change.is_proposed && server.now - change.start_time > server.failure_timeout);
+        if self.change.is_none() {
+            self.change = self.plan_change(local, server, peers).map(|(members, proof)| Change {
+                members,
+                proof,
+                config_version: local.config.config_version,
+                required_lsn: local.log.get_commit_lsn().max(epoch_start_lsn),
+                start_time: server.now,
+                is_proposed: false,
+            });
+        }
+        let Some(change) = &mut self.change else { return };
+        if !change.is_proposed {
+            let own_lsn = local.log.get_acknowledged_lsn().0;
+            let get_lsn = |id| get_vote(local, peers, id, own_lsn, &|link| link.acknowledged_lsn.0);
+            if compute_set_quorum(&change.members, get_lsn) < change.required_lsn.0 {
+                return;
+            }
+            change.is_proposed = true;
+            let counters = &mut context.server.counters;
+            counters.promotions_proposed += u64::from(change.proof.is_some());
+            counters.evictions_proposed += u64::from(change.proof.is_none());
+            counters.single_member_sets_proposed += u64::from(change.members.len() == 1);
+        } else if !is_heartbeat {
+            return;
+        }
+        context.send_to_controller(ControlRequest::ProposeMembers(MembershipProposal {
+            volume_id: local.header.volume_id,
+            epoch: local.header.sealed_epoch,
+            config_version: change.config_version,
+            members: change.members.clone(),
+            proof: change.proof,
+        }));
+    }
+
+    fn plan_change(
+        &self,
+        local: &LocalState,
+        server: &ServerState,
+        peers: &[Peer],
+    ) -> Option<(Vec<ReplicaId>, Option<Proof>)> {
+        let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
+        let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
+        let has_failed = |peer: &&Peer| !peer.has_vote || peer.link.has_failed(server);
+        if let Some(proof) = iter_rebuilds().find_map(|rebuild| rebuild.get_proof())
+            && iter_backups().all(|peer| !has_failed(&peer))
+        {
+            return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
+        }
+        iter_backups().find(has_failed)?;
+        let mut members: Vec<_> =
+            iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
+        // Losing a sole member needs forced recovery, so the set shrinks that far only when it blocks a rebuild.
+        let is_rebuild_blocked = iter_rebuilds().any(|rebuild| rebuild.is_commit_required())
+            || iter_backups()
+                .any(|peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server));
+        members.push(local.replica_id);
+        (members.len() > 1 || is_rebuild_blocked).then_some((members, None))
+    }
+}

@@ -1,0 +1,359 @@
+//! The primary of one epoch: sequences records, commits them, and drives its followers.
+
+mod admission;
+mod frontend;
+pub(crate) mod link;
+mod membership;
+mod reads;
+pub(crate) mod stream;
+mod verify;
+mod writes;
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{
+    ControlRequest, Digest, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lane, Lsn,
+    PrimaryMessage, RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+};
+
+use self::frontend::Frontend;
+use self::link::{Announcement, Link, LinkState};
+use self::membership::Membership;
+use self::verify::Verification;
+use crate::rebuild::proof::Prover;
+use crate::rebuild::source::{CommitProgress, Rebuild};
+use crate::replica::LocalState;
+use crate::{Context, Job, JobOutput, JobTag, ServerState};
+
+/// A backup, or a learner with a session.
+struct Peer {
+    link: Link,
+    /// False for a member that lost its vote. A learner counts only in a set that it joins with a proof.
+    has_vote: bool,
+    rebuild: Option<Rebuild>,
+}
+
+impl Peer {
+    fn is_healthy_backup(&self, server: &ServerState) -> bool {
+        self.rebuild.is_none() && self.has_vote && !self.link.has_failed(server)
+    }
+}
+
+struct Handover {
+    target: ReplicaId,
+    is_reported: bool,
+}
+
+pub(crate) struct Primary {
+    epoch_start_lsn: Lsn,
+    /// Records through this LSN are committed and durable on two members.
+    saved_lsn: Lsn,
+    peers: Vec<Peer>,
+    membership: Membership,
+    frontend: Frontend,
+    verification: Option<Verification>,
+    handover: Option<Handover>,
+    handover_time: Option<Timestamp>,
+    paced_time: Option<Timestamp>,
+    heartbeat_interval: Option<u64>,
+    /// The retained log as `ServerState::retained_bytes` counts it.
+    accounted_bytes: u64,
+}
+
+impl Primary {
+    pub fn new(local: &mut LocalState, context: &mut Context) -> Self {
+        let epoch = local.header.sealed_epoch;
+        context.server.counters.elections_won += 1;
+        local.led_epoch = Some(epoch);
+        let accounted_bytes = local.log.get_retained_bytes();
+        let epoch_start_lsn = local.log.sequence_record(context, epoch, RecordBody::EpochStart);
+        let backups = local.config.members.iter().filter(|member| member.location.replica_id != local.replica_id);
+        let session = Session { epoch, id: SessionId(0) };
+        let create_link = |location| {
+            Link::new(local.header.volume_id, location, session, Lane::Foreground, &local.log, context.server.now)
+        };
+        let mut primary = Self {
+            epoch_start_lsn,
+            saved_lsn: Lsn(0),
+            peers: backups
+                .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
+                .collect(),
+            membership: Membership::default(),
+            frontend: Frontend::new(local, epoch_start_lsn),
+            verification: None,
+            handover: None,
+            handover_time: None,
+            paced_time: None,
+            heartbeat_interval: None,
+            accounted_bytes,
+        };
+        primary.apply_config(local, context);
+        primary
+    }
+
+    /// Tells the gateway that this primary's epoch has ended.
+    pub fn close(self, context: &mut Context) {
+        if let Some(stream) = self.frontend.stream {
+            stream.send(context, GuestReplyBody::NotPrimary);
+        }
+    }
+
+    fn is_epoch_committed(&self, local: &LocalState) -> bool {
+        local.log.get_commit_lsn() >= self.epoch_start_lsn
+    }
+
+    pub fn apply_config(&mut self, local: &LocalState, context: &mut Context) {
+        let config = &local.config;
+        self.membership.apply_config(config);
+        self.peers.retain_mut(|peer| {
+            let (replica_id, session) = (peer.link.endpoint.replica_id, peer.link.endpoint.session);
+            if let Some(member) = config.find_member(replica_id) {
+                (peer.rebuild, peer.has_vote, peer.link.lane) = (None, member.has_vote, Lane::Foreground);
+                if !member.has_vote {
+                    peer.link.detach();
+                }
+                return true;
+            }
+            config.find_learner(replica_id).is_some_and(|learner| learner.session_id == Some(session.id))
+                || self.membership.is_joining(replica_id)
+        });
+        for learner in &config.learners {
+            let is_linked = self.peers.iter().any(|peer| peer.link.endpoint.replica_id == learner.location.replica_id);
+            if let Some(id) = learner.session_id.filter(|_| !is_linked) {
+                let session = Session { epoch: config.epoch, id };
+                let mut link =
+                    Link::new(config.volume_id, &learner.location, session, Lane::Log, &local.log, context.server.now);
+                let rebuild = Rebuild::new(local, context, learner, &mut link, self.is_epoch_committed(local));
+                self.peers.push(Peer { link, has_vote: true, rebuild: Some(rebuild) });
+            }
+        }
+    }
+
+    pub fn handle_guest_request(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        gateway_id: GatewayId,
+        request: GuestRequest,
+    ) {
+        self.frontend.handle_request(local, context, gateway_id, request);
+    }
+
+    pub fn handle_follower_message(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        source: ServerId,
+        message: Fenced<FollowerMessage>,
+    ) {
+        let is_session_checked = !mutation::is_enabled(Mutation::SkipPrimarySessionCheck);
+        let Some(peer) = self.peers.iter_mut().find(|Peer { link: Link { endpoint, .. }, .. }| {
+            (endpoint.replica_id, endpoint.server_id) == (message.replica_id, source)
+                && (endpoint.session == message.session || !is_session_checked)
+        }) else {
+            context.server.counters.stale_session_messages_at_primary += 1;
+            return;
+        };
+        peer.link.record_receipt(context.server.now);
+        match (message.body, &mut peer.rebuild) {
+            _ if !peer.has_vote => {}
+            (FollowerMessage::Acknowledge(acknowledgment), _) => {
+                peer.link.handle_acknowledgment(&local.log, context.server, acknowledgment)
+            }
+            (FollowerMessage::Gap { round, last_lsn }, _) => peer.link.handle_gap(context, round, last_lsn),
+            (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
+            (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, body),
+            (FollowerMessage::RebuildRequired, None) if peer.link.state == LinkState::Starting => peer.link.detach(),
+            _ => {}
+        }
+    }
+
+    fn iter_provers(&mut self) -> impl Iterator<Item = &mut Prover> {
+        let rebuilds =
+            self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut()).map(|rebuild| &mut rebuild.prover);
+        rebuilds.chain(self.verification.as_mut().map(|verification| &mut verification.prover))
+    }
+
+    fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
+        self.iter_provers().for_each(|prover| prover.record_answer(replica_id, lsn, digest));
+    }
+
+    pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
+        let current_epoch = local.header.sealed_epoch;
+        match tag {
+            JobTag::GuestRead { epoch, read_id } if epoch == current_epoch => {
+                self.frontend.reads.handle_job_result(context.server, read_id, output);
+            }
+            JobTag::PartialWriteRead { epoch, block, read_id } if epoch == current_epoch => {
+                self.frontend.writes.handle_job_result(context.server, block, read_id, output);
+            }
+            JobTag::PrimaryDigest { epoch, lsn } if epoch == current_epoch => {
+                let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
+                self.record_digest(local.replica_id, lsn, digest);
+            }
+            JobTag::BaseRead { session, region } => {
+                let peer = self.peers.iter_mut().find(|peer| peer.link.endpoint.session == session);
+                if let Some(Peer { link, rebuild: Some(rebuild), .. }) = peer {
+                    rebuild.handle_read_result(context, link, region, output);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A backup may be back within the timeout. A learner has lost its session or the messages in flight.
+    pub fn handle_disconnect(&mut self, context: &mut Context, server_id: ServerId) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.link.endpoint.server_id == server_id) {
+            if let Some(rebuild) = peer.rebuild.as_mut().filter(|rebuild| rebuild.get_proof().is_none()) {
+                rebuild.end_session(context, &mut peer.link, SessionEndReason::Interrupted);
+            }
+        }
+    }
+
+    /// Pauses writes for at most one timeout in two, so that a target that never catches up cannot stop the guest.
+    pub fn start_handover(&mut self, context: &Context, target: ReplicaId) {
+        let server = &*context.server;
+        if self.handover_time.is_none_or(|time| server.now - time > 2 * server.failure_timeout) {
+            (self.handover, self.handover_time) = (Some(Handover { target, is_reported: false }), Some(server.now));
+        }
+    }
+
+    pub fn handle_verify_request(&mut self, local: &LocalState, context: &mut Context, verify_id: u64) {
+        match &self.verification {
+            Some(verification) if verification.verify_id == verify_id => verification.send_report(local, context),
+            // One verification runs at a time; the controller repeats its request.
+            Some(verification) if verification.outcome.is_none() => {}
+            _ => self.verification = Some(Verification::new(local, context, verify_id)),
+        }
+    }
+
+    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+        let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
+        self.membership.advance(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
+        self.commit_records(local, context);
+        let confirmed_probe_sequence = match self.membership.is_redundant() {
+            true => self.membership.compute_quorum(local, &self.peers, u64::MAX, |link| link.confirmed_probe_sequence),
+            false => 0,
+        };
+        self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
+        self.advance_handover(local, context, is_heartbeat);
+        let is_write_waiting = self.admit_writes(local, context);
+        let is_rebuild_waiting = self.advance_proofs(local, context);
+        self.send_to_followers(local, context, is_heartbeat);
+        self.release_log(local);
+        self.accounted_bytes = local.log.get_retained_bytes();
+        is_write_waiting
+            || is_rebuild_waiting
+            || self.frontend.reads.has_retries()
+            || self.frontend.writes.has_retries()
+    }
+
+    fn commit_records(&mut self, local: &mut LocalState, context: &mut Context) {
+        let own_lsn = local.log.get_acknowledged_lsn().0;
+        let quorum_lsn =
+            Lsn(self.membership.compute_quorum(local, &self.peers, own_lsn, |link| link.acknowledged_lsn.0));
+        // A record of an earlier epoch can still lose an election until one of this epoch follows it.
+        if quorum_lsn >= self.epoch_start_lsn {
+            local.log.commit_through(quorum_lsn);
+            local.is_confirmed = true;
+            if self.membership.is_redundant() {
+                self.saved_lsn = self.saved_lsn.max(quorum_lsn);
+            }
+        }
+        while let Some(record) = local.log.apply_until_digest(context) {
+            let (epoch, lsn) = (record.position.epoch, record.position.lsn);
+            if let RecordBody::Digest { scope, .. } = &record.body
+                && self.iter_provers().any(|prover| prover.is_waiting_for(lsn))
+            {
+                context.io.start_job(JobTag::PrimaryDigest { epoch, lsn }, Job::ComputeDigest(scope.clone()));
+            }
+        }
+    }
+
+    fn advance_handover(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {
+        let server = &*context.server;
+        self.handover.take_if(|_| self.handover_time.is_some_and(|time| server.now - time > server.failure_timeout));
+        let Some(handover) = &mut self.handover else { return };
+        let is_ready = self.peers.iter().any(|peer| {
+            peer.link.endpoint.replica_id == handover.target
+                && peer.is_healthy_backup(server)
+                && peer.link.acknowledged_lsn == local.log.get_last_lsn()
+        });
+        if is_ready && (!std::mem::replace(&mut handover.is_reported, true) || is_heartbeat) {
+            let (volume_id, epoch) = (local.header.volume_id, local.header.sealed_epoch);
+            context.send_to_controller(ControlRequest::HandoverReady { volume_id, epoch, target: handover.target });
+        }
+    }
+
+    fn can_commit(&self, local: &LocalState, server: &ServerState) -> bool {
+        self.membership.compute_quorum(local, &self.peers, 1, |link| u64::from(!link.has_failed(server))) == 1
+    }
+
+    /// Advances the rebuilds and the verification. Returns true if a base lane waits for the pacer.
+    fn advance_proofs(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+        if let Some(verification) = self.verification.as_mut().filter(|_| self.handover.is_none()) {
+            verification.advance(local, context, &self.peers);
+        }
+        if self.peers.iter().all(|peer| peer.rebuild.is_none()) {
+            return false;
+        }
+        let progress = CommitProgress {
+            is_epoch_committed: self.is_epoch_committed(local),
+            can_commit: self.can_commit(local, context.server),
+            can_sequence: self.handover.is_none(),
+        };
+        let mut is_waiting = false;
+        for peer in &mut self.peers {
+            if let Some(rebuild) = &mut peer.rebuild {
+                is_waiting |= rebuild.advance(local, context, &mut peer.link, progress);
+            }
+        }
+        is_waiting
+    }
+
+    fn send_to_followers(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {
+        let log = &local.log;
+        // Backups keep what any member may lack, in case one of them is elected.
+        let members =
+            self.peers.iter().filter(|peer| peer.rebuild.as_ref().is_none_or(|rebuild| rebuild.get_proof().is_some()));
+        let released_lsn =
+            members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
+        let probe_sequence = self.frontend.reads.take_probe_sequence();
+        let retention_bytes = self.get_retention_bytes(context.server);
+        for Peer { link, rebuild, .. } in &mut self.peers {
+            let is_probed = rebuild.is_none() || self.membership.is_joining(link.endpoint.replica_id);
+            link.announcement =
+                Announcement { released_lsn, probe_sequence: if is_probed { probe_sequence } else { 0 }, is_heartbeat };
+            match rebuild {
+                Some(rebuild) => {
+                    if is_heartbeat {
+                        rebuild.send_phase_request(context, link);
+                    }
+                    rebuild.send_log(local, context, link, retention_bytes);
+                }
+                None if link.state == LinkState::Streaming => {
+                    link.send_records(log, context, log.get_last_lsn(), Clone::clone)
+                }
+                None if is_heartbeat => {
+                    let message = PrimaryMessage::MatchLog { history: log.get_history(), last_lsn: log.get_last_lsn() };
+                    link.endpoint.send(context, Lane::Foreground, message);
+                }
+                None => {}
+            }
+        }
+    }
+
+    pub fn get_report(&self, local: &LocalState, server: &ServerState) -> VolumeReport {
+        let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.failure_timeout);
+        let unreachable = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.is_healthy_backup(server));
+        let get_rebuild_report = |peer: &Peer| peer.rebuild.as_ref()?.get_report(local, &peer.link, is_guest_paced);
+        VolumeReport {
+            volume_id: local.header.volume_id,
+            epoch: local.header.sealed_epoch,
+            is_serving: self.saved_lsn >= self.epoch_start_lsn
+                && self.membership.is_redundant()
+                && self.can_commit(local, server),
+            unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
+            rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The numbering of one gateway stream's requests and replies.
+
+use tervol_protocol::{
+    GatewayId, GuestReply, GuestReplyBody, Lane, Message, NodeId, OperationError, OperationOutput, StreamId, VolumeId,
+};
+
+use crate::Context;
+
+pub(crate) fn send_reply(
+    context: &mut Context,
+    gateway_id: GatewayId,
+    volume_id: VolumeId,
+    stream_id: StreamId,
+    body: GuestReplyBody,
+) {
+    let reply = Message::GuestReply(GuestReply { volume_id, stream_id, body });
+    context.io.send_message(NodeId::Gateway(gateway_id), Lane::Foreground, reply);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StreamState {
+    /// The attachment is not yet saved.
+    Opening,
+    Open,
+    /// A request was lost.
+    Closed,
+}
+
+pub(super) struct Stream {
+    pub id: StreamId,
+    pub state: StreamState,
+    pub request_count: u64,
+    pub reply_count: u64,
+    gateway_id: GatewayId,
+    volume_id: VolumeId,
+}
+
+impl Stream {
+    pub fn new(volume_id: VolumeId, gateway_id: GatewayId, id: StreamId) -> Self {
+        Self { id, state: StreamState::Opening, request_count: 0, reply_count: 0, gateway_id, volume_id }
+    }
+
+    pub fn send(&self, context: &mut Context, body: GuestReplyBody) {
+        send_reply(context, self.gateway_id, self.volume_id, self.id, body);
+    }
+
+    pub fn complete_operation(
+        &mut self,
+        context: &mut Context,
+        sequence: u64,
+        result: Result<OperationOutput, OperationError>,
+    ) {
+        self.reply_count += 1;
+        self.send(context, GuestReplyBody::Completed { reply_sequence: self.reply_count, sequence, result });
+    }
+}

@@ -1,0 +1,282 @@
+//! Guest writes and trims, from arrival to LSN to acknowledgment.
+//!
+//! Records hold whole blocks. A partial write is expanded from the newest sequenced version of its edge blocks,
+//! committed or not, at the instant it gets its LSN.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use tervol_protocol::{
+    BLOCK_BYTES, BLOCK_SIZE, BLOCKS_PER_REGION, Lsn, OperationError, OperationOutput, Payload, Position, Record,
+    RecordBody, get_region_blocks,
+};
+
+use super::reads::DamageRetry;
+use super::stream::Stream;
+use crate::replica::LocalState;
+use crate::{Context, Job, JobOutput, JobTag, ServerState};
+
+static ZERO_BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+pub(super) fn get_touched_blocks(offset: u64, length: u64) -> Range<u64> {
+    offset / BLOCK_BYTES..(offset + length).div_ceil(BLOCK_BYTES)
+}
+
+pub(super) fn is_aligned(offset: u64, length: u64) -> bool {
+    (offset | length).is_multiple_of(BLOCK_BYTES)
+}
+
+enum Change {
+    Write { offset: u64, payload: Payload, is_trim: bool },
+    Trim(Range<u64>),
+}
+
+impl Change {
+    /// Returns the blocks that the change covers in part.
+    fn iter_edge_blocks(&self) -> impl Iterator<Item = u64> + use<> {
+        let offsets = match self {
+            Change::Write { offset, payload, .. } => [*offset, offset + payload.data.len() as u64],
+            Change::Trim(_) => [0, 0],
+        };
+        offsets.into_iter().filter(|offset| !offset.is_multiple_of(BLOCK_BYTES)).map(|offset| offset / BLOCK_BYTES)
+    }
+}
+
+enum EdgeContent {
+    Reading {
+        read_id: u64,
+        retry: Option<DamageRetry>,
+    },
+    Damaged(DamageRetry),
+    Unreadable,
+    /// The newest sequenced version; every new record updates it.
+    Known(Bytes),
+}
+
+struct EdgeBlock {
+    content: EdgeContent,
+    reference_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct WriteQueue {
+    /// Changes whose edge blocks are all settled, with their request sequences.
+    ready: VecDeque<(u64, Change)>,
+    waiting: Vec<(u64, Change)>,
+    sequenced: VecDeque<(u64, Lsn)>,
+    edge_blocks: BTreeMap<u64, EdgeBlock>,
+    read_count: u64,
+}
+
+/// Returns the content that `record` gives `block`, which it must overlap.
+fn get_block_content(record: &Record, block: u64) -> Bytes {
+    match &record.body {
+        RecordBody::Write { first_block, payload } => payload.get_block((block - first_block) as usize),
+        _ => Bytes::from_static(&ZERO_BLOCK),
+    }
+}
+
+impl WriteQueue {
+    pub fn clear(&mut self) {
+        *self = Self { read_count: self.read_count, ..Self::default() };
+    }
+
+    pub fn has_retries(&self) -> bool {
+        !self.waiting.is_empty()
+            && self.edge_blocks.values().any(|edge| matches!(edge.content, EdgeContent::Damaged(_)))
+    }
+
+    pub fn push_write(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        sequence: u64,
+        offset: u64,
+        payload: Payload,
+    ) {
+        self.push_change(local, context, sequence, Change::Write { offset, payload, is_trim: false });
+    }
+
+    pub fn push_trim(&mut self, local: &LocalState, context: &mut Context, sequence: u64, offset: u64, length: u64) {
+        let change = if is_aligned(offset, length) {
+            Change::Trim(get_touched_blocks(offset, length))
+        } else {
+            Change::Write {
+                offset,
+                payload: Payload::new(Bytes::from_static(&ZERO_BLOCK[..length as usize])),
+                is_trim: true,
+            }
+        };
+        self.push_change(local, context, sequence, change);
+    }
+
+    fn push_change(&mut self, local: &LocalState, context: &mut Context, sequence: u64, change: Change) {
+        context.server.counters.guest_writes += 1;
+        if change.iter_edge_blocks().next().is_none() {
+            return self.ready.push_back((sequence, change));
+        }
+        context.server.counters.partial_writes += 1;
+        for block in change.iter_edge_blocks() {
+            let create_edge = || EdgeBlock {
+                content: load_edge_block(local, context, block, &mut self.read_count, None),
+                reference_count: 0,
+            };
+            self.edge_blocks.entry(block).or_insert_with(create_edge).reference_count += 1;
+        }
+        self.waiting.push((sequence, change));
+    }
+
+    pub fn handle_job_result(&mut self, server: &ServerState, block: u64, finished_read_id: u64, output: JobOutput) {
+        // A record sequenced during the read has replaced `Reading`, so the older result is dropped.
+        if let Some(edge) = self.edge_blocks.get_mut(&block)
+            && let EdgeContent::Reading { read_id, retry } = edge.content
+            && read_id == finished_read_id
+        {
+            edge.content = match output {
+                JobOutput::Blocks(payload) => EdgeContent::Known(payload.data),
+                _ => DamageRetry::schedule(retry, server).map_or(EdgeContent::Unreadable, EdgeContent::Damaged),
+            };
+        }
+    }
+
+    /// Retries damaged edge blocks, and readies the changes whose edge blocks are settled.
+    pub fn resolve_edge_blocks(&mut self, local: &LocalState, context: &mut Context) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        for (&block, edge) in &mut self.edge_blocks {
+            if let EdgeContent::Damaged(retry) = edge.content
+                && retry.is_due(context.server.now)
+            {
+                edge.content = load_edge_block(local, context, block, &mut self.read_count, Some(retry));
+            }
+        }
+        let is_settled =
+            |block| matches!(self.edge_blocks[&block].content, EdgeContent::Known(_) | EdgeContent::Unreadable);
+        self.ready.extend(self.waiting.extract_if(.., |(_, change)| change.iter_edge_blocks().all(is_settled)));
+    }
+
+    /// Returns an upper bound on the size of the next record.
+    pub fn get_next_size_bytes(&self) -> Option<u64> {
+        Some(match &self.ready.front()?.1 {
+            Change::Write { offset, payload, .. } => {
+                get_touched_blocks(*offset, payload.data.len() as u64).count() as u64 * BLOCK_BYTES + 64
+            }
+            Change::Trim(blocks) => 16 * ((blocks.end - blocks.start) / BLOCKS_PER_REGION + 2) + 64,
+        })
+    }
+
+    /// Gives the next ready change its LSN, or fails it.
+    pub fn sequence_next(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        stream: &mut Stream,
+        is_disk_full: bool,
+    ) {
+        let Some((sequence, change)) = self.ready.pop_front() else { return };
+        let edge_blocks = change.iter_edge_blocks();
+        let body = match change {
+            Change::Write { is_trim: false, .. } if is_disk_full => Err(OperationError::NoSpace),
+            Change::Write { offset, payload, .. } => self.expand_write(offset, payload),
+            Change::Trim(blocks) => Ok(RecordBody::Trim { blocks: clip_trim(local, context, blocks) }),
+        };
+        for block in edge_blocks {
+            let edge = self.edge_blocks.get_mut(&block).expect("a change references its edge blocks");
+            edge.reference_count -= 1;
+            if edge.reference_count == 0 {
+                self.edge_blocks.remove(&block);
+            }
+        }
+        match body {
+            Ok(body) => {
+                let lsn = local.log.sequence_record(context, stream.id.epoch, body);
+                self.update_edge_blocks(local.log.get_record(lsn));
+                self.sequenced.push_back((sequence, lsn));
+            }
+            Err(error) => stream.complete_operation(context, sequence, Err(error)),
+        }
+    }
+
+    fn expand_write(&self, offset: u64, payload: Payload) -> Result<RecordBody, OperationError> {
+        let (first_block, end_offset) = (offset / BLOCK_BYTES, offset + payload.data.len() as u64);
+        if is_aligned(offset, end_offset) {
+            return Ok(RecordBody::Write { first_block, payload });
+        }
+        let get_edge = |offset: u64| match self.edge_blocks.get(&(offset / BLOCK_BYTES)).map(|edge| &edge.content) {
+            _ if offset.is_multiple_of(BLOCK_BYTES) => Ok((&[][..], &[][..])),
+            Some(EdgeContent::Known(data)) => Ok(data.split_at((offset % BLOCK_BYTES) as usize)),
+            _ => Err(OperationError::Unreadable),
+        };
+        let parts = [get_edge(offset)?.0, &payload.data, get_edge(end_offset)?.1];
+        let mut data = BytesMut::with_capacity(parts.iter().map(|part| part.len()).sum());
+        parts.iter().for_each(|part| data.extend_from_slice(part));
+        Ok(RecordBody::Write { first_block, payload: Payload::new(data.freeze()) })
+    }
+
+    fn update_edge_blocks(&mut self, record: &Record) {
+        let mut update_range = |blocks: Range<u64>| {
+            for (&block, edge) in self.edge_blocks.range_mut(blocks) {
+                edge.content = EdgeContent::Known(get_block_content(record, block));
+            }
+        };
+        match &record.body {
+            RecordBody::Write { first_block, payload } => {
+                update_range(*first_block..first_block + payload.get_block_count())
+            }
+            RecordBody::Trim { blocks } => blocks.iter().cloned().for_each(update_range),
+            _ => {}
+        }
+    }
+
+    pub fn send_replies(&mut self, context: &mut Context, stream: &mut Stream, saved_lsn: Lsn) {
+        while let Some((sequence, lsn)) = self.sequenced.pop_front_if(|write| write.1 <= saved_lsn) {
+            let position = Position { epoch: stream.id.epoch, lsn };
+            stream.complete_operation(context, sequence, Ok(OperationOutput::Saved(position)));
+        }
+    }
+}
+
+fn load_edge_block(
+    local: &LocalState,
+    context: &mut Context,
+    block: u64,
+    read_count: &mut u64,
+    retry: Option<DamageRetry>,
+) -> EdgeContent {
+    let blocks = block..block + 1;
+    if let Some(record) = local.log.iter_unapplied().rfind(|record| record.overlaps_blocks(&blocks)) {
+        return EdgeContent::Known(get_block_content(record, block));
+    }
+    *read_count += 1;
+    let tag = JobTag::PartialWriteRead { epoch: local.header.sealed_epoch, block, read_id: *read_count };
+    context.io.start_job(tag, Job::ReadBlocks(blocks));
+    EdgeContent::Reading { read_id: *read_count, retry }
+}
+
+/// Restricts a trim to the regions that were ever written, so that its cost follows the data.
+fn clip_trim(local: &LocalState, context: &Context, blocks: Range<u64>) -> Vec<Range<u64>> {
+    let get_regions = |blocks: &Range<u64>| blocks.start / BLOCKS_PER_REGION..blocks.end.div_ceil(BLOCKS_PER_REGION);
+    let trimmed_regions = get_regions(&blocks);
+    let first_region = context.io.find_allocated_region(trimmed_regions.start);
+    let mut regions: BTreeSet<u64> =
+        std::iter::successors(first_region, |region| context.io.find_allocated_region(region + 1))
+            .take_while(|region| trimmed_regions.contains(region))
+            .collect();
+    for record in local.log.iter_unapplied() {
+        if let RecordBody::Write { first_block, payload } = &record.body {
+            let written_regions = get_regions(&(*first_block..first_block + payload.get_block_count()));
+            regions.extend(written_regions.filter(|region| trimmed_regions.contains(region)));
+        }
+    }
+    let mut ranges: Vec<Range<u64>> = Vec::new();
+    for region_blocks in regions.into_iter().map(|region| get_region_blocks(region..region + 1)) {
+        let range = region_blocks.start.max(blocks.start)..region_blocks.end.min(blocks.end);
+        match ranges.last_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => ranges.push(range),
+        }
+    }
+    ranges
+}

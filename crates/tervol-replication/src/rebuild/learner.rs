@@ -1,0 +1,154 @@
+//! The learner's side of one rebuild session.
+
+use tervol_protocol::{
+    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, StartRebuild, Timestamp,
+};
+
+use super::{versions, watermarks};
+use crate::follower::Upstream;
+use crate::replica::LocalState;
+use crate::{Context, Counters, Job, JobTag};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Waits until the reset is durable.
+    Resetting,
+    Copying,
+    /// Has reached the barrier record.
+    Proving,
+    /// Waits until its completeness is durable.
+    Completing,
+    Complete,
+}
+
+pub(crate) struct Learner {
+    upstream: Upstream,
+    phase: Phase,
+    checkpoint_count: usize,
+    checkpoint_region: u64,
+    checkpoint_time: Timestamp,
+}
+
+impl Learner {
+    /// Drops the unapplied log and fixes the watermarks. The controller must have admitted this session, so a
+    /// member of the in-sync set is never reset.
+    pub fn start_session(
+        local: &mut LocalState,
+        context: &mut Context,
+        upstream: Upstream,
+        start: StartRebuild,
+    ) -> Option<Self> {
+        let session = upstream.session;
+        let admitted_id = local.config.find_learner(local.replica_id)?.session_id;
+        if admitted_id != Some(session.id) || local.config.epoch != session.epoch {
+            context.server.counters.stale_session_messages_at_follower += 1;
+            return None;
+        }
+        // Every stamp on disk must be at most the base LSN, because the log lane overwrites without a comparison.
+        let highest_stamp = if start.is_base_current { local.log.get_applied_lsn() } else { local.log.get_last_lsn() };
+        if highest_stamp > start.base.lsn {
+            upstream.send(local, context, FollowerMessage::RebuildRequired);
+            return None;
+        }
+        let recopy_regions = start.recopy_regions.unwrap_or_default();
+        let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+        let is_resumed = !local.coverage.is_complete && watermarks.iter().any(|watermark| watermark.lsn.0 > 0);
+        context.server.counters.rebuilds_resumed += u64::from(is_resumed);
+        local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
+        local.log.reset(start.base, start.state);
+        context.io.reset_replica(start.base, start.state, local.coverage.clone());
+        let checkpoint_time = context.server.now;
+        let mut learner =
+            Self { upstream, phase: Phase::Resetting, checkpoint_count: 0, checkpoint_region: 0, checkpoint_time };
+        learner.start_checkpoint(local, context);
+        Some(learner)
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.phase != Phase::Resetting
+    }
+
+    pub fn count_failover(&self, local: &LocalState, counters: &mut Counters) {
+        match self.phase {
+            _ if local.config.find_learner(local.replica_id).is_none() => {}
+            Phase::Resetting | Phase::Copying => counters.failovers_during_copy += 1,
+            Phase::Proving => counters.failovers_during_proof += 1,
+            Phase::Completing | Phase::Complete => counters.failovers_during_promotion += 1,
+        }
+    }
+
+    pub fn handle_digest_start(&mut self, scope: &DigestScope) {
+        if self.phase == Phase::Copying && *scope == DigestScope::Barrier {
+            self.phase = Phase::Proving;
+        }
+    }
+
+    pub fn handle_message(&mut self, local: &mut LocalState, context: &mut Context, message: PrimaryMessage) {
+        match (self.phase, message) {
+            (Phase::Copying, PrimaryMessage::StartRebuild(_)) | (Phase::Complete, PrimaryMessage::CompleteRebuild) => {
+                self.report_phase(local, context);
+            }
+            (Phase::Copying, PrimaryMessage::BaseChunk { sequence, versions }) if versions::is_valid(&versions) => {
+                context.server.counters.base_lane_bytes_received += versions::get_size_bytes(&versions);
+                let tag = JobTag::BaseWrite { session: self.upstream.session, sequence };
+                context.io.start_job(tag, Job::MergeVersions(versions));
+            }
+            (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
+                local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
+                context.io.set_coverage(local.coverage.clone());
+                // An interruption then costs at most 1% of the volume, or ten timeouts of copying.
+                let unsaved_bytes = (local.coverage.verified_region - self.checkpoint_region) * REGION_BYTES;
+                let is_due = unsaved_bytes >= local.config.size_bytes / 100
+                    || context.server.now - self.checkpoint_time > 10 * context.server.failure_timeout;
+                if is_due && self.checkpoint_count == 0 {
+                    self.start_checkpoint(local, context);
+                }
+            }
+            (Phase::Proving, PrimaryMessage::CompleteRebuild) => {
+                self.phase = Phase::Completing;
+                local.log.release_through(local.log.get_applied_lsn());
+                local.coverage = Coverage { session: local.coverage.session, ..Coverage::new_complete() };
+                context.io.set_coverage(local.coverage.clone());
+                if std::mem::take(&mut local.header.is_suspect) {
+                    local.log.write_header(context, &local.header);
+                }
+                self.start_checkpoint(local, context);
+            }
+            _ => {}
+        }
+    }
+
+    fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
+        self.checkpoint_count += 1;
+        (self.checkpoint_region, self.checkpoint_time) = (local.coverage.verified_region, context.server.now);
+        let tag = JobTag::LearnerCheckpoint { session: self.upstream.session, is_complete: local.coverage.is_complete };
+        context.io.start_job(tag, Job::Checkpoint);
+    }
+
+    fn report_phase(&self, local: &LocalState, context: &mut Context) {
+        let message = if self.phase == Phase::Complete {
+            FollowerMessage::RebuildCompleted
+        } else {
+            let (watermarks, is_suspect) = (local.coverage.watermarks.clone(), local.header.is_suspect);
+            FollowerMessage::RebuildStarted { watermarks, is_suspect }
+        };
+        self.upstream.send(local, context, message);
+    }
+
+    pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag) {
+        match tag {
+            // A chunk that could not be merged is caught by the digest of its region.
+            JobTag::BaseWrite { session, sequence } if session == self.upstream.session => {
+                self.upstream.send(local, context, FollowerMessage::BaseChunkWritten { sequence });
+            }
+            JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
+                self.checkpoint_count -= 1;
+                if is_complete || self.phase == Phase::Resetting {
+                    self.phase = if is_complete { Phase::Complete } else { Phase::Copying };
+                    self.report_phase(local, context);
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
+
+mod base_lane;
+pub(crate) mod learner;
+pub(crate) mod log_lane;
+pub(crate) mod pacing;
+pub(crate) mod proof;
+pub(crate) mod source;
+pub(crate) mod versions;
+mod watermarks;

@@ -1,0 +1,298 @@
+//! The primary's side of one rebuild session: start, copy, prove, complete.
+
+use tervol_protocol::{
+    ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof,
+    REGION_BYTES, RebuildPhase, RebuildReport, Session, SessionEndReason, StartRebuild,
+};
+
+use super::base_lane::BaseLane;
+use super::log_lane::Coalescer;
+use super::proof::{Prover, Verdict};
+use crate::primary::link::{Link, LinkState};
+use crate::replica::LocalState;
+use crate::{Context, JobOutput};
+
+/// How far the copy may run ahead of the proof while records commit.
+const MAX_UNVERIFIED_REGIONS: u64 = 256;
+
+enum Phase {
+    /// No base LSN is known to be at least every stamp on the learner until a record of this epoch commits.
+    AwaitingCommit,
+    Starting(StartRebuild),
+    /// Lasts until the barrier matches; the base lane is idle once the copy is done.
+    Copying(Box<BaseLane>),
+    /// The learner makes its completeness durable.
+    Completing(Proof),
+    Proven(Proof),
+    Ended(SessionEndReason),
+}
+
+pub(crate) struct Rebuild {
+    phase: Phase,
+    recopy_regions: Option<std::ops::Range<u64>>,
+    base_lsn: Lsn,
+    pub prover: Prover,
+    coalescer: Coalescer,
+    transferred_bytes: u64,
+    copied_region_count: u64,
+    peak_retained_bytes: u64,
+}
+
+impl Rebuild {
+    pub fn new(
+        local: &LocalState,
+        context: &mut Context,
+        learner: &Learner,
+        link: &mut Link,
+        is_epoch_committed: bool,
+    ) -> Self {
+        context.server.counters.rebuilds_started += 1;
+        let audience = DigestAudience::Learner(link.endpoint.session.id);
+        let mut rebuild = Self {
+            phase: Phase::AwaitingCommit,
+            recopy_regions: learner.recopy_regions.clone(),
+            base_lsn: Lsn(0),
+            prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
+            coalescer: Coalescer::default(),
+            transferred_bytes: 0,
+            copied_region_count: 0,
+            peak_retained_bytes: 0,
+        };
+        link.detach();
+        if is_epoch_committed || !local.log.is_recovering() {
+            rebuild.fix_base(local, context, link, is_epoch_committed);
+        }
+        rebuild
+    }
+
+    fn fix_base(&mut self, local: &LocalState, context: &mut Context, link: &mut Link, is_base_current: bool) {
+        self.base_lsn = local.log.get_commit_lsn();
+        link.restart(context.server, LinkState::Starting, self.base_lsn);
+        self.phase = Phase::Starting(StartRebuild {
+            base: local.log.get_position(self.base_lsn),
+            state: local.log.compute_state(self.base_lsn),
+            is_base_current,
+            recopy_regions: self.recopy_regions.clone(),
+        });
+        self.send_phase_request(context, link);
+    }
+
+    /// Sends the message whose effect the current phase waits for.
+    pub fn send_phase_request(&self, context: &mut Context, link: &Link) {
+        let endpoint = &link.endpoint;
+        match &self.phase {
+            Phase::Starting(start) => {
+                endpoint.send(context, Lane::Foreground, PrimaryMessage::StartRebuild(start.clone()))
+            }
+            Phase::Completing(_) => endpoint.send(context, Lane::Foreground, PrimaryMessage::CompleteRebuild),
+            Phase::Ended(reason) => context.send_to_controller(ControlRequest::SessionEnded {
+                volume_id: endpoint.volume_id,
+                replica_id: endpoint.replica_id,
+                session: endpoint.session,
+                reason: reason.clone(),
+            }),
+            _ => {}
+        }
+    }
+
+    pub fn end_session(&mut self, context: &mut Context, link: &mut Link, reason: SessionEndReason) {
+        if !matches!(self.phase, Phase::Ended(_)) {
+            context.server.counters.rebuilds_interrupted += 1;
+            self.phase = Phase::Ended(reason);
+            self.coalescer = Coalescer::default();
+            link.detach();
+            self.send_phase_request(context, link);
+        }
+    }
+
+    pub fn get_proof(&self) -> Option<Proof> {
+        if let Phase::Proven(proof) = self.phase { Some(proof) } else { None }
+    }
+
+    fn is_copying(&self) -> bool {
+        matches!(&self.phase, Phase::Copying(lane) if lane.get_copied_region() < END_REGION)
+    }
+
+    /// Returns whether the session can make no more progress until records commit.
+    pub fn is_commit_required(&self) -> bool {
+        !matches!(self.phase, Phase::Starting(_) | Phase::Ended(_)) && !self.is_copying()
+    }
+
+    /// The lag beyond which the guest is paced. It is small at the end, so that the learner catches up.
+    pub fn get_lag_target(&self, retention_bytes: u64, window_bytes: u64) -> u64 {
+        if self.is_copying() { retention_bytes / 2 } else { window_bytes.min(retention_bytes / 2) }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, link: &mut Link, message: FollowerMessage) {
+        match (&mut self.phase, message) {
+            (Phase::Starting(_), FollowerMessage::RebuildStarted { watermarks, is_suspect }) => {
+                if !is_suspect {
+                    self.prover.watermarks = watermarks.clone();
+                }
+                self.phase = Phase::Copying(Box::new(BaseLane::new(self.base_lsn, watermarks)));
+                link.restart(context.server, LinkState::Streaming, self.base_lsn);
+            }
+            (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
+                self.phase = Phase::AwaitingCommit;
+                link.detach();
+            }
+            (Phase::Copying(lane), FollowerMessage::BaseChunkWritten { sequence }) => {
+                lane.handle_acknowledgment(context.server, sequence);
+            }
+            (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => self.phase = Phase::Proven(*proof),
+            // Once proven, the learner may already be a backup, which answers a repeated request this way.
+            (Phase::Starting(_) | Phase::Copying(_) | Phase::Completing(_), FollowerMessage::SessionUnknown) => {
+                self.end_session(context, link, SessionEndReason::Interrupted);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_read_result(&mut self, context: &mut Context, link: &mut Link, region: u64, output: JobOutput) {
+        match (&mut self.phase, output) {
+            (Phase::Copying(lane), JobOutput::Versions(versions)) => lane.handle_read_result(region, versions),
+            _ => self.end_session(context, link, SessionEndReason::SourceDamaged),
+        }
+    }
+
+    /// Returns true if the base lane waits for the server's pacer.
+    pub fn advance(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        link: &mut Link,
+        progress: CommitProgress,
+    ) -> bool {
+        match self.phase {
+            Phase::AwaitingCommit if progress.is_epoch_committed => self.fix_base(local, context, link, true),
+            Phase::AwaitingCommit | Phase::Ended(_) => {}
+            _ if link.is_disk_full => self.end_session(context, link, SessionEndReason::LearnerDiskFull),
+            _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::Interrupted),
+            _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
+        }
+        self.handle_verdicts(context, link);
+        let is_waiting = self.advance_copy(local, context, link, progress);
+        self.advance_proof(local, context, link, progress);
+        is_waiting
+    }
+
+    fn advance_copy(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        link: &Link,
+        progress: CommitProgress,
+    ) -> bool {
+        let Phase::Copying(lane) = &mut self.phase else { return false };
+        let total_bytes = self.prover.total_region_count * REGION_BYTES;
+        let mut is_waiting = false;
+        while !is_waiting {
+            // However busy the log lane is, both lanes together carry at most five times the volume.
+            let overdue_bytes = total_bytes / 2 + lane.sent_region_count * REGION_BYTES * 9 / 2;
+            let is_overdue =
+                link.acknowledged_bytes + lane.sent_bytes > overdue_bytes.min(20 * lane.sent_bytes + REGION_BYTES);
+            is_waiting = !context.server.pacer.is_ready(context.server.now);
+            let is_yielding = !is_overdue && link.is_congested(context.server);
+            if is_waiting || is_yielding || !lane.send_chunk(context, &link.endpoint, is_overdue) {
+                break;
+            }
+        }
+        let is_proof_behind = lane.sent_region_count > self.prover.verified_region_count + MAX_UNVERIFIED_REGIONS;
+        if local.log.get_applied_lsn() >= self.base_lsn && !(is_proof_behind && progress.can_commit) {
+            lane.start_reads(context, link.endpoint.session);
+        }
+        (self.transferred_bytes, self.copied_region_count) = (lane.acknowledged_bytes, lane.sent_region_count);
+        is_waiting
+    }
+
+    fn advance_proof(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        link: &mut Link,
+        progress: CommitProgress,
+    ) {
+        let Phase::Copying(lane) = &self.phase else { return };
+        let delivered_lsn = link.acknowledged_lsn.min(local.log.get_applied_lsn());
+        if lane.is_timed_out(context.server) || self.prover.poll_timeout(context.server, delivered_lsn) {
+            return self.end_session(context, link, SessionEndReason::Interrupted);
+        }
+        if progress.can_sequence {
+            // Digests queued behind a long log lane need a deeper pipeline to keep up with the copy.
+            let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
+            let max_pending = if lag_bytes > context.server.limits.window_bytes { 64 } else { 6 };
+            self.prover.sequence_digests(local, context, lane.get_copied_region(), max_pending);
+            if self.prover.is_barrier_due() {
+                self.prover.sequence_barrier(local, context);
+            }
+        }
+    }
+
+    fn handle_verdicts(&mut self, context: &mut Context, link: &mut Link) {
+        while matches!(self.phase, Phase::Copying(_))
+            && let Some(verdict) = self.prover.poll_verdict(context.server.now)
+        {
+            let (replica_id, session): (_, Session) = (link.endpoint.replica_id, link.endpoint.session);
+            match verdict {
+                Verdict::RegionsMatch { end_region } => {
+                    link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
+                }
+                Verdict::BarrierMatches { lsn: target_lsn, digest } => {
+                    self.phase =
+                        Phase::Completing(Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest });
+                    self.send_phase_request(context, link);
+                }
+                Verdict::Differs { replica_id: different_id, regions, .. } if different_id == replica_id => {
+                    context.server.counters.digest_mismatches += 1;
+                    self.end_session(context, link, SessionEndReason::DigestMismatch { regions });
+                }
+                Verdict::Differs { .. } => self.end_session(context, link, SessionEndReason::SourceDamaged),
+            }
+        }
+    }
+
+    /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted
+    /// record and its overwrite precede the barrier.
+    pub fn send_log(&mut self, local: &LocalState, context: &mut Context, link: &mut Link, retention_bytes: u64) {
+        let mut sendable_lsn = local.log.get_last_lsn();
+        if self.is_copying() && context.server.settings.is_coalescing_enabled {
+            self.coalescer.scan_committed_records(&local.log, link.sent_lsn);
+            let max_delay_bytes = (retention_bytes / 3).min(self.prover.total_region_count * REGION_BYTES / 16);
+            sendable_lsn = self.coalescer.get_sendable_lsn(&local.log, context.server, link.sent_lsn, max_delay_bytes);
+        }
+        link.send_records(&local.log, context, sendable_lsn, |record| self.coalescer.reduce_record(record));
+    }
+
+    pub fn get_report(&self, local: &LocalState, link: &Link, is_guest_paced: bool) -> Option<RebuildReport> {
+        let phase = match self.phase {
+            Phase::AwaitingCommit | Phase::Starting(_) => RebuildPhase::Starting,
+            Phase::Copying(_) if self.is_copying() => RebuildPhase::Copying,
+            Phase::Copying(_) | Phase::Completing(_) => RebuildPhase::Proving,
+            Phase::Proven(_) => RebuildPhase::Promoting,
+            Phase::Ended(_) => return None,
+        };
+        Some(RebuildReport {
+            replica_id: link.endpoint.replica_id,
+            session: link.endpoint.session,
+            phase,
+            base_lsn: self.base_lsn,
+            transferred_bytes: self.transferred_bytes,
+            log_lane_bytes: link.acknowledged_bytes,
+            completed_bytes: self.copied_region_count * REGION_BYTES,
+            total_bytes: self.prover.total_region_count.max(self.copied_region_count) * REGION_BYTES,
+            retained_log_bytes: local.log.get_retained_bytes(),
+            peak_retained_log_bytes: self.peak_retained_bytes,
+            is_guest_paced,
+        })
+    }
+}
+
+/// What the primary's log can do at the moment.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitProgress {
+    pub is_epoch_committed: bool,
+    /// Enough members are responsive to commit a new record.
+    pub can_commit: bool,
+    /// No handover waits for the log to drain.
+    pub can_sequence: bool,
+}

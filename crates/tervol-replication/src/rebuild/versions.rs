@@ -1,0 +1,55 @@
+//! Checks and divides sets of block versions.
+
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, VersionRun};
+
+/// Returns whether the payload matches the runs and its checksums.
+pub(crate) fn is_valid(versions: &BlockVersions) -> bool {
+    let data_block_count: usize = versions.runs.iter().map(count_data_blocks).sum();
+    versions.payload.data.len() == data_block_count * BLOCK_SIZE && versions.payload.is_valid()
+}
+
+fn count_data_blocks(run: &VersionRun) -> usize {
+    if run.has_data { run.block_count as usize } else { 0 }
+}
+
+/// Approximate size on the wire.
+pub(crate) fn get_size_bytes(versions: &BlockVersions) -> u64 {
+    (versions.payload.data.len() + 12 * versions.runs.len()) as u64
+}
+
+/// Removes and returns the leading runs, with at most `max_data_blocks` blocks of data.
+pub(crate) fn split_front(versions: &mut BlockVersions, max_data_blocks: usize) -> BlockVersions {
+    let (mut run_count, mut data_block_count) = (0, 0);
+    while let Some(run) = versions.runs.get(run_count)
+        && data_block_count + count_data_blocks(run) <= max_data_blocks
+    {
+        (run_count, data_block_count) = (run_count + 1, data_block_count + count_data_blocks(run));
+    }
+    let mut runs: Vec<_> = versions.runs.drain(..run_count).collect();
+    if let Some(run) = versions.runs.first_mut()
+        && data_block_count < max_data_blocks
+    {
+        let block_count = (max_data_blocks - data_block_count) as u32;
+        runs.push(VersionRun { block_count, ..*run });
+        run.first_block += u64::from(block_count);
+        run.block_count -= block_count;
+        data_block_count = max_data_blocks;
+    }
+    let data = versions.payload.data.split_to(data_block_count * BLOCK_SIZE);
+    let checksums = versions.payload.checksums.drain(..data_block_count).collect();
+    BlockVersions { runs, payload: Payload { data, checksums } }
+}
+
+pub(crate) fn retain_stamps_through(versions: &BlockVersions, lsn: Lsn) -> BlockVersions {
+    let (mut runs, mut data, mut checksums, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    for run in &versions.runs {
+        let end = start + count_data_blocks(run);
+        if run.stamp <= lsn {
+            runs.push(*run);
+            data.extend_from_slice(&versions.payload.data[start * BLOCK_SIZE..end * BLOCK_SIZE]);
+            checksums.extend_from_slice(&versions.payload.checksums[start..end]);
+        }
+        start = end;
+    }
+    BlockVersions { runs, payload: Payload { data: data.into(), checksums } }
+}
