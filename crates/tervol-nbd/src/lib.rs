@@ -5,6 +5,8 @@
 mod backend;
 pub mod client;
 mod connection;
+#[cfg(test)]
+mod fuzz_tests;
 mod handshake;
 mod listener;
 mod reply;

@@ -1,0 +1,8 @@
+//! Tests of the NBD server over a Unix socket, against an in-memory backend.
+
+mod handshake;
+mod listener;
+mod memory_backend;
+mod raw_client;
+mod real_clients;
+mod transmission;

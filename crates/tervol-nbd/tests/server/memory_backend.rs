@@ -1,0 +1,174 @@
+//! A sparse in-memory disk, and a server for it on a temporary socket.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use tervol_nbd::{Backend, Command, CommandOutput, CommandResult, Export, ExportError, Extent, Listener};
+
+const BLOCK_BYTES: u64 = 4096;
+
+#[derive(Default)]
+pub struct Disk {
+    size_bytes: u64,
+    blocks: BTreeMap<u64, [u8; BLOCK_BYTES as usize]>,
+    pub open_count: usize,
+    pub command_count: usize,
+    /// While set, completions are withheld.
+    pub is_stalled: bool,
+    stalled_wakers: Vec<Waker>,
+}
+
+impl Disk {
+    pub fn resume_completions(&mut self) {
+        self.is_stalled = false;
+        self.stalled_wakers.drain(..).for_each(Waker::wake);
+    }
+
+    pub fn read_bytes(&self, offset: u64, length: u64) -> Vec<u8> {
+        let blocks = offset / BLOCK_BYTES..(offset + length).div_ceil(BLOCK_BYTES);
+        let data = blocks.flat_map(|index| self.blocks.get(&index).unwrap_or(&[0; _]));
+        data.skip((offset % BLOCK_BYTES) as usize).take(length as usize).copied().collect()
+    }
+
+    fn write_bytes(&mut self, mut offset: u64, mut data: &[u8]) {
+        while !data.is_empty() {
+            let block = self.blocks.entry(offset / BLOCK_BYTES).or_insert([0; _]);
+            offset += std::io::Read::read(&mut data, &mut block[(offset % BLOCK_BYTES) as usize..]).unwrap() as u64;
+        }
+    }
+
+    fn execute_command(&mut self, command: Command) -> CommandOutput {
+        self.command_count += 1;
+        match command {
+            Command::Read { offset, length } => {
+                return CommandOutput::Data(vec![self.read_bytes(offset, length.into()).into()]);
+            }
+            Command::GetAllocation { offset, length } => {
+                return CommandOutput::Allocation(self.list_extents(offset, offset + u64::from(length)));
+            }
+            Command::Write { offset, data } => self.write_bytes(offset, &data),
+            Command::WriteZeros { offset, length } => self.write_bytes(offset, &vec![0; length as usize]),
+            Command::Trim { offset, length } => self.blocks.retain(|index, block| {
+                let clamp_offset = |offset: u64| offset.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
+                let trimmed = &mut block[clamp_offset(offset)..clamp_offset(offset + u64::from(length))];
+                trimmed.fill(0);
+                trimmed.len() < BLOCK_BYTES as usize
+            }),
+            Command::Flush => {}
+        }
+        CommandOutput::Done
+    }
+
+    fn list_extents(&self, start: u64, end: u64) -> Vec<Extent> {
+        let mut extents: Vec<Extent> = Vec::new();
+        for index in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
+            let length = (end.min((index + 1) * BLOCK_BYTES) - start.max(index * BLOCK_BYTES)) as u32;
+            let has_data = self.blocks.contains_key(&index);
+            match extents.last_mut() {
+                Some(extent) if extent.has_data == has_data => extent.length += length,
+                _ => extents.push(Extent { length, has_data }),
+            }
+        }
+        extents
+    }
+}
+
+/// Exports `db`, and `busy`, which cannot be opened.
+#[derive(Clone, Default)]
+pub struct MemoryBackend(Arc<Mutex<Disk>>);
+
+impl Backend for MemoryBackend {
+    type Export = MemoryExport;
+
+    async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
+        Ok(vec!["db".to_owned(), "busy".to_owned()])
+    }
+
+    async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
+        match name {
+            "db" | "busy" => Ok(self.0.lock().unwrap().size_bytes),
+            _ => Err(ExportError::Unknown { name: name.to_owned() }),
+        }
+    }
+
+    async fn open_export(&self, name: &str) -> Result<MemoryExport, ExportError> {
+        self.describe_export(name).await?;
+        if name == "busy" {
+            return Err(ExportError::Refused { reason: "attached elsewhere".to_owned() });
+        }
+        self.0.lock().unwrap().open_count += 1;
+        Ok(MemoryExport { disk: self.0.clone(), completions: VecDeque::new(), waker: None })
+    }
+}
+
+pub struct MemoryExport {
+    disk: Arc<Mutex<Disk>>,
+    completions: VecDeque<(usize, CommandResult)>,
+    waker: Option<Waker>,
+}
+
+impl Export for MemoryExport {
+    fn get_size_bytes(&self) -> u64 {
+        self.disk.lock().unwrap().size_bytes
+    }
+
+    fn submit_command(&mut self, tag: usize, command: Command) {
+        self.completions.push_back((tag, Ok(self.disk.lock().unwrap().execute_command(command))));
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)> {
+        let mut disk = self.disk.lock().unwrap();
+        self.waker = Some(context.waker().clone());
+        if disk.is_stalled {
+            disk.stalled_wakers.push(context.waker().clone());
+            return Poll::Pending;
+        }
+        self.completions.pop_front().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Drop for MemoryExport {
+    fn drop(&mut self) {
+        self.disk.lock().unwrap().open_count -= 1;
+    }
+}
+
+pub struct TestServer {
+    _runtime: tokio::runtime::Runtime,
+    backend: MemoryBackend,
+    pub socket_path: PathBuf,
+    pub directory: tempfile::TempDir,
+}
+
+impl TestServer {
+    pub fn start(size_bytes: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        // The space makes real clients check the URI's escaping.
+        let socket_path = directory.path().join("nbd server.sock");
+        let backend = MemoryBackend(Arc::new(Mutex::new(Disk { size_bytes, ..Disk::default() })));
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(Listener::bind(&socket_path)).unwrap();
+        runtime.spawn(listener.serve_connections(Arc::new(backend.clone())));
+        Self { _runtime: runtime, backend, socket_path, directory }
+    }
+
+    pub fn get_uri(&self, name: &str) -> String {
+        tervol_nbd::format_export_uri(&self.socket_path, name)
+    }
+
+    pub fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.backend.0.lock().unwrap()
+    }
+
+    pub fn wait_until(&self, condition: impl Fn(&Disk) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition(&self.lock_disk()) {
+            assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
