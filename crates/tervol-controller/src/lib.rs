@@ -1,1 +1,13 @@
-//! Tervol controller.
+//! The control plane: epochs, membership, placement and rebuild admission.
+//!
+//! [`ControllerCore`] is deterministic and performs no I/O. It needs a replicated log of [`Command`]s, which
+//! the runtime provides with Raft.
+
+pub mod api;
+mod controller;
+mod leader;
+mod state;
+
+pub use controller::{ControllerCore, ControllerOptions};
+pub use leader::{AdminReply, AdminRequest, StatusReader};
+pub use state::{Applied, ClusterState, Command, ElectionCause, ServerLoad, ServerRecord, VolumeChange, VolumeRecord};

@@ -1,0 +1,261 @@
+//! Operator requests. Each one repeats its next step until the committed state shows the result.
+
+use std::time::Duration;
+
+use tervol_protocol::{AttachmentGeneration, ControlCommand, NodeId, REPLICA_COUNT, ServerId, Timestamp, VolumeId};
+
+use super::placement::{PlacementRequest, choose_server};
+use super::servers::{Reservation, Resource};
+use super::view::VolumeView;
+use super::{Leader, PendingCommand, StatusReader};
+use crate::api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyStatus, VolumeStatus};
+use crate::state::validate_volume;
+use crate::{ClusterState, Command, VolumeRecord};
+
+const OPERATION_CAPACITY: usize = 1024;
+const OPERATION_TIMEOUTS: u32 = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminRequest {
+    /// Answered by `Volume` once a primary is elected.
+    CreateVolume(CreateVolumeRequest),
+    /// Answered by `Done`.
+    DeleteVolume { name: String },
+    /// Answered by `Volume` once the replica on `server` is elected.
+    SetPrimary { name: String, server: String },
+    /// Answered by `Done`.
+    ForceDetach { name: String },
+    /// Answered by `Verify` at once; [`StatusReader::get_verification`] returns the progress.
+    StartVerify { name: String },
+    /// Answered by `Done`.
+    SetRebuildLimits(RebuildLimits),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminReply {
+    Done,
+    Volume(Box<VolumeStatus>),
+    Verify(VerifyStatus),
+}
+
+/// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
+enum Goal {
+    Create { size_bytes: u64, token: u64 },
+    Delete { volume_id: VolumeId },
+    Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
+    Detach { volume_id: VolumeId, generation: Option<AttachmentGeneration> },
+    SetLimits(RebuildLimits),
+}
+
+pub(super) struct Operation {
+    goal: Goal,
+    volume_name: String,
+    deadline: Timestamp,
+    next_attempt_at: Timestamp,
+    pending: Option<PendingCommand>,
+}
+
+enum Step {
+    Finish(AdminReply),
+    Propose(Command, Vec<Reservation>),
+    Send(ServerId, ControlCommand),
+    Wait,
+}
+
+impl Leader {
+    pub fn submit_admin_request(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        request: AdminRequest,
+    ) -> Result<u64, ApiError> {
+        if self.operations.len() + self.admin_replies.len() >= OPERATION_CAPACITY {
+            return Err(ApiError::Overloaded);
+        }
+        let request_id = self.allocate_unique_id();
+        let find_volume =
+            |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
+        let (goal, volume_name) = match request {
+            AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token }) => {
+                validate_volume(&name, size_bytes)?;
+                (Goal::Create { size_bytes, token: idempotency_token.unwrap_or(request_id) }, name)
+            }
+            AdminRequest::DeleteVolume { name } => {
+                (Goal::Delete { volume_id: find_volume(&name)?.config.volume_id }, name)
+            }
+            AdminRequest::SetPrimary { name, server } => {
+                let volume_id = find_volume(&name)?.config.volume_id;
+                (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
+            }
+            AdminRequest::ForceDetach { name } => {
+                let config = &find_volume(&name)?.config;
+                let generation = config.attachment.map(|attachment| attachment.generation);
+                (Goal::Detach { volume_id: config.volume_id, generation }, name)
+            }
+            AdminRequest::SetRebuildLimits(limits) => {
+                validate_limits(&limits)?;
+                (Goal::SetLimits(limits), String::new())
+            }
+            AdminRequest::StartVerify { name } => {
+                let status = self.start_verification(now, state, find_volume(&name)?)?;
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Verify(status))));
+                return Ok(request_id);
+            }
+        };
+        let deadline = now + self.options.failure_timeout * OPERATION_TIMEOUTS;
+        self.operations
+            .insert(request_id, Operation { goal, volume_name, deadline, next_attempt_at: now, pending: None });
+        Ok(request_id)
+    }
+
+    pub(super) fn is_handover_requested(&self, volume: VolumeId, target: ServerId) -> bool {
+        self.operations.values().any(|operation| {
+            matches!(operation.goal, Goal::Handover { volume_id, server_id, .. } if (volume_id, server_id) == (volume, target))
+        })
+    }
+
+    /// Lets the operation that proposed `command` take its next step.
+    pub(super) fn release_operation(&mut self, command: &Command) {
+        let is_from_operation = matches!(
+            command,
+            Command::CreateVolume { .. }
+                | Command::DeleteVolume { .. }
+                | Command::Detach { .. }
+                | Command::SetRebuildLimits { .. }
+        );
+        if is_from_operation {
+            for operation in self.operations.values_mut() {
+                if let Some(pending) = operation.pending.take_if(|pending| pending.command == *command) {
+                    self.servers.release(&pending.reservations);
+                }
+            }
+        }
+    }
+
+    /// Returns the time of the next retry.
+    pub(super) fn advance_operations(&mut self, now: Timestamp, state: &ClusterState) -> Option<Timestamp> {
+        let retry_interval = self.options.failure_timeout / 4;
+        let mut operations = std::mem::take(&mut self.operations);
+        operations.retain(|request_id, operation| {
+            let result = self.advance_operation(now, state, operation, retry_interval).transpose();
+            result.map(|result| self.admin_replies.push_back((*request_id, result))).is_none()
+        });
+        self.operations = operations;
+        (!self.operations.is_empty()).then_some(now + retry_interval)
+    }
+
+    fn advance_operation(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        operation: &mut Operation,
+        retry_interval: Duration,
+    ) -> Result<Option<AdminReply>, ApiError> {
+        if let Some(pending) = operation.pending.take_if(|pending| pending.deadline <= now) {
+            self.servers.release(&pending.reservations);
+        }
+        if operation.pending.is_some() {
+            return Ok(None);
+        }
+        match self.choose_step(now, state, &operation.goal, &operation.volume_name)? {
+            Step::Finish(reply) => return Ok(Some(reply)),
+            _ if now >= operation.deadline => return Err(ApiError::Timeout { condition: operation.describe_goal() }),
+            Step::Propose(command, reservations) => {
+                operation.pending = Some(self.propose_pending(now, command, reservations))
+            }
+            Step::Send(server_id, command) if now >= operation.next_attempt_at => {
+                operation.next_attempt_at = now + retry_interval;
+                self.outbox.send(NodeId::Server(server_id), command);
+            }
+            Step::Send(..) | Step::Wait => {}
+        }
+        Ok(None)
+    }
+
+    fn choose_step(&self, now: Timestamp, state: &ClusterState, goal: &Goal, name: &str) -> Result<Step, ApiError> {
+        let volumes = state.get_volumes();
+        let finish_with_volume = |record: &VolumeRecord| {
+            Step::Finish(AdminReply::Volume(Box::new(StatusReader::new(now, state, self).describe_volume(record))))
+        };
+        Ok(match *goal {
+            Goal::Create { size_bytes, token } => match state.find_volume(name) {
+                None => self.place_volume(state, name, size_bytes, token)?,
+                Some(record) if record.creation_token != token => {
+                    return Err(ApiError::VolumeExists { name: name.into() });
+                }
+                Some(record) if record.config.primary.is_some() => finish_with_volume(record),
+                Some(_) => Step::Wait,
+            },
+            Goal::Delete { volume_id } => match volumes.get(&volume_id).map(|record| record.config.attachment) {
+                None => Step::Finish(AdminReply::Done),
+                Some(None) => Step::Propose(Command::DeleteVolume { volume_id }, Vec::new()),
+                Some(Some(_)) => return Err(ApiError::VolumeAttached { name: name.into() }),
+            },
+            Goal::Handover { volume_id, server_id, ref server_name } => {
+                let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+                let view = VolumeView::new(now, self.options, state, record, &self.servers);
+                let target = (view.iter_voters())
+                    .find(|voter| voter.server_id == server_id && view.get_server(voter).lost_since.is_none())
+                    .ok_or_else(|| ApiError::NotInSync { name: name.into(), server: server_name.clone() })?;
+                let (epoch, target) = (record.config.epoch, target.replica_id);
+                match record.find_primary_server() {
+                    Some(primary) if primary == server_id => finish_with_volume(record),
+                    Some(primary) => Step::Send(primary, ControlCommand::PrepareHandover { volume_id, epoch, target }),
+                    None => Step::Wait,
+                }
+            }
+            Goal::Detach { volume_id, generation } => {
+                match volumes.get(&volume_id).and_then(|record| record.config.attachment) {
+                    Some(attachment) if Some(attachment.generation) == generation => {
+                        Step::Propose(Command::Detach { volume_id, generation: attachment.generation }, Vec::new())
+                    }
+                    _ => Step::Finish(AdminReply::Done),
+                }
+            }
+            Goal::SetLimits(limits) if state.get_limits() == limits => Step::Finish(AdminReply::Done),
+            Goal::SetLimits(limits) => Step::Propose(
+                Command::SetRebuildLimits { previous_version: state.get_limits_version(), limits },
+                Vec::new(),
+            ),
+        })
+    }
+
+    fn place_volume(&self, state: &ClusterState, name: &str, size_bytes: u64, token: u64) -> Result<Step, ApiError> {
+        let mut servers = Vec::new();
+        while servers.len() < REPLICA_COUNT {
+            let request =
+                PlacementRequest { size_bytes, occupied_servers: &servers, retained_servers: &servers, seed: token };
+            let result = choose_server(state, &self.servers, &request);
+            servers.push(result.map_err(|reason| ApiError::PlacementImpossible { name: name.into(), reason })?);
+        }
+        let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
+        let command =
+            Command::CreateVolume { name: name.into(), size_bytes, token, servers, revision: state.get_revision() };
+        Ok(Step::Propose(command, reservations))
+    }
+}
+
+impl Operation {
+    fn describe_goal(&self) -> String {
+        let name = &self.volume_name;
+        match &self.goal {
+            Goal::Create { .. } => format!("the first primary of volume {name:?}"),
+            Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
+            Goal::Handover { server_name, .. } => format!("the handover of volume {name:?} to server {server_name:?}"),
+            Goal::Detach { .. } => format!("the detachment of volume {name:?}"),
+            Goal::SetLimits(_) => "the commit of the rebuild limits".into(),
+        }
+    }
+}
+
+fn validate_limits(limits: &RebuildLimits) -> Result<(), ApiError> {
+    let parameters = [
+        ("source_slots", limits.source_slots.map(u64::from)),
+        ("target_slots", limits.target_slots.map(u64::from)),
+        ("max_bytes_per_second", limits.max_bytes_per_second),
+    ];
+    match parameters.into_iter().find(|(_, value)| *value == Some(0)) {
+        Some((parameter, _)) => Err(ApiError::InvalidLimit { parameter: parameter.into() }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,100 @@
+//! Collects seal reports and chooses a primary.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tervol_protocol::{Epoch, ReplicaId, SealReport, Timestamp};
+
+use super::failover::FailureDetector;
+use super::servers::{Reservation, Resource};
+use super::view::VolumeView;
+use crate::state::compute_seal_quorum;
+use crate::{Command, ElectionCause};
+
+/// How long a quorum that depends on a restarted replica waits for the other voters, which could expose a rollback.
+const UNCONFIRMED_GRACE_TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Election {
+    epoch: Epoch,
+    reports: BTreeMap<ReplicaId, SealReport>,
+    /// Since when enough members have reported, confirmed or not.
+    quorum_since: Option<Timestamp>,
+    /// Since when some member could be elected.
+    electable_since: Option<Timestamp>,
+}
+
+impl Election {
+    /// `report` must be valid for the current election.
+    pub fn record_report(&mut self, report: SealReport) {
+        if self.epoch != report.epoch {
+            *self = Self { epoch: report.epoch, ..Self::default() };
+        }
+        self.reports.insert(report.replica_id, report);
+    }
+
+    pub fn decide(&mut self, view: &VolumeView, detector: &FailureDetector) -> Option<(Command, Vec<Reservation>)> {
+        self.reports.retain(|_, report| view.state.is_report_valid(view.record, report));
+        let deposed_replica = view.record.last_elected.map(|(_, replica_id)| replica_id);
+        let handover_target = match view.record.election_cause {
+            Some(ElectionCause::Handover { target }) => Some(target),
+            _ => None,
+        };
+        let winner = self.list_electable(view).into_iter().max_by_key(|report| {
+            let server_id = view.record.find_server(report.replica_id).expect("a valid report is from a member");
+            let server = view.servers.get_observation(server_id);
+            let primary_count = view.state.get_servers()[&server_id].load.primary_count;
+            (
+                server.lost_since.is_none(),
+                Some(report.replica_id) == handover_target,
+                Some(report.replica_id) != deposed_replica,
+                report.position,
+                Reverse(detector.find_deposition_time(report.replica_id)),
+                Reverse(primary_count + server.get_reserved_count(Resource::Primary)),
+            )
+        });
+        let Some(winner) = winner else {
+            self.electable_since = None;
+            return None;
+        };
+
+        let is_report_expected = (view.iter_voters())
+            .any(|voter| !self.reports.contains_key(&voter.replica_id) && view.get_server(voter).lost_since.is_none());
+        let is_unintended = match handover_target {
+            Some(target) => winner.replica_id != target,
+            None => Some(winner.replica_id) == deposed_replica,
+        };
+        let delay = match is_report_expected {
+            // A member that misses the first election cannot be created empty any more.
+            true if view.config.is_new => view.options.failure_timeout * 2,
+            true if is_unintended => view.options.failure_timeout / 2,
+            _ => Duration::ZERO,
+        };
+        if !view.has_passed(*self.electable_since.get_or_insert(view.now) + delay) {
+            return None;
+        }
+        let reservation = (view.record.find_server(winner.replica_id)?, Resource::Primary);
+        Some((Command::Elect { winner, reports: self.reports.values().copied().collect() }, vec![reservation]))
+    }
+
+    /// Returns the reports of the members that are known to hold every committed record.
+    fn list_electable(&mut self, view: &VolumeView) -> Vec<SealReport> {
+        let quorum = compute_seal_quorum(view.config);
+        let has_quorum = self.reports.len() >= quorum;
+        self.quorum_since = has_quorum.then(|| self.quorum_since.unwrap_or(view.now));
+        let grace_period = view.options.failure_timeout * UNCONFIRMED_GRACE_TIMEOUTS;
+        let is_collection_complete = self.quorum_since.is_some_and(|quorum_since| {
+            view.config.is_new
+                || self.reports.len() == view.iter_voters().count()
+                || view.has_passed(quorum_since + grace_period)
+        });
+        let is_electable = |candidate: &SealReport| {
+            let iter_supporters = || self.reports.values().filter(|report| report.position <= candidate.position);
+            view.record.is_from_last_primary(candidate)
+                || iter_supporters().filter(|report| report.is_confirmed).count() >= quorum
+                || (is_collection_complete && iter_supporters().count() == self.reports.len())
+        };
+        self.reports.values().copied().filter(is_electable).collect()
+    }
+}

@@ -1,0 +1,280 @@
+//! The reconciler that runs on the Raft leader. Its state is volatile, and it publishes only committed state.
+//!
+//! Reconciliation is level-triggered: an input marks a volume dirty, and `advance` derives at most one command
+//! for it from the committed record and the leader's observations. Idle volumes cost nothing.
+
+mod admin;
+mod admission;
+mod election;
+mod failover;
+mod outbox;
+mod placement;
+mod progress;
+mod repair;
+mod requests;
+mod servers;
+mod status;
+mod verify;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tervol_protocol::{ControlCommand, NetworkOutput, NodeId, ServerId, Timestamp, VolumeConfig, VolumeId};
+
+use self::admin::Operation;
+pub use self::admin::{AdminReply, AdminRequest};
+use self::admission::Candidate;
+use self::election::Election;
+use self::failover::FailureDetector;
+use self::outbox::Outbox;
+use self::repair::{Repair, RepairStep};
+use self::servers::{Reservation, ServerTable};
+pub use self::status::StatusReader;
+use self::verify::Verification;
+use self::view::VolumeView;
+use crate::api::ApiError;
+use crate::{Applied, ClusterState, Command, ControllerOptions, VolumeChange};
+
+pub(crate) struct Leader {
+    options: ControllerOptions,
+    /// Source of nonces, verify IDs and request IDs. The upper half is the term, so no two leaders share a value.
+    last_unique_id: u64,
+    servers: ServerTable,
+    trackers: BTreeMap<VolumeId, VolumeTracker>,
+    dirty_volumes: BTreeSet<VolumeId>,
+    timers: BTreeSet<(Timestamp, VolumeId)>,
+    admission_queue: BTreeMap<VolumeId, Candidate>,
+    is_admission_due: bool,
+    operations: BTreeMap<u64, Operation>,
+    admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
+    verifications: BTreeMap<u64, Verification>,
+    outbox: Outbox,
+}
+
+/// What the leader has observed about one volume.
+#[derive(Default)]
+struct VolumeTracker {
+    wake_at: Option<Timestamp>,
+    pending: Option<PendingCommand>,
+    detector: FailureDetector,
+    election: Election,
+    repair: Repair,
+}
+
+/// A proposed command. Until it is applied or presumed lost, its owner proposes no other.
+struct PendingCommand {
+    command: Command,
+    deadline: Timestamp,
+    reservations: Vec<Reservation>,
+}
+
+impl Leader {
+    pub fn new(now: Timestamp, options: ControllerOptions, term: u64, state: &ClusterState) -> Self {
+        Self {
+            options,
+            last_unique_id: term << 32,
+            servers: ServerTable::new(now, options.failure_timeout, state),
+            trackers: BTreeMap::new(),
+            dirty_volumes: state.get_unsettled_volumes().clone(),
+            timers: BTreeSet::new(),
+            admission_queue: BTreeMap::new(),
+            is_admission_due: false,
+            operations: BTreeMap::new(),
+            admin_replies: VecDeque::new(),
+            verifications: BTreeMap::new(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn is_ready(&self, now: Timestamp) -> bool {
+        self.servers.is_ready(now)
+    }
+
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        self.outbox.take_commands()
+    }
+
+    pub fn poll_network_output(&mut self) -> Option<NetworkOutput> {
+        self.outbox.poll_network_output()
+    }
+
+    pub fn poll_admin_reply(&mut self) -> Option<(u64, Result<AdminReply, ApiError>)> {
+        self.admin_replies.pop_front()
+    }
+
+    pub fn handle_disconnect(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
+        if self.servers.record_disconnect(now, server_id) {
+            self.mark_server_dirty(state, server_id);
+        }
+    }
+
+    /// `state` already includes `command`.
+    pub fn handle_applied(&mut self, now: Timestamp, state: &ClusterState, command: &Command, applied: Applied) {
+        if let Some(server_id) = applied.registered_server {
+            self.servers.record_registration(now, server_id, &state.get_servers()[&server_id].registration);
+            self.send_assignments(state, server_id);
+            self.mark_server_dirty(state, server_id);
+        }
+        if let (Command::Attach { gateway_id, boot_id, request_id, .. }, Some(result)) =
+            (command, applied.attach_result)
+        {
+            let reply = ControlCommand::AttachResult { boot_id: *boot_id, request_id: *request_id, result };
+            self.outbox.send(NodeId::Gateway(*gateway_id), reply);
+        }
+        if let Command::EndSession { volume_id, replica_id, reason, has_progressed, .. } = command
+            && !applied.changes.is_empty()
+        {
+            let repair = &mut self.trackers.entry(*volume_id).or_default().repair;
+            repair.record_session_end(now, self.options.failure_timeout, *replica_id, reason, *has_progressed);
+        }
+        if let Some(volume_id) = find_reconciled_volume(command)
+            && let Some(tracker) = self.trackers.get_mut(&volume_id)
+            && let Some(pending) = tracker.pending.take_if(|pending| pending.command == *command)
+        {
+            self.servers.release(&pending.reservations);
+            self.dirty_volumes.insert(volume_id);
+        }
+        self.release_operation(command);
+        self.is_admission_due |= matches!(command, Command::SetRebuildLimits { .. }) || !applied.changes.is_empty();
+        for change in &applied.changes {
+            self.publish_change(state, change);
+        }
+    }
+
+    pub fn advance(&mut self, now: Timestamp, state: &ClusterState) -> Timestamp {
+        for server_id in self.servers.expire_silent_servers(now) {
+            self.mark_server_dirty(state, server_id);
+        }
+        if let Some(command) = self.servers.collect_wal_positions(now, state) {
+            self.outbox.propose(command);
+        }
+        while let Some(&(wake_at, volume_id)) = self.timers.first()
+            && wake_at <= now
+        {
+            self.timers.pop_first();
+            self.dirty_volumes.insert(volume_id);
+        }
+        while let Some(volume_id) = self.dirty_volumes.pop_first() {
+            self.reconcile_volume(now, state, volume_id);
+        }
+        if std::mem::take(&mut self.is_admission_due) {
+            self.admit_rebuilds(now, state);
+        }
+        let deadlines = [
+            self.advance_operations(now, state),
+            self.advance_verifications(now, state),
+            self.timers.first().map(|(wake_at, _)| *wake_at),
+        ];
+        deadlines.into_iter().flatten().fold(self.servers.get_next_sweep_time(), Timestamp::min)
+    }
+
+    fn reconcile_volume(&mut self, now: Timestamp, state: &ClusterState, volume_id: VolumeId) {
+        self.admission_queue.remove(&volume_id);
+        let record = state.get_volumes().get(&volume_id);
+        let tracker = self.trackers.entry(volume_id).or_default();
+        if let Some(pending) = tracker.pending.take_if(|pending| pending.deadline <= now || record.is_none()) {
+            self.servers.release(&pending.reservations);
+            self.is_admission_due = true;
+        }
+        let Some(record) = record else {
+            self.set_timer(volume_id, None);
+            self.trackers.remove(&volume_id);
+            return;
+        };
+        if tracker.pending.is_some() {
+            return;
+        }
+
+        let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        let proposal = if record.config.primary.is_none() {
+            tracker.election.decide(&view, &tracker.detector)
+        } else if let Some(cause) = tracker.detector.decide(&view) {
+            Some((Command::StartElection { volume_id, epoch: record.config.epoch, cause }, Vec::new()))
+        } else {
+            match tracker.repair.decide(&view) {
+                Some(RepairStep::Propose(command, reservations)) => Some((command, reservations)),
+                Some(RepairStep::Admit(candidate)) => {
+                    self.admission_queue.insert(volume_id, candidate);
+                    self.is_admission_due = true;
+                    None
+                }
+                None => None,
+            }
+        };
+        match proposal {
+            Some((command, reservations)) => self.propose_for_volume(now, volume_id, command, reservations),
+            None => self.set_timer(volume_id, view.get_wake_time()),
+        }
+    }
+
+    fn propose_for_volume(
+        &mut self,
+        now: Timestamp,
+        volume_id: VolumeId,
+        command: Command,
+        reservations: Vec<Reservation>,
+    ) {
+        let pending = self.propose_pending(now, command, reservations);
+        self.set_timer(volume_id, Some(pending.deadline));
+        self.trackers.entry(volume_id).or_default().pending = Some(pending);
+    }
+
+    fn propose_pending(&mut self, now: Timestamp, command: Command, reservations: Vec<Reservation>) -> PendingCommand {
+        self.servers.reserve(&reservations);
+        self.outbox.propose(command.clone());
+        PendingCommand { command, deadline: now + self.options.failure_timeout, reservations }
+    }
+
+    fn set_timer(&mut self, volume_id: VolumeId, wake_at: Option<Timestamp>) {
+        let tracker = self.trackers.entry(volume_id).or_default();
+        if let Some(previous) = std::mem::replace(&mut tracker.wake_at, wake_at) {
+            self.timers.remove(&(previous, volume_id));
+        }
+        self.timers.extend(wake_at.map(|wake_at| (wake_at, volume_id)));
+    }
+
+    fn mark_server_dirty(&mut self, state: &ClusterState, server_id: ServerId) {
+        if let Some(server) = state.get_servers().get(&server_id) {
+            self.dirty_volumes.extend(&server.load.volumes);
+        }
+    }
+
+    fn publish_change(&mut self, state: &ClusterState, change: &VolumeChange) {
+        let volume_id = change.volume_id;
+        let config = state.get_volumes().get(&volume_id).map(|record| &record.config);
+        let recipients: BTreeSet<_> = config.into_iter().chain(&change.previous_config).flat_map(iter_nodes).collect();
+        for recipient in recipients {
+            self.outbox.send_volume(state, recipient, volume_id);
+        }
+        self.dirty_volumes.insert(volume_id);
+    }
+
+    fn send_assignments(&mut self, state: &ClusterState, server_id: ServerId) {
+        let server = &state.get_servers()[&server_id];
+        let configs = server.load.volumes.iter().map(|id| state.get_volumes()[id].config.clone()).collect();
+        let (boot_id, revision) = (server.registration.boot_id, state.get_revision());
+        self.outbox.send(NodeId::Server(server_id), ControlCommand::Assignments { boot_id, revision, configs });
+    }
+
+    fn allocate_unique_id(&mut self) -> u64 {
+        self.last_unique_id += 1;
+        self.last_unique_id
+    }
+}
+
+fn iter_nodes(config: &VolumeConfig) -> impl Iterator<Item = NodeId> {
+    let servers = config.iter_locations().map(|location| NodeId::Server(location.server_id));
+    servers.chain(config.attachment.map(|attachment| NodeId::Gateway(attachment.gateway_id)))
+}
+
+/// Returns the volume whose reconciliation may have proposed `command`.
+fn find_reconciled_volume(command: &Command) -> Option<VolumeId> {
+    match command {
+        Command::Elect { winner, .. } => Some(winner.volume_id),
+        Command::StartElection { volume_id, .. }
+        | Command::PlaceLearner { volume_id, .. }
+        | Command::RemoveLearner { volume_id, .. }
+        | Command::StartSession { volume_id, .. } => Some(*volume_id),
+        _ => None,
+    }
+}

@@ -1,0 +1,49 @@
+//! Bounded queues of commands and messages. Overflow is loss, which retransmission and fingerprints repair.
+
+use std::collections::VecDeque;
+
+use tervol_protocol::{ControlCommand, Lane, Message, NetworkOutput, NodeId, VolumeId};
+
+use crate::{ClusterState, Command};
+
+const COMMAND_CAPACITY: usize = 1 << 16;
+const MESSAGE_CAPACITY: usize = 1 << 18;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    commands: Vec<Command>,
+    messages: VecDeque<NetworkOutput>,
+}
+
+impl Outbox {
+    pub fn propose(&mut self, command: Command) {
+        if self.commands.len() < COMMAND_CAPACITY {
+            self.commands.push(command);
+        }
+    }
+
+    pub fn send(&mut self, destination: NodeId, command: ControlCommand) {
+        if self.messages.len() < MESSAGE_CAPACITY {
+            let message = Message::ControlCommand(Box::new(command));
+            self.messages.push_back(NetworkOutput::Send { destination, lane: Lane::Foreground, message });
+        }
+    }
+
+    /// Sends the volume's config, or the fact that it was deleted.
+    pub fn send_volume(&mut self, state: &ClusterState, destination: NodeId, volume_id: VolumeId) {
+        match state.get_volumes().get(&volume_id) {
+            Some(record) => self.send(destination, ControlCommand::Volume(record.config.clone())),
+            // A greater ID was created under a later leader, which this one does not know of yet.
+            None if volume_id.0 > state.get_revision().0 => {}
+            None => self.send(destination, ControlCommand::VolumeDeleted { volume_id }),
+        }
+    }
+
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        std::mem::take(&mut self.commands)
+    }
+
+    pub fn poll_network_output(&mut self) -> Option<NetworkOutput> {
+        self.messages.pop_front()
+    }
+}

@@ -1,0 +1,62 @@
+//! Chooses the server for a new replica.
+
+use tervol_protocol::ServerId;
+
+use super::servers::{Resource, ServerTable};
+use crate::ClusterState;
+
+/// Volumes are thin, so a server need not have room for all of one.
+const MIN_FREE_BYTES: u64 = 64 << 20;
+
+pub(super) struct PlacementRequest<'a> {
+    pub size_bytes: u64,
+    /// Servers that have any replica of the volume.
+    pub occupied_servers: &'a [ServerId],
+    /// Servers whose replicas are expected to stay. The new one needs another host and prefers another rack.
+    pub retained_servers: &'a [ServerId],
+    /// Breaks ties differently for each volume, so that the peers of a server are spread over the fleet.
+    pub seed: u64,
+}
+
+/// Returns the best server, or why each server was rejected.
+pub(super) fn choose_server(
+    state: &ClusterState,
+    servers: &ServerTable,
+    request: &PlacementRequest,
+) -> Result<ServerId, String> {
+    let peers: Vec<_> = request.retained_servers.iter().map(|id| &state.get_servers()[id].registration).collect();
+    let (mut occupied_count, mut offline_count, mut full_count, mut same_host_count) = (0, 0, 0, 0);
+    let mut best = None;
+    for ((server_id, record), server) in state.get_servers().iter().zip(servers.iter_observations()) {
+        if request.occupied_servers.contains(server_id) {
+            occupied_count += 1;
+        } else if !server.is_online() {
+            offline_count += 1;
+        } else if server.is_disk_full || server.free_bytes < request.size_bytes.min(MIN_FREE_BYTES) {
+            full_count += 1;
+        } else if peers.iter().any(|peer| peer.host == record.registration.host) {
+            same_host_count += 1;
+        } else {
+            let reserved_count = server.get_reserved_count(Resource::Replica);
+            let provisioned_bytes = record.load.provisioned_bytes + reserved_count * request.size_bytes;
+            let cost = (
+                peers.iter().filter(|peer| peer.rack == record.registration.rack).count(),
+                server.free_bytes < request.size_bytes,
+                record.load.learner_count + reserved_count,
+                (u128::from(provisioned_bytes) << 32) / u128::from(server.capacity_bytes.max(1)),
+                (server_id.0 ^ request.seed).wrapping_mul(0x9E37_79B9_7F4A_7C15),
+                *server_id,
+            );
+            if best.is_none_or(|best| cost < best) {
+                best = Some(cost);
+            }
+        }
+    }
+    best.map(|(.., server_id)| server_id).ok_or_else(|| {
+        format!(
+            "of {} registered servers, {occupied_count} already hold a replica, {offline_count} are offline, \
+             {full_count} are full and {same_host_count} share a host with another replica",
+            state.get_servers().len()
+        )
+    })
+}

@@ -1,0 +1,222 @@
+//! Restores three replicas: which learner to admit, when to place another, and when to remove one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tervol_protocol::{
+    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ServerId, Session, SessionEndReason, Timestamp,
+};
+
+use super::admission::Candidate;
+use super::placement::{PlacementRequest, choose_server};
+use super::progress::SessionProgress;
+use super::servers::{Reservation, Resource};
+use super::view::VolumeView;
+use crate::Command;
+
+/// Consecutive sessions without progress before their target may be replaced.
+const MAX_FAILURE_COUNT: u32 = 3;
+const MAX_BACKOFF_TIMEOUTS: u32 = 5;
+const MAX_LEARNER_COUNT: usize = 4;
+
+pub(super) enum RepairStep {
+    Propose(Command, Vec<Reservation>),
+    Admit(Candidate),
+}
+
+#[derive(Default)]
+pub(super) struct Repair {
+    failures: BTreeMap<ReplicaId, SessionFailures>,
+    progress: Option<Box<SessionProgress>>,
+    pub placement_error: Option<String>,
+    /// Placement scans all servers, so after a failure it is not repeated on every report.
+    placement_retry_at: Timestamp,
+}
+
+/// A learner's sessions that have ended since it last made progress.
+struct SessionFailures {
+    first_failure_at: Timestamp,
+    /// Excludes failures of the source.
+    failure_count: u32,
+    is_disk_full: bool,
+    backoff: Duration,
+    retry_at: Timestamp,
+}
+
+impl Repair {
+    pub fn record_report(&mut self, now: Timestamp, report: &RebuildReport) {
+        match self.progress.as_mut().filter(|progress| progress.report.session == report.session) {
+            Some(progress) => progress.record_report(now, report.clone()),
+            None => self.progress = Some(Box::new(SessionProgress::new(now, report.clone()))),
+        }
+    }
+
+    pub fn find_progress(&self, session: Session) -> Option<&SessionProgress> {
+        self.progress.as_deref().filter(|progress| progress.report.session == session)
+    }
+
+    pub fn record_session_end(
+        &mut self,
+        now: Timestamp,
+        failure_timeout: Duration,
+        replica_id: ReplicaId,
+        reason: &SessionEndReason,
+        has_progressed: bool,
+    ) {
+        let is_disk_full = *reason == SessionEndReason::LearnerDiskFull;
+        if has_progressed && !is_disk_full {
+            self.failures.remove(&replica_id);
+        }
+        let failures = self.failures.entry(replica_id).or_insert(SessionFailures {
+            first_failure_at: now,
+            failure_count: 0,
+            is_disk_full,
+            backoff: Duration::ZERO,
+            retry_at: now,
+        });
+        failures.failure_count += u32::from(*reason != SessionEndReason::SourceDamaged);
+        failures.is_disk_full = is_disk_full;
+        failures.backoff = (failures.backoff * 2).clamp(failure_timeout / 20, failure_timeout * MAX_BACKOFF_TIMEOUTS);
+        failures.retry_at = now + failures.backoff;
+    }
+
+    pub fn decide(&mut self, view: &VolumeView) -> Option<RepairStep> {
+        let config = view.config;
+        self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
+        if view.count_in_sync() >= REPLICA_COUNT {
+            *self = Self::default();
+            return config.learners.first().map(|learner| build_removal(view, learner));
+        }
+        // Without the primary's reports, the controller cannot tell a dead server from its own partition.
+        if !view.is_primary_online() {
+            return None;
+        }
+        let survivor_count = view.iter_voters().filter(|voter| !view.is_reported_unreachable(voter)).count();
+        let delay = if survivor_count < 2 { Duration::ZERO } else { view.options.replacement_delay };
+        let members = config.members.iter().filter(|member| is_member_retained(view, member, survivor_count, delay));
+        let mut retained_servers: Vec<_> = members.map(|member| member.location.server_id).collect();
+        if retained_servers.len() >= REPLICA_COUNT {
+            self.placement_error = None;
+            return None;
+        }
+        if let Some(active) = config.learners.iter().find(|learner| learner.session_id.is_some()) {
+            return self
+                .find_preempting_learner(view, active)
+                .and_then(|learner| build_admission(view, learner, survivor_count));
+        }
+
+        let (retained_learners, expired_learners): (Vec<_>, Vec<_>) =
+            config.learners.iter().partition(|learner| !self.is_learner_expired(view, learner, delay));
+        retained_servers.extend(retained_learners.iter().map(|learner| learner.location.server_id));
+        // A volume rebuilds one replica at a time, so a second target is chosen only when its turn comes.
+        let has_usable_learner = retained_learners.iter().any(|learner| is_learner_usable(view, learner));
+        if has_usable_learner || retained_servers.len() >= REPLICA_COUNT {
+            self.placement_error = None;
+            return build_admission(view, self.choose_learner(view, &retained_learners)?, survivor_count);
+        }
+        let Some(server_id) = self.choose_target(view, &retained_servers) else {
+            return build_admission(view, self.choose_learner(view, &expired_learners)?, survivor_count);
+        };
+        if config.learners.len() >= MAX_LEARNER_COUNT {
+            return expired_learners.last().map(|learner| build_removal(view, learner));
+        }
+        let command =
+            Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
+        Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+    }
+
+    /// An expired learner no longer counts toward the three replicas. It stays, in case it recovers first.
+    fn is_learner_expired(&self, view: &VolumeView, learner: &Learner, delay: Duration) -> bool {
+        let server = view.get_server(&learner.location);
+        server.is_disk_full
+            || server.lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay))
+            || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
+                failures.is_disk_full
+                    || (failures.failure_count >= MAX_FAILURE_COUNT
+                        && view.has_passed(failures.first_failure_at + delay))
+            })
+    }
+
+    fn choose_learner<'a>(&self, view: &VolumeView, learners: &[&'a Learner]) -> Option<&'a Learner> {
+        let find_failures = |learner: &Learner| self.failures.get(&learner.location.replica_id);
+        // A single interruption does not abandon a learner for one that has copied less.
+        let learner = learners.iter().filter(|learner| is_learner_usable(view, learner)).min_by_key(|learner| {
+            let failure_count = find_failures(learner).map_or(0, |failures| failures.failure_count);
+            (failure_count / MAX_FAILURE_COUNT, !was_member(view, learner))
+        })?;
+        find_failures(learner).is_none_or(|failures| view.has_passed(failures.retry_at)).then_some(learner)
+    }
+
+    /// Returns a former member that has come back and would finish before the new replica `active`.
+    fn find_preempting_learner<'a>(&self, view: &VolumeView<'a>, active: &Learner) -> Option<&'a Learner> {
+        if was_member(view, active) {
+            return None;
+        }
+        let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
+        view.config.learners.iter().find(|learner| {
+            let outage = view.get_server(&learner.location).last_outage;
+            let failures = self.failures.get(&learner.location.replica_id);
+            was_member(view, learner)
+                && is_learner_usable(view, learner)
+                && failures.is_none_or(|failures| failures.failure_count < MAX_FAILURE_COUNT && !failures.is_disk_full)
+                && progress.is_none_or(|progress| progress.is_catch_up_shorter(outage))
+                && failures.is_none_or(|failures| view.has_passed(failures.retry_at))
+        })
+    }
+
+    fn choose_target(&mut self, view: &VolumeView, retained_servers: &[ServerId]) -> Option<ServerId> {
+        if !view.has_passed(self.placement_retry_at) {
+            return None;
+        }
+        let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+        let request = PlacementRequest {
+            size_bytes: view.config.size_bytes,
+            occupied_servers: &occupied_servers,
+            retained_servers,
+            seed: view.config.revision.0,
+        };
+        let result = choose_server(view.state, view.servers, &request);
+        self.placement_error = result.as_ref().err().cloned();
+        if result.is_err() {
+            self.placement_retry_at = view.now + view.options.failure_timeout;
+            view.has_passed(self.placement_retry_at);
+        }
+        result.ok()
+    }
+}
+
+/// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
+/// member by itself, and the delay then applies to it as a learner.
+fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize, delay: Duration) -> bool {
+    let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
+    let lost_since = view.get_server(&member.location).lost_since;
+    let is_expired = is_failed && lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay));
+    !is_expired && (member.has_vote || survivor_count >= 2)
+}
+
+fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {
+    let server = view.get_server(&learner.location);
+    server.is_online() && !server.is_disk_full
+}
+
+fn was_member(view: &VolumeView, learner: &Learner) -> bool {
+    view.record.replicas[&learner.location.replica_id].joined_revision.is_some()
+}
+
+fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {
+    let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
+    let command = Command::RemoveLearner { volume_id, config_version, replica_id: learner.location.replica_id };
+    RepairStep::Propose(command, Vec::new())
+}
+
+fn build_admission(view: &VolumeView, learner: &Learner, survivor_count: usize) -> Option<RepairStep> {
+    Some(RepairStep::Admit(Candidate {
+        survivor_count,
+        is_catch_up: was_member(view, learner),
+        config_version: view.config.config_version,
+        replica_id: learner.location.replica_id,
+        source: view.record.find_primary_server()?,
+        target: learner.location.server_id,
+        is_preempting: view.config.learners.iter().any(|learner| learner.session_id.is_some()),
+    }))
+}

@@ -1,0 +1,217 @@
+//! Checks the sender of each request and turns it into an observation, a command or a reply.
+
+use tervol_protocol::{
+    BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildSettings, Registration, ServerId,
+    Timestamp, VolumeId, VolumeSummary,
+};
+
+use super::{Leader, VolumeTracker};
+use crate::state::is_proposal_resolved;
+use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
+
+impl Leader {
+    pub fn handle_request(&mut self, now: Timestamp, state: &ClusterState, source: NodeId, request: ControlRequest) {
+        match (source, request) {
+            (NodeId::Server(server_id), ControlRequest::Heartbeat(heartbeat)) => {
+                self.handle_heartbeat(now, state, server_id, heartbeat);
+            }
+            (NodeId::Server(server_id), ControlRequest::Register(registration)) => {
+                self.handle_registration(state, server_id, registration);
+            }
+            (NodeId::Server(server_id), request) => {
+                if let Some(record) = find_volume_id(&request).and_then(|id| state.get_volumes().get(&id))
+                    && self.handle_replica_request(now, state, server_id, record, request).is_none()
+                    && record.find_replica(server_id).is_some()
+                {
+                    // The sender probably missed an update.
+                    self.outbox.send_volume(state, source, record.config.volume_id);
+                }
+            }
+            (NodeId::Gateway(gateway_id), request) => self.handle_gateway_request(now, state, gateway_id, request),
+            (NodeId::Controller, _) => {}
+        }
+    }
+
+    fn handle_heartbeat(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, heartbeat: Heartbeat) {
+        let server = state.get_servers().get(&server_id);
+        let Some(server) = server.filter(|server| server.registration.boot_id == heartbeat.boot_id) else {
+            return self.send_challenge(server_id, heartbeat.boot_id);
+        };
+        if !heartbeat.has_assignments || heartbeat.config_fingerprint != server.load.config_fingerprint {
+            self.send_assignments(state, server_id);
+        }
+        self.dirty_volumes.extend(self.servers.get_observation(server_id).reports.keys());
+        for report in &heartbeat.volumes {
+            let record = state.get_volumes().get(&report.volume_id);
+            let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
+                continue;
+            };
+            let repair = &mut self.mark_dirty(report.volume_id).repair;
+            for rebuild in &report.rebuilds {
+                if record.is_session_current(rebuild.replica_id, rebuild.session) {
+                    repair.record_report(now, rebuild);
+                }
+            }
+        }
+        if self.servers.record_heartbeat(now, server_id, heartbeat) {
+            self.mark_server_dirty(state, server_id);
+        }
+        let limits = state.get_limits();
+        let settings = RebuildSettings {
+            max_bytes_per_second: limits.max_bytes_per_second,
+            is_pacing_enabled: limits.is_pacing_enabled,
+            is_coalescing_enabled: limits.is_coalescing_enabled,
+        };
+        self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
+    }
+
+    fn send_challenge(&mut self, server_id: ServerId, boot_id: BootId) {
+        let nonce = match self.servers.challenges.get(&server_id) {
+            Some(&(challenged_boot_id, nonce)) if challenged_boot_id == boot_id => nonce,
+            _ => self.allocate_unique_id(),
+        };
+        self.servers.challenges.insert(server_id, (boot_id, nonce));
+        self.outbox.send(NodeId::Server(server_id), ControlCommand::RegistrationRequired { boot_id, nonce });
+    }
+
+    fn handle_registration(&mut self, state: &ClusterState, server_id: ServerId, registration: Registration) {
+        if ServerId::from_name(&registration.name) != server_id {
+            return;
+        }
+        let previous_boot_id = state.get_servers().get(&server_id).map(|server| server.registration.boot_id);
+        if previous_boot_id == Some(registration.boot_id) {
+            self.send_assignments(state, server_id);
+        } else if self.servers.challenges.get(&server_id) == Some(&(registration.boot_id, registration.nonce)) {
+            let previous_wal_position =
+                self.servers.find_observation(server_id).map_or(0, |server| server.wal_position);
+            self.outbox.propose(Command::Register { registration, previous_boot_id, previous_wal_position });
+        }
+    }
+
+    /// Returns `None` if the request is stale or its sender may not make it.
+    fn handle_replica_request(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        sender: ServerId,
+        record: &VolumeRecord,
+        request: ControlRequest,
+    ) -> Option<()> {
+        let config = &record.config;
+        let sender_replica = record.find_replica(sender)?;
+        let is_primary = record.is_primary(sender_replica);
+        match request {
+            ControlRequest::SealReport(report)
+                if report.replica_id == sender_replica && state.is_report_valid(record, &report) =>
+            {
+                self.mark_dirty(report.volume_id).election.record_report(report);
+            }
+            ControlRequest::SuspectPrimary { volume_id, epoch }
+                if epoch == config.epoch && config.primary.is_some() =>
+            {
+                let detector = &mut self.mark_dirty(volume_id).detector;
+                if is_primary {
+                    detector.request_election(epoch, ElectionCause::Resigned);
+                } else {
+                    detector.record_suspicion(now, epoch, NodeId::Server(sender));
+                }
+            }
+            ControlRequest::SurrenderVote { volume_id, replica_id, revision }
+                if replica_id == sender_replica && record.has_vote(replica_id) =>
+            {
+                self.outbox.propose(Command::SurrenderVote { volume_id, replica_id, revision });
+            }
+            // A stale proposal goes through the log too, so that its refusal is on record.
+            ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
+                let is_current = proposal.config_version == config.config_version;
+                if is_primary || !is_current {
+                    self.outbox.propose(Command::ProposeMembers { sender, proposal });
+                }
+                return is_current.then_some(());
+            }
+            ControlRequest::SessionEnded { volume_id, replica_id, session, reason }
+                if is_primary && record.is_session_current(replica_id, session) =>
+            {
+                let progress = self.trackers.get(&volume_id).and_then(|tracker| tracker.repair.find_progress(session));
+                let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+                self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
+            }
+            ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {
+                if self.is_handover_requested(volume_id, record.find_server(target)?) {
+                    self.mark_dirty(volume_id).detector.request_election(epoch, ElectionCause::Handover { target });
+                }
+            }
+            ControlRequest::VerifyReport(report) if is_primary => self.record_verify_report(now, state, record, report),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn handle_gateway_request(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        gateway_id: GatewayId,
+        request: ControlRequest,
+    ) {
+        let source = NodeId::Gateway(gateway_id);
+        let find_attached_config = |volume_id| {
+            let config = &state.get_volumes().get(&volume_id)?.config;
+            config.attachment.is_some_and(|attachment| attachment.gateway_id == gateway_id).then_some(config)
+        };
+        match request {
+            ControlRequest::SuspectPrimary { volume_id, epoch } => {
+                if find_attached_config(volume_id)
+                    .is_some_and(|config| config.epoch == epoch && config.primary.is_some())
+                {
+                    self.mark_dirty(volume_id).detector.record_suspicion(now, epoch, source);
+                } else {
+                    self.outbox.send_volume(state, source, volume_id);
+                }
+            }
+            ControlRequest::ListVolumes { request_id, name } => {
+                let summarize = |record: &VolumeRecord| VolumeSummary {
+                    name: record.config.name.clone(),
+                    size_bytes: record.config.size_bytes,
+                };
+                let volumes = match name {
+                    Some(name) => state.find_volume(&name).into_iter().map(summarize).collect(),
+                    None => state.iter_volumes_after("").map(summarize).collect(),
+                };
+                self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes });
+            }
+            ControlRequest::Attach { boot_id, request_id, name, is_forced } => {
+                self.outbox.propose(Command::Attach { gateway_id, boot_id, request_id, name, is_forced });
+            }
+            ControlRequest::Detach { volume_id, generation } => {
+                let attachment = find_attached_config(volume_id).and_then(|config| config.attachment);
+                if attachment.is_some_and(|attachment| attachment.generation == generation) {
+                    self.outbox.propose(Command::Detach { volume_id, generation });
+                } else {
+                    self.outbox.send_volume(state, source, volume_id);
+                }
+            }
+            ControlRequest::GetVolume { volume_id } => self.outbox.send_volume(state, source, volume_id),
+            _ => {}
+        }
+    }
+
+    fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
+        self.dirty_volumes.insert(volume_id);
+        self.trackers.entry(volume_id).or_default()
+    }
+}
+
+/// Returns the volume that a replica's request is about.
+fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
+    match request {
+        ControlRequest::SealReport(report) => Some(report.volume_id),
+        ControlRequest::ProposeMembers(proposal) => Some(proposal.volume_id),
+        ControlRequest::VerifyReport(report) => Some(report.volume_id),
+        ControlRequest::SuspectPrimary { volume_id, .. }
+        | ControlRequest::SurrenderVote { volume_id, .. }
+        | ControlRequest::SessionEnded { volume_id, .. }
+        | ControlRequest::HandoverReady { volume_id, .. } => Some(*volume_id),
+        _ => None,
+    }
+}

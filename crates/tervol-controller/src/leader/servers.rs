@@ -1,0 +1,200 @@
+//! What the leader has heard from each server.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tervol_protocol::{BootId, Heartbeat, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
+
+use crate::{ClusterState, Command};
+
+/// Three missed heartbeats.
+const SILENCE_TIMEOUTS: f64 = 1.5;
+/// Time for every server to find a new leader.
+const LEADER_GRACE_TIMEOUTS: u32 = 3;
+const WAL_BATCH_TIMEOUTS: u32 = 5;
+
+/// A resource that a proposed command takes once it is applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Resource {
+    Replica,
+    Primary,
+    SourceSlot,
+    TargetSlot,
+}
+
+pub(super) type Reservation = (ServerId, Resource);
+
+/// A server is online, lost, or neither while a new leader has not heard it yet. Only online servers get new
+/// work, and only lost ones are acted against.
+#[derive(Default)]
+pub(super) struct ServerObservation {
+    heard_at: Option<Timestamp>,
+    /// Set while the server is unreachable or its disk is stalled.
+    pub lost_since: Option<Timestamp>,
+    /// The connection was reset or the server is silent.
+    pub is_unreachable: bool,
+    pub last_outage: Duration,
+    pub is_disk_stalled: bool,
+    pub is_disk_full: bool,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub wal_position: u64,
+    pub reports: BTreeMap<VolumeId, VolumeReport>,
+    reserved_counts: [u64; 4],
+}
+
+impl ServerObservation {
+    pub fn is_online(&self) -> bool {
+        self.heard_at.is_some() && self.lost_since.is_none()
+    }
+
+    pub fn get_reserved_count(&self, resource: Resource) -> u64 {
+        self.reserved_counts[resource as usize]
+    }
+
+    fn record_contact(&mut self, now: Timestamp, is_disk_stalled: bool) {
+        self.heard_at = Some(now);
+        self.is_unreachable = false;
+        self.is_disk_stalled = is_disk_stalled;
+        if is_disk_stalled {
+            self.lost_since.get_or_insert(now);
+        } else if let Some(lost_since) = self.lost_since.take() {
+            self.last_outage = now - lost_since;
+        }
+    }
+
+    fn mark_unreachable(&mut self, since: Timestamp) {
+        self.is_unreachable = true;
+        self.lost_since.get_or_insert(since);
+    }
+}
+
+/// Has one observation for each registered server.
+pub(super) struct ServerTable {
+    failure_timeout: Duration,
+    started_at: Timestamp,
+    /// No server counts as silent before this time.
+    grace_deadline: Timestamp,
+    next_sweep_at: Timestamp,
+    next_wal_batch_at: Timestamp,
+    observations: BTreeMap<ServerId, ServerObservation>,
+    /// The only (boot, nonce) that each server may register with.
+    pub challenges: BTreeMap<ServerId, (BootId, u64)>,
+}
+
+impl ServerTable {
+    pub fn new(now: Timestamp, failure_timeout: Duration, state: &ClusterState) -> Self {
+        Self {
+            failure_timeout,
+            started_at: now,
+            grace_deadline: now + failure_timeout * LEADER_GRACE_TIMEOUTS,
+            next_sweep_at: now,
+            next_wal_batch_at: now + failure_timeout,
+            observations: state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect(),
+            challenges: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_observation(&self, server_id: ServerId) -> &ServerObservation {
+        &self.observations[&server_id]
+    }
+
+    pub fn find_observation(&self, server_id: ServerId) -> Option<&ServerObservation> {
+        self.observations.get(&server_id)
+    }
+
+    /// Iterates in the order of [`ClusterState::get_servers`].
+    pub fn iter_observations(&self) -> impl Iterator<Item = &ServerObservation> {
+        self.observations.values()
+    }
+
+    pub fn get_next_sweep_time(&self) -> Timestamp {
+        self.next_sweep_at
+    }
+
+    /// Whether a server that has not been heard can be reported as offline.
+    pub fn is_ready(&self, now: Timestamp) -> bool {
+        now - self.started_at >= self.failure_timeout
+            || self.iter_observations().all(|server| server.heard_at.is_some())
+    }
+
+    pub fn record_registration(&mut self, now: Timestamp, server_id: ServerId, registration: &Registration) {
+        self.challenges.remove(&server_id);
+        let server = self.observations.entry(server_id).or_default();
+        server.record_contact(now, false);
+        server.is_disk_full = false;
+        server.capacity_bytes = registration.capacity_bytes;
+        server.free_bytes = registration.free_bytes;
+        server.wal_position = registration.wal_position;
+        server.reports.clear();
+    }
+
+    /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.
+    pub fn record_heartbeat(&mut self, now: Timestamp, server_id: ServerId, heartbeat: Heartbeat) -> bool {
+        let server = self.observations.entry(server_id).or_default();
+        let previous_availability = (server.is_online(), server.is_disk_full);
+        server.record_contact(now, heartbeat.is_disk_stalled);
+        server.is_disk_full = heartbeat.is_disk_full;
+        server.capacity_bytes = heartbeat.capacity_bytes;
+        server.free_bytes = heartbeat.free_bytes;
+        server.wal_position = server.wal_position.max(heartbeat.wal_position);
+        server.reports = heartbeat.volumes.into_iter().map(|report| (report.volume_id, report)).collect();
+        previous_availability != (server.is_online(), server.is_disk_full)
+    }
+
+    /// Returns whether the server was reachable before.
+    pub fn record_disconnect(&mut self, now: Timestamp, server_id: ServerId) -> bool {
+        let server = self.observations.get_mut(&server_id).filter(|server| !server.is_unreachable);
+        server.map(|server| server.mark_unreachable(now)).is_some()
+    }
+
+    /// Returns the servers that have just become silent.
+    pub fn expire_silent_servers(&mut self, now: Timestamp) -> Vec<ServerId> {
+        if now < self.next_sweep_at {
+            return Vec::new();
+        }
+        let silence_timeout = self.failure_timeout.mul_f64(SILENCE_TIMEOUTS);
+        if now - self.next_sweep_at > self.failure_timeout {
+            // This process was paused, so the silence is no evidence about the servers.
+            self.grace_deadline = self.grace_deadline.max(now + silence_timeout);
+        }
+        self.next_sweep_at = now + self.failure_timeout / 4;
+        if now < self.grace_deadline {
+            return Vec::new();
+        }
+        let mut silent_servers = Vec::new();
+        for (server_id, server) in &mut self.observations {
+            let heard_at = server.heard_at.unwrap_or(self.started_at);
+            if !server.is_unreachable && now - heard_at >= silence_timeout {
+                server.mark_unreachable(heard_at);
+                silent_servers.push(*server_id);
+            }
+        }
+        silent_servers
+    }
+
+    /// Returns a periodic batch of the WAL positions that are ahead of the committed ones.
+    pub fn collect_wal_positions(&mut self, now: Timestamp, state: &ClusterState) -> Option<Command> {
+        if now < self.next_wal_batch_at {
+            return None;
+        }
+        self.next_wal_batch_at = now + self.failure_timeout * WAL_BATCH_TIMEOUTS;
+        let positions: Vec<_> = (state.get_servers().iter().zip(self.iter_observations()))
+            .filter(|((_, record), server)| server.wal_position > record.registration.wal_position)
+            .map(|((server_id, record), server)| (*server_id, record.registration.boot_id, server.wal_position))
+            .collect();
+        (!positions.is_empty()).then_some(Command::RecordWalPositions(positions))
+    }
+
+    pub fn reserve(&mut self, reservations: &[Reservation]) {
+        for (server_id, resource) in reservations {
+            self.observations.entry(*server_id).or_default().reserved_counts[*resource as usize] += 1;
+        }
+    }
+
+    pub fn release(&mut self, reservations: &[Reservation]) {
+        for (server_id, resource) in reservations {
+            self.observations.entry(*server_id).or_default().reserved_counts[*resource as usize] -= 1;
+        }
+    }
+}

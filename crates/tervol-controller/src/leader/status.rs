@@ -1,0 +1,181 @@
+//! Read-only answers of the API.
+
+use std::cmp::Reverse;
+
+use tervol_protocol::{Learner, RebuildPhase, ReplicaLocation, Session, Timestamp};
+
+use super::Leader;
+use super::view::VolumeView;
+use crate::api::{
+    ApiError, AttachmentStatus, ClusterStatus, Event, Health, RebuildLimits, RebuildStatus, ReplicaState,
+    ReplicaStatus, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
+};
+use crate::{ClusterState, VolumeRecord};
+
+const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
+const MAX_PAGE_SIZE: usize = 1000;
+
+pub struct StatusReader<'a> {
+    now: Timestamp,
+    state: &'a ClusterState,
+    leader: &'a Leader,
+}
+
+impl<'a> StatusReader<'a> {
+    pub(crate) fn new(now: Timestamp, state: &'a ClusterState, leader: &'a Leader) -> Self {
+        Self { now, state, leader }
+    }
+
+    /// Visits only the volumes that are unsettled, are reported by their primary, or have a server that is not online.
+    pub fn get_cluster_status(&self) -> ClusterStatus {
+        let mut volume_ids = self.state.get_unsettled_volumes().clone();
+        let mut online_server_count = 0;
+        for (record, server) in self.state.get_servers().values().zip(self.leader.servers.iter_observations()) {
+            if server.is_online() {
+                online_server_count += 1;
+                volume_ids.extend(server.reports.keys());
+            } else {
+                volume_ids.extend(&record.load.volumes);
+            }
+        }
+        let mut volumes: Vec<_> = (volume_ids.iter())
+            .filter_map(|volume_id| self.state.get_volumes().get(volume_id))
+            .map(|record| {
+                let is_rebuilding = record.config.learners.iter().any(|learner| learner.session_id.is_some());
+                (self.build_view(record).compute_health(), is_rebuilding, record)
+            })
+            .filter(|(health, is_rebuilding, _)| *health != Health::Healthy || *is_rebuilding)
+            .collect();
+        volumes.sort_by_key(|(health, is_rebuilding, _)| Reverse((*health, *is_rebuilding)));
+        let count_volumes = |expected| volumes.iter().filter(|(health, ..)| *health == expected).count();
+        ClusterStatus {
+            health: volumes.first().map_or(Health::Healthy, |(health, ..)| *health),
+            leader: String::new(),
+            controllers: Vec::new(),
+            server_count: self.state.get_servers().len(),
+            online_server_count,
+            volume_count: self.state.get_volumes().len(),
+            degraded_volume_count: count_volumes(Health::Degraded),
+            unavailable_volume_count: count_volumes(Health::Unavailable),
+            rebuild_count: volumes.iter().filter(|(_, is_rebuilding, _)| *is_rebuilding).count(),
+            event_counts: self.state.get_event_counts().clone(),
+            degraded_volumes: (volumes.iter().take(MAX_DEGRADED_VOLUME_COUNT))
+                .map(|(.., record)| self.describe_volume(record))
+                .collect(),
+        }
+    }
+
+    /// Returns all registered servers, sorted by name.
+    pub fn list_servers(&self) -> Vec<ServerStatus> {
+        let mut servers: Vec<_> = (self.state.get_servers().values().zip(self.leader.servers.iter_observations()))
+            .map(|(record, server)| ServerStatus {
+                name: record.registration.name.clone(),
+                address: record.registration.address.clone(),
+                host: record.registration.host.clone(),
+                rack: record.registration.rack.clone(),
+                is_online: server.is_online(),
+                is_disk_full: server.is_disk_full,
+                is_disk_stalled: server.is_disk_stalled,
+                capacity_bytes: server.capacity_bytes,
+                free_bytes: server.free_bytes,
+                provisioned_bytes: record.load.provisioned_bytes,
+                replica_count: record.load.volumes.len(),
+                primary_count: record.load.primary_count as usize,
+            })
+            .collect();
+        servers.sort_by(|left, right| left.name.cmp(&right.name));
+        servers
+    }
+
+    pub fn get_volume(&self, name: &str) -> Result<VolumeStatus, ApiError> {
+        let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
+        Ok(self.describe_volume(record))
+    }
+
+    pub fn list_volumes(&self, after: &str, limit: usize) -> VolumePage {
+        let mut records = self.state.iter_volumes_after(after);
+        let page = records.by_ref().take(limit.clamp(1, MAX_PAGE_SIZE));
+        let volumes: Vec<_> = page.map(|record| self.describe_volume(record)).collect();
+        let next_after = records.next().and(volumes.last()).map(|volume| volume.name.clone());
+        VolumePage { volumes, next_after }
+    }
+
+    /// Returns the last `limit` events with a sequence number greater than `after`, oldest first.
+    pub fn list_events(&self, volume: Option<&str>, after: u64, limit: usize) -> Vec<Event> {
+        let mut events: Vec<_> = (self.state.get_events().iter().rev())
+            .take_while(|event| event.sequence > after)
+            .filter(|event| volume.is_none() || event.volume.as_deref() == volume)
+            .take(limit)
+            .cloned()
+            .collect();
+        events.reverse();
+        events
+    }
+
+    pub fn get_rebuild_limits(&self) -> RebuildLimits {
+        self.state.get_limits()
+    }
+
+    pub fn get_verification(&self, verify_id: u64) -> Result<VerifyStatus, ApiError> {
+        let verification =
+            self.leader.verifications.get(&verify_id).ok_or(ApiError::UnknownVerification { verify_id })?;
+        Ok(verification.status.clone())
+    }
+
+    fn build_view(&self, record: &'a VolumeRecord) -> VolumeView<'a> {
+        VolumeView::new(self.now, self.leader.options, self.state, record, &self.leader.servers)
+    }
+
+    pub(super) fn describe_volume(&self, record: &'a VolumeRecord) -> VolumeStatus {
+        let (config, view) = (&record.config, self.build_view(record));
+        let describe_replica = |location: &ReplicaLocation, is_available: bool, state| ReplicaStatus {
+            server: self.state.get_server_name(location.server_id).to_owned(),
+            state: if is_available { state } else { ReplicaState::Offline },
+            replica_id: location.replica_id,
+        };
+        let members = (config.members.iter())
+            .map(|member| describe_replica(&member.location, view.is_in_sync(member), ReplicaState::InSync));
+        let learners = config.learners.iter().map(|Learner { location, .. }| {
+            describe_replica(location, view.get_server(location).is_online(), ReplicaState::Rebuilding)
+        });
+        let tracker = self.leader.trackers.get(&config.volume_id);
+        VolumeStatus {
+            name: config.name.clone(),
+            volume_id: config.volume_id,
+            size_bytes: config.size_bytes,
+            health: view.compute_health(),
+            epoch: config.epoch,
+            primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
+            replicas: members.chain(learners).collect(),
+            rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
+            attachment: config.attachment.map(|attachment| AttachmentStatus {
+                gateway_id: format!("{:x}", attachment.gateway_id.0),
+                generation: attachment.generation.0,
+            }),
+            placement_error: tracker.and_then(|tracker| tracker.repair.placement_error.clone()),
+        }
+    }
+
+    fn describe_rebuild(&self, record: &VolumeRecord, learner: &Learner) -> Option<RebuildStatus> {
+        let session = Session { epoch: record.config.epoch, id: learner.session_id? };
+        let tracker = self.leader.trackers.get(&record.config.volume_id);
+        let progress = tracker.and_then(|tracker| tracker.repair.find_progress(session));
+        let report = progress.map(|progress| &progress.report);
+        Some(RebuildStatus {
+            server: self.state.get_server_name(learner.location.server_id).to_owned(),
+            replica_id: learner.location.replica_id,
+            session_id: format!("{:x}", session.id.0),
+            phase: report.map_or(RebuildPhase::Starting, |report| report.phase),
+            base_lsn: report.map(|report| report.base_lsn).unwrap_or_default(),
+            transferred_bytes: report.map_or(0, |report| report.transferred_bytes),
+            log_lane_bytes: report.map_or(0, |report| report.log_lane_bytes),
+            completed_bytes: report.map_or(0, |report| report.completed_bytes),
+            total_bytes: report.map_or(0, |report| report.total_bytes),
+            retained_log_bytes: report.map_or(0, |report| report.retained_log_bytes),
+            peak_retained_log_bytes: report.map_or(0, |report| report.peak_retained_log_bytes),
+            bytes_per_second: progress.map_or(0, |progress| progress.transfer_rate as u64),
+            remaining_seconds: progress.and_then(|progress| progress.estimate_remaining_seconds()),
+            is_guest_paced: report.is_some_and(|report| report.is_guest_paced),
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! One volume's committed record, joined with the leader's observations of its servers.
+
+use std::cell::Cell;
+
+use tervol_protocol::{Member, REPLICA_COUNT, ReplicaLocation, Timestamp, VolumeConfig, VolumeReport};
+
+use super::servers::{ServerObservation, ServerTable};
+use crate::api::Health;
+use crate::{ClusterState, ControllerOptions, VolumeRecord};
+
+pub(super) struct VolumeView<'a> {
+    pub now: Timestamp,
+    pub options: ControllerOptions,
+    pub state: &'a ClusterState,
+    pub record: &'a VolumeRecord,
+    pub config: &'a VolumeConfig,
+    pub servers: &'a ServerTable,
+    wake_at: Cell<Option<Timestamp>>,
+}
+
+impl<'a> VolumeView<'a> {
+    pub fn new(
+        now: Timestamp,
+        options: ControllerOptions,
+        state: &'a ClusterState,
+        record: &'a VolumeRecord,
+        servers: &'a ServerTable,
+    ) -> Self {
+        Self { now, options, state, record, config: &record.config, servers, wake_at: Cell::new(None) }
+    }
+
+    /// If `deadline` is in the future, the volume is reconciled again at that time.
+    pub fn has_passed(&self, deadline: Timestamp) -> bool {
+        if deadline > self.now {
+            self.wake_at.set(Some(self.wake_at.get().map_or(deadline, |wake_at| wake_at.min(deadline))));
+        }
+        deadline <= self.now
+    }
+
+    pub fn get_wake_time(&self) -> Option<Timestamp> {
+        self.wake_at.get()
+    }
+
+    pub fn get_server(&self, location: &ReplicaLocation) -> &'a ServerObservation {
+        self.servers.get_observation(location.server_id)
+    }
+
+    pub fn iter_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> + use<'a> {
+        self.config.members.iter().filter(|member| member.has_vote).map(|member| &member.location)
+    }
+
+    /// Returns the current primary's latest report, if it has anything to report.
+    pub fn find_report(&self) -> Option<&'a VolumeReport> {
+        let report = self.get_server(self.config.find_primary_location()?).reports.get(&self.config.volume_id)?;
+        (report.epoch == self.config.epoch).then_some(report)
+    }
+
+    pub fn is_reported_unreachable(&self, location: &ReplicaLocation) -> bool {
+        self.find_report().is_some_and(|report| report.unreachable_members.contains(&location.replica_id))
+    }
+
+    pub fn is_in_sync(&self, member: &Member) -> bool {
+        member.has_vote
+            && self.get_server(&member.location).is_online()
+            && !self.is_reported_unreachable(&member.location)
+    }
+
+    pub fn count_in_sync(&self) -> usize {
+        self.config.members.iter().filter(|member| self.is_in_sync(member)).count()
+    }
+
+    pub fn is_primary_online(&self) -> bool {
+        self.config.find_primary_location().is_some_and(|location| self.get_server(location).is_online())
+    }
+
+    pub fn compute_health(&self) -> Health {
+        let in_sync_count = self.count_in_sync();
+        if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
+        {
+            Health::Unavailable
+        } else if in_sync_count < REPLICA_COUNT {
+            Health::Degraded
+        } else {
+            Health::Healthy
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Which gateway may use a volume.
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, VolumeId};
+
+use super::Transaction;
+use crate::api::EventKind;
+
+/// Gateway boots per volume whose latest request is remembered.
+const REQUEST_HISTORY_CAPACITY: usize = 8;
+
+/// The latest attach request of one gateway boot. A replay of it, or of an earlier one, must not fence the holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct AttachRequest {
+    gateway_id: GatewayId,
+    boot_id: BootId,
+    request_id: u64,
+    granted: Option<Attachment>,
+}
+
+impl Transaction<'_> {
+    pub(super) fn attach_volume(
+        &mut self,
+        gateway_id: GatewayId,
+        boot_id: BootId,
+        request_id: u64,
+        name: &str,
+        is_forced: bool,
+    ) -> Option<()> {
+        let Some(mut record) = self.state.find_volume(name).cloned() else {
+            self.applied.attach_result = Some(Err(AttachError::UnknownVolume { name: name.to_owned() }));
+            return None;
+        };
+        let volume_id = record.config.volume_id;
+        let refusal = Err(AttachError::AttachedElsewhere { name: name.to_owned() });
+        let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);
+        if let Some(previous) = record.attach_requests.iter().copied().find(is_same_boot)
+            && request_id <= previous.request_id
+        {
+            if request_id == previous.request_id {
+                let is_held = previous.granted.is_some() && previous.granted == record.config.attachment;
+                self.applied.attach_result = Some(if is_held { Ok(record.config) } else { refusal });
+            }
+            return None;
+        }
+
+        let is_granted = is_forced || record.config.attachment.is_none_or(|holder| holder.gateway_id == gateway_id);
+        let granted =
+            is_granted.then(|| Attachment { gateway_id, generation: AttachmentGeneration(self.allocate_id()) });
+        record.attach_requests.retain(|request| !is_same_boot(request));
+        record.attach_requests.push_front(AttachRequest { gateway_id, boot_id, request_id, granted });
+        record.attach_requests.truncate(REQUEST_HISTORY_CAPACITY);
+        let Some(attachment) = granted else {
+            self.state.volumes.insert(volume_id, record);
+            self.applied.attach_result = Some(refusal);
+            return None;
+        };
+        record.config.attachment = granted;
+        let detail =
+            format!("gateway_id={:x} generation={} is_forced={is_forced}", gateway_id.0, attachment.generation);
+        self.log_event(EventKind::Attached, Some(name), None, detail);
+        self.publish_volume(record);
+        self.applied.attach_result = Some(Ok(self.state.volumes[&volume_id].config.clone()));
+        Some(())
+    }
+
+    pub(super) fn detach_volume(&mut self, volume_id: VolumeId, generation: AttachmentGeneration) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        record.config.attachment.take_if(|attachment| attachment.generation == generation)?;
+        self.log_event(EventKind::Detached, Some(&record.config.name), None, format!("generation={generation}"));
+        self.publish_volume(record)
+    }
+}

@@ -1,0 +1,191 @@
+//! Changes of the in-sync set, of the learners and of their sessions.
+
+use std::collections::BTreeSet;
+
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{
+    Learner, Member, MembershipProposal, ReplicaId, Revision, ServerId, Session, SessionEndReason, SessionId, VolumeId,
+};
+
+use super::{ReplicaRecord, Transaction, VolumeRecord};
+use crate::api::{EventKind, ProofRecord};
+
+/// A learner with this many digest mismatches is removed, so that a new replica starts from nothing.
+const MAX_MISMATCH_COUNT: u32 = 3;
+
+/// Whether `proposal` is a retransmission of the latest one that was accepted or refused.
+pub(crate) fn is_proposal_resolved(record: &VolumeRecord, proposal: &MembershipProposal) -> bool {
+    record.last_proposal == Some((proposal.epoch, proposal.config_version))
+        && proposal.config_version != record.config.config_version
+}
+
+impl VolumeRecord {
+    pub(crate) fn is_session_current(&self, replica_id: ReplicaId, session: Session) -> bool {
+        session.epoch == self.config.epoch
+            && self.config.find_learner(replica_id).is_some_and(|learner| learner.session_id == Some(session.id))
+    }
+}
+
+fn validate_proposal(record: &VolumeRecord, sender: ServerId, proposal: &MembershipProposal) -> Result<(), String> {
+    let config = &record.config;
+    let is_fenced = proposal.proof.is_none() || !mutation::is_enabled(Mutation::SkipControllerSessionCheck);
+    if is_fenced && (proposal.epoch, proposal.config_version) != (config.epoch, config.config_version) {
+        return Err(format!(
+            "epoch={} config_version={} is stale: expected epoch={} config_version={}",
+            proposal.epoch, proposal.config_version, config.epoch, config.config_version
+        ));
+    }
+    if is_fenced && record.find_primary_server() != Some(sender) {
+        return Err("the sender is not the primary".into());
+    }
+    if !proposal.members.iter().any(|replica_id| record.is_primary(*replica_id)) {
+        return Err("the primary is not among the proposed members".into());
+    }
+    if proposal.members.iter().collect::<BTreeSet<_>>().len() != proposal.members.len() {
+        return Err("a member is listed twice".into());
+    }
+    for &replica_id in proposal.members.iter().filter(|id| config.find_member(**id).is_none()) {
+        if config.find_learner(replica_id).is_none() {
+            return Err(format!("replica_id={replica_id} is not a learner"));
+        }
+        let Some(proof) = proposal.proof.filter(|proof| proof.replica_id == replica_id) else {
+            return Err(format!("replica_id={replica_id} has no proof"));
+        };
+        if is_fenced && !record.is_session_current(replica_id, proof.session) {
+            return Err(format!("session_id={:x} of replica_id={replica_id} is stale", proof.session.id.0));
+        }
+    }
+    Ok(())
+}
+
+impl Transaction<'_> {
+    pub(super) fn resolve_proposal(&mut self, sender: ServerId, proposal: &MembershipProposal) -> Option<()> {
+        let mut record = self.copy_volume(proposal.volume_id)?;
+        if is_proposal_resolved(&record, proposal) || !self.state.servers.contains_key(&sender) {
+            return None;
+        }
+        let proposal_key = Some((proposal.epoch, proposal.config_version));
+        match validate_proposal(&record, sender, proposal) {
+            Ok(()) => {
+                self.evict_members(&mut record, proposal);
+                self.promote_learner(&mut record, proposal);
+            }
+            Err(reason) => {
+                self.log_event(EventKind::ProposalRefused, Some(&record.config.name), Some(sender), reason);
+                // The proposer waits for a higher config_version. If one exists, the config must not change,
+                // or a stale sender could abort the current primary's proposals.
+                if proposal.config_version != record.config.config_version {
+                    self.state.volumes.get_mut(&proposal.volume_id)?.last_proposal = proposal_key;
+                    return None;
+                }
+            }
+        }
+        record.last_proposal = proposal_key;
+        record.increment_config_version();
+        self.publish_volume(record)
+    }
+
+    fn evict_members(&mut self, record: &mut VolumeRecord, proposal: &MembershipProposal) {
+        let is_evicted = |member: &mut Member| !proposal.members.contains(&member.location.replica_id);
+        let evicted_members: Vec<_> = record.config.members.extract_if(.., is_evicted).collect();
+        for Member { location, .. } in evicted_members {
+            let detail = format!("epoch={} replica_id={}", proposal.epoch, location.replica_id);
+            self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
+            if !record.replicas[&location.replica_id].is_disk_replaced {
+                record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+            }
+        }
+    }
+
+    fn promote_learner(&mut self, record: &mut VolumeRecord, proposal: &MembershipProposal) -> Option<()> {
+        let proof = proposal.proof.filter(|proof| proposal.members.contains(&proof.replica_id))?;
+        let learners = &mut record.config.learners;
+        let index = learners.iter().position(|learner| learner.location.replica_id == proof.replica_id)?;
+        record.config.members.push(Member { location: learners.remove(index).location, has_vote: true });
+        let joined_revision = Some(Revision(self.allocate_id()));
+        record.replicas.insert(proof.replica_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
+        let detail = format!("session_id={:x} target_lsn={}", proof.session.id.0, proof.target_lsn);
+        self.log_replica_event(EventKind::Promotion, record, proof.replica_id, detail).proof = Some(ProofRecord {
+            replica_id: proof.replica_id,
+            epoch: proof.session.epoch,
+            session_id: format!("{:x}", proof.session.id.0),
+            base_lsn: proof.base_lsn,
+            target_lsn: proof.target_lsn,
+            digest: proof.digest.to_string(),
+        });
+        Some(())
+    }
+
+    pub(super) fn place_learner(&mut self, mut record: VolumeRecord, server_id: ServerId) -> Option<()> {
+        if record.find_replica(server_id).is_some() || !self.state.servers.contains_key(&server_id) {
+            return None;
+        }
+        let location = self.allocate_replica(server_id);
+        let replica_id = location.replica_id;
+        record.replicas.insert(replica_id, ReplicaRecord::default());
+        record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+        record.increment_config_version();
+        self.log_replica_event(EventKind::LearnerPlaced, &record, replica_id, format!("replica_id={replica_id}"));
+        self.publish_volume(record)
+    }
+
+    pub(super) fn remove_learner(
+        &mut self,
+        mut record: VolumeRecord,
+        replica_id: ReplicaId,
+        reason: &str,
+    ) -> Option<()> {
+        record.config.find_learner(replica_id)?;
+        let detail = format!("replica_id={replica_id}: {reason}");
+        self.log_replica_event(EventKind::LearnerRemoved, &record, replica_id, detail);
+        record.config.learners.retain(|learner| learner.location.replica_id != replica_id);
+        record.increment_config_version();
+        self.publish_volume(record)
+    }
+
+    pub(super) fn start_session(&mut self, mut record: VolumeRecord, replica_id: ReplicaId) -> Option<()> {
+        if record.config.primary.is_none() || record.config.find_learner(replica_id)?.session_id.is_some() {
+            return None;
+        }
+        let session_id = SessionId(self.allocate_id());
+        for learner in &mut record.config.learners {
+            learner.session_id = (learner.location.replica_id == replica_id).then_some(session_id);
+        }
+        record.increment_config_version();
+        self.log_replica_event(
+            EventKind::SessionStarted,
+            &record,
+            replica_id,
+            format!("session_id={:x}", session_id.0),
+        );
+        self.publish_volume(record)
+    }
+
+    pub(super) fn end_session(
+        &mut self,
+        volume_id: VolumeId,
+        replica_id: ReplicaId,
+        session: Session,
+        reason: &SessionEndReason,
+        has_progressed: bool,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id).filter(|record| record.is_session_current(replica_id, session))?;
+        let detail = format!("session_id={:x}: {reason:?}", session.id.0);
+        self.log_replica_event(EventKind::SessionEnded, &record, replica_id, detail);
+        let learner = record.config.learners.iter_mut().find(|learner| learner.location.replica_id == replica_id)?;
+        learner.session_id = None;
+        if let SessionEndReason::DigestMismatch { regions } = reason {
+            learner.recopy_regions = Some(regions.clone());
+            let replica = record.replicas.get_mut(&replica_id)?;
+            replica.mismatch_count += 1;
+            if replica.mismatch_count >= MAX_MISMATCH_COUNT {
+                return self.remove_learner(record, replica_id, &format!("mismatch_count={MAX_MISMATCH_COUNT}"));
+            }
+        } else if has_progressed {
+            // The learner has lowered its watermarks; doing so again would discard the progress since.
+            learner.recopy_regions = None;
+        }
+        record.increment_config_version();
+        self.publish_volume(record)
+    }
+}

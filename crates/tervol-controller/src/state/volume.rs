@@ -1,0 +1,92 @@
+//! Creation and deletion of volumes.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tervol_protocol::{
+    BLOCK_BYTES, ConfigVersion, Epoch, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision,
+    ServerId, VolumeConfig, VolumeId,
+};
+
+use super::{ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
+use crate::api::{ApiError, EventKind};
+
+const MAX_NAME_LENGTH: usize = 64;
+
+/// Names appear unescaped in URIs and on command lines.
+pub(crate) fn validate_name(name: &str) -> Result<(), ApiError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    is_valid.then_some(()).ok_or_else(|| ApiError::InvalidName { name: name.to_owned() })
+}
+
+pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiError> {
+    validate_name(name)?;
+    let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES);
+    is_valid.then_some(()).ok_or(ApiError::InvalidSize { size_bytes })
+}
+
+impl Transaction<'_> {
+    pub(super) fn create_volume(
+        &mut self,
+        name: &str,
+        size_bytes: u64,
+        creation_token: u64,
+        servers: &[ServerId],
+        revision: Revision,
+    ) -> Option<()> {
+        validate_volume(name, size_bytes).ok()?;
+        let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.state.servers.contains_key(id)).collect();
+        if servers.len() != REPLICA_COUNT
+            || known_servers.len() != REPLICA_COUNT
+            || revision < self.state.last_deletion_revision
+            || self.state.volume_ids_by_name.contains_key(name)
+        {
+            return None;
+        }
+        let volume_id = VolumeId(self.allocate_id());
+        let members: Vec<_> =
+            servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
+        let replica = ReplicaRecord { joined_revision: Some(self.state.revision), ..ReplicaRecord::default() };
+        self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
+        self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
+        self.publish_volume(VolumeRecord {
+            creation_token,
+            last_elected: None,
+            election_cause: None,
+            replicas: members.iter().map(|member| (member.location.replica_id, replica)).collect(),
+            last_proposal: None,
+            attach_requests: VecDeque::new(),
+            config: VolumeConfig {
+                volume_id,
+                name: name.to_owned(),
+                size_bytes,
+                revision: Revision::default(),
+                epoch: Epoch(1),
+                config_version: ConfigVersion(1),
+                primary: None,
+                is_new: true,
+                members,
+                learners: Vec::new(),
+                attachment: None,
+            },
+        })
+    }
+
+    pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+        if self.state.volumes.get(&volume_id)?.config.attachment.is_some() {
+            return None;
+        }
+        let config = self.remove_volume(volume_id)?.config;
+        self.state.volume_ids_by_name.remove(&config.name);
+        self.state.last_deletion_revision = Revision(self.allocate_id());
+        self.log_event(EventKind::VolumeDeleted, Some(&config.name), None, format!("volume_id={volume_id}"));
+        self.applied.changes.push(VolumeChange { volume_id, previous_config: Some(config) });
+        Some(())
+    }
+
+    pub(super) fn allocate_replica(&mut self, server_id: ServerId) -> ReplicaLocation {
+        let address = self.state.servers[&server_id].registration.address.clone();
+        ReplicaLocation { replica_id: ReplicaId(self.allocate_id()), server_id, address }
+    }
+}
