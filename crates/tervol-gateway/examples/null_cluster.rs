@@ -1,0 +1,125 @@
+//! Measures the gateway alone: serves NBD at the socket path given as the argument, from a cluster on another thread
+//! that discards writes and answers reads with zeros. The traffic between them is TLS over loopback TCP.
+
+use std::time::Duration;
+
+use tervol_gateway::runtime::{RuntimeConfig, run};
+use tervol_gateway::{Counters, GatewayOptions};
+use tervol_protocol::*;
+use tervol_transport::{CertificateAuthority, Identity, Network, NetworkEvent, NetworkOptions, Role};
+
+/// The allocator of the `tervol` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Message> {
+    match message {
+        Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
+            let body = match body {
+                GuestRequestBody::Open { .. } => GuestReplyBody::Opened,
+                GuestRequestBody::Ping { request_count } => GuestReplyBody::Pong { reply_count: request_count },
+                GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
+                    reply_sequence: sequence,
+                    sequence,
+                    result: Ok(build_output(operation, zeros)),
+                },
+            };
+            Some(Message::GuestReply(GuestReply { volume_id, stream_id, body }))
+        }
+        Message::ControlRequest(request) => {
+            let command = match *request {
+                ControlRequest::Attach { boot_id, request_id, name, .. } => ControlCommand::AttachResult {
+                    boot_id,
+                    request_id,
+                    result: Ok(build_config(request_id, name, address)),
+                },
+                ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted { volume_id },
+                _ => return None,
+            };
+            Some(Message::ControlCommand(command.into()))
+        }
+        _ => None,
+    }
+}
+
+fn build_output(operation: Operation, zeros: &Payload) -> OperationOutput {
+    match operation {
+        Operation::Read { offset, length } => {
+            let block_count = (offset % BLOCK_BYTES + length).div_ceil(BLOCK_BYTES) as usize;
+            let (data, checksums) =
+                (zeros.data.slice(..block_count * BLOCK_SIZE), zeros.checksums[..block_count].into());
+            OperationOutput::Blocks(Payload { data, checksums })
+        }
+        Operation::GetAllocation { .. } => OperationOutput::Allocation(vec![AllocationRun {
+            block_count: MAX_RANGE_BYTES / BLOCK_BYTES,
+            has_data: false,
+        }]),
+        Operation::Write { .. } | Operation::Trim { .. } => OperationOutput::Saved(Position::default()),
+    }
+}
+
+fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig {
+    let replica_id = ReplicaId(1);
+    let location = ReplicaLocation { replica_id, server_id: ServerId::from_name("null"), address: address.to_owned() };
+    VolumeConfig {
+        volume_id: VolumeId(volume_index),
+        name,
+        size_bytes: 100 << 30,
+        revision: Revision(1),
+        epoch: Epoch(1),
+        config_version: ConfigVersion(1),
+        primary: Some(Primary { replica_id, boot_id: BootId(1) }),
+        is_new: false,
+        members: vec![Member { location, has_vote: true }],
+        learners: Vec::new(),
+        attachment: Some(Attachment { gateway_id: GatewayId::from_name("null"), generation: AttachmentGeneration(1) }),
+    }
+}
+
+async fn serve_node(mut network: Network, server_address: String) {
+    let zeros = Payload::new(vec![0; MAX_TRANSFER_BYTES as usize].into());
+    let mut events = Vec::new();
+    network.set_accepting(true);
+    loop {
+        network.receive_events(&mut events).await;
+        for event in events.drain(..) {
+            if let NetworkEvent::Message { source, message } = event
+                && let Some(reply) = answer_message(message, &server_address, &zeros)
+            {
+                network.send(source, Lane::Foreground, reply);
+            }
+        }
+        network.flush();
+    }
+}
+
+fn main() -> anyhow::Result<()> {
+    let socket_path = std::env::args_os().nth(1).ok_or(anyhow::anyhow!("usage: null_cluster SOCKET_PATH"))?.into();
+    let authority = CertificateAuthority::generate()?;
+    let start_network = async |role, controller_addresses| {
+        let credentials = authority.issue_credentials(&Identity::new("null", role), &[])?;
+        let listen_address = (role != Role::Gateway).then_some(([127, 0, 0, 1], 0).into());
+        let failure_timeout = FAILURE_TIMEOUT;
+        let options =
+            NetworkOptions { credentials, listen_address, source_ip: None, controller_addresses, failure_timeout };
+        anyhow::Ok(Network::start(options).await?)
+    };
+    let get_address = |network: &Network| network.get_local_address().expect("the node listens").to_string();
+
+    let cluster_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let controller = cluster_runtime.block_on(start_network(Role::Controller, Vec::new()))?;
+    let server = cluster_runtime.block_on(start_network(Role::Server, Vec::new()))?;
+    let (controller_address, server_address) = (get_address(&controller), get_address(&server));
+    cluster_runtime.spawn(serve_node(controller, server_address.clone()));
+    cluster_runtime.spawn(serve_node(server, server_address));
+
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let network = start_network(Role::Gateway, vec![controller_address]).await?;
+        let options = GatewayOptions { name: "null".to_owned(), boot_id: BootId(1), failure_timeout: FAILURE_TIMEOUT };
+        let config = RuntimeConfig { options, socket_path, is_attach_forced: false };
+        let counters = tokio::sync::watch::Sender::new(Counters::default());
+        Ok(run(config, network, counters, async { _ = tokio::signal::ctrl_c().await }).await?)
+    })
+}

@@ -1,0 +1,9 @@
+//! Tests of the gateway against a mock controller and a mock primary.
+
+mod attachments;
+mod failover;
+mod mock_cluster;
+mod random_faults;
+mod requests;
+mod runtime;
+mod scenario;

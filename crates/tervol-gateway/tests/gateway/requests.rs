@@ -1,0 +1,154 @@
+use tervol_gateway::*;
+use tervol_protocol::*;
+
+use crate::mock_cluster::SIZE_BYTES;
+use crate::scenario::*;
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+fn get_ranges(requests: &[Envelope]) -> Vec<(u64, u64)> {
+    get_operations(requests).into_iter().map(get_range).map(|range| (range.start, range.end)).collect()
+}
+
+/// Lets the cluster answer one operation, and changes the result in transit.
+fn alter_result(scenario: &mut Scenario, alter: impl Fn(&mut Result<OperationOutput, OperationError>)) {
+    let mut replies = scenario.take_replies();
+    let [(_, Message::GuestReply(GuestReply { body: GuestReplyBody::Completed { result, .. }, .. }))] =
+        &mut replies[..]
+    else {
+        panic!("unexpected replies={replies:?}");
+    };
+    alter(result);
+    scenario.deliver_replies(replies);
+}
+
+#[test]
+fn requests_split_at_block_boundaries() {
+    let cases = [
+        (build_write(512, 2 * MIB, 1), vec![(512, MIB), (MIB, 2 * MIB), (2 * MIB, 2 * MIB + 512)]),
+        (IoRequest::Read { offset: 8192, length: MIB }, vec![(8192, MIB + 8192)]),
+        (IoRequest::WriteZeros { offset: 1, length: MIB }, vec![(1, MIB), (MIB, MIB + 1)]),
+        (IoRequest::Trim { offset: 10, length: 20 }, vec![(10, 30)]),
+        (IoRequest::Trim { offset: 4000, length: 200 }, vec![(4000, 4096), (4096, 4200)]),
+        (
+            IoRequest::Trim { offset: 512, length: 2 * GIB },
+            vec![(512, 4096), (4096, GIB + 4096), (GIB + 4096, 2 * GIB), (2 * GIB, 2 * GIB + 512)],
+        ),
+        (IoRequest::GetAllocation { offset: 512, length: 3 * GIB }, vec![(512, GIB)]),
+        (IoRequest::Flush, vec![]),
+    ];
+    for (request, expected) in cases {
+        let (mut scenario, client_id) = Scenario::create_attached();
+        scenario.gateway.submit_request(client_id, 0, request);
+        assert_eq!(get_ranges(&scenario.take_requests()), expected);
+        assert!(scenario.wait_for_completion().is_ok());
+    }
+}
+
+#[test]
+fn allocation_is_clipped_to_the_requested_bytes() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.execute_request(client_id, IoRequest::WriteZeros { offset: 8192, length: 8192 }).unwrap();
+    let output = scenario.execute_request(client_id, IoRequest::GetAllocation { offset: 192, length: 16200 });
+    let expected = [(8000, false), (8192, true), (8, false)].map(|(length, has_data)| Extent { length, has_data });
+    assert_eq!(output, Ok(IoOutput::Allocation(expected.into())));
+}
+
+#[test]
+fn range_check_follows_a_resize() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    for offset in [SIZE_BYTES - 1, u64::MAX] {
+        let result = scenario.execute_request(client_id, build_write(offset, 2, 1));
+        assert_eq!(result, Err(IoError::InvalidRange { offset, length: 2 }));
+    }
+    scenario.cluster.config.size_bytes *= 2;
+    scenario.cluster.config.revision.0 += 1;
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    assert_eq!(scenario.execute_request(client_id, build_write(SIZE_BYTES - 1, 2, 1)), Ok(IoOutput::Done));
+}
+
+#[test]
+fn stream_limits_bound_unanswered_requests() {
+    for (length, expected_count) in [(512, MAX_STREAM_REQUESTS), (MIB, (MAX_STREAM_BYTES / MIB) as usize)] {
+        let (mut scenario, client_id) = Scenario::create_attached();
+        for _ in 0..expected_count + 5 {
+            scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length });
+        }
+        let replies = scenario.take_replies();
+        assert_eq!(replies.len(), expected_count);
+        scenario.deliver_replies(replies);
+        assert_eq!(scenario.take_requests().len(), 5);
+    }
+}
+
+#[test]
+fn only_overlapping_writes_wait() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    let requests = [
+        build_write(0, 512, 1),
+        build_write(512, 512, 2),
+        IoRequest::Trim { offset: 511, length: 2 },
+        build_write(512, 1, 3),
+        build_write(0, 511, 4),
+        IoRequest::Read { offset: 0, length: 4096 },
+    ];
+    for request in requests {
+        scenario.gateway.submit_request(client_id, 0, request);
+    }
+    for expected in [vec![(0, 512), (512, 1024), (0, 4096)], vec![(0, 511), (511, 513)], vec![(512, 513)]] {
+        let requests = scenario.take_requests();
+        assert_eq!(get_ranges(&requests), expected);
+        let replies = scenario.deliver_requests(requests);
+        scenario.deliver_replies(replies);
+    }
+    assert_eq!(scenario.cluster.get_block(0)[510..514], [4, 0, 3, 2]);
+}
+
+#[test]
+fn corrupt_read_is_retried_and_never_returned() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    let expected_results =
+        [(15, Ok(IoOutput::Data(vec![vec![0; 10].into()]))), (16, Err(IoError::CorruptTransfer { attempt_count: 16 }))];
+    for (corruption_count, expected) in expected_results {
+        scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 5, length: 10 });
+        for index in 0..corruption_count {
+            alter_result(&mut scenario, |result| {
+                let Ok(OperationOutput::Blocks(payload)) = result else { panic!("unexpected result={result:?}") };
+                match index {
+                    0 => *payload = Payload::new(vec![0; 8].into()),
+                    _ => payload.data = vec![1; 4096].into(),
+                }
+            });
+        }
+        assert_eq!(scenario.wait_for_completion(), expected);
+    }
+}
+
+#[test]
+fn operation_error_fails_only_its_request() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    let cases = [
+        (OperationError::NoSpace, Err(IoError::NoSpace)),
+        (OperationError::Unreadable, Err(IoError::Unreadable)),
+        (OperationError::ChecksumMismatch, Ok(IoOutput::Done)),
+    ];
+    for (error, expected) in cases {
+        scenario.gateway.submit_request(client_id, 0, build_write(0, 4096, 1));
+        scenario.gateway.submit_request(client_id, 1, build_write(0, 4096, 2));
+        alter_result(&mut scenario, |result| *result = Err(error));
+        assert_eq!(scenario.wait_for_completion(), expected);
+        assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done));
+        assert_eq!(scenario.cluster.get_block(0), [2; 4096]);
+    }
+}
+
+#[test]
+fn streams_to_one_server_share_its_byte_limit() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    (2..=32).for_each(|index| scenario.attach_neighbor(index));
+    for _ in 0..32 {
+        scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length: MIB });
+    }
+    assert_eq!(get_operations(&scenario.take_requests()).len(), 256 / 32);
+}
