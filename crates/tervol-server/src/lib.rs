@@ -1,1 +1,17 @@
-//! Tervol server.
+//! The storage server: one disk, and the replicas on it.
+//!
+//! [`ServerCore`] joins the storage engine and the replication state machines without performing any I/O.
+
+mod assignments;
+mod core;
+mod effects;
+mod options;
+mod registration;
+mod replicas;
+mod scrub;
+mod tasks;
+
+pub use tervol_replication::{Counters, ReplicaSnapshot, ReplicationLimits};
+
+pub use self::core::{ServerCore, ServerError};
+pub use self::options::{ScrubOptions, ServerOptions};

@@ -1,0 +1,123 @@
+//! Carries out a replica's effects on the store and the network queue.
+
+use std::collections::VecDeque;
+
+use tervol_protocol::{
+    ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, VolumeId, VolumeState,
+};
+use tervol_replication::{Job, JobOutput, JobTag, LogWrite, ReplicaIo};
+use tervol_storage::{ReadError, Store, WalTicket};
+
+use crate::tasks::TaskSet;
+
+/// Names a local replica. The volume alone is not enough: a server may get a new replica of the same volume.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ReplicaKey {
+    pub volume_id: VolumeId,
+    pub replica_id: ReplicaId,
+}
+
+/// `None` if the replica was deleted.
+pub(crate) type JobResult = Option<(ReplicaKey, JobTag, JobOutput)>;
+
+pub(crate) struct Effects {
+    pub store: Store,
+    pub outputs: VecDeque<NetworkOutput>,
+    /// Log writes that are not yet durable, in ticket order.
+    pub pending_writes: VecDeque<(WalTicket, ReplicaKey)>,
+    pub jobs: TaskSet<JobResult>,
+}
+
+impl Effects {
+    pub fn new(store: Store) -> Self {
+        Self { store, outputs: VecDeque::new(), pending_writes: VecDeque::new(), jobs: TaskSet::new() }
+    }
+
+    pub fn send_to_controller(&mut self, request: ControlRequest) {
+        let message = Message::ControlRequest(Box::new(request));
+        self.outputs.push_back(NetworkOutput::Send {
+            destination: NodeId::Controller,
+            lane: Lane::Foreground,
+            message,
+        });
+    }
+}
+
+pub(crate) struct ReplicaEffects<'a> {
+    pub effects: &'a mut Effects,
+    pub key: ReplicaKey,
+}
+
+impl ReplicaEffects<'_> {
+    fn spawn_job<Value: 'static>(
+        &mut self,
+        tag: JobTag,
+        future: impl Future<Output = Result<Value, ReadError>> + 'static,
+        create_output: fn(Value) -> JobOutput,
+    ) {
+        let key = self.key;
+        self.effects.jobs.spawn(async move {
+            match future.await {
+                Ok(value) => Some((key, tag, create_output(value))),
+                Err(ReadError::Damaged { blocks }) => Some((key, tag, JobOutput::Damaged(blocks))),
+                Err(ReadError::Deleted) => None,
+            }
+        });
+    }
+}
+
+impl ReplicaIo for ReplicaEffects<'_> {
+    fn send_message(&mut self, destination: NodeId, lane: Lane, message: Message) {
+        self.effects.outputs.push_back(NetworkOutput::Send { destination, lane, message });
+    }
+
+    fn write_log(&mut self, write: LogWrite) {
+        let (store, id) = (&self.effects.store, self.key.replica_id);
+        let ticket = match write {
+            LogWrite::Append(record) => store.append(id, record),
+            LogWrite::Truncate { last_lsn } => store.truncate(id, last_lsn),
+            LogWrite::Header(header) => store.write_header(id, header),
+        };
+        self.effects.pending_writes.push_back((ticket, self.key));
+    }
+
+    fn apply_through(&mut self, lsn: Lsn) {
+        self.effects.store.apply_through(self.key.replica_id, lsn);
+    }
+
+    fn reset_replica(&mut self, base: Position, state: VolumeState, coverage: Coverage) {
+        self.effects.store.reset_replica(self.key.replica_id, base, state, coverage);
+    }
+
+    fn set_coverage(&mut self, coverage: Coverage) {
+        self.effects.store.set_coverage(self.key.replica_id, coverage);
+    }
+
+    fn start_job(&mut self, tag: JobTag, job: Job) {
+        let (store, id) = (self.effects.store.clone(), self.key.replica_id);
+        match job {
+            Job::ReadBlocks(blocks) => self.spawn_job(tag, store.read_blocks(id, blocks), JobOutput::Blocks),
+            Job::ReadAllocation(blocks) => {
+                self.spawn_job(tag, store.read_allocation(id, blocks), JobOutput::Allocation)
+            }
+            Job::ReadVersions { blocks, stamps } => {
+                self.spawn_job(tag, store.read_versions(id, blocks, stamps), JobOutput::Versions)
+            }
+            Job::ComputeDigest(scope) => self.spawn_job(tag, store.compute_digest(id, scope), JobOutput::Digest),
+            Job::MergeVersions(versions) => {
+                self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
+            }
+            Job::Checkpoint => {
+                self.spawn_job(tag, futures::FutureExt::map(store.checkpoint(id), Ok), |()| JobOutput::Done)
+            }
+        }
+    }
+
+    fn find_allocated_region(&self, first_region: u64) -> Option<u64> {
+        self.effects.store.find_allocated_region(self.key.replica_id, first_region)
+    }
+
+    fn count_allocated_regions(&self) -> u64 {
+        self.effects.store.count_allocated_regions(self.key.replica_id)
+    }
+}

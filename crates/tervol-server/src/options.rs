@@ -1,0 +1,41 @@
+//! Configuration of one server process.
+
+use std::time::Duration;
+
+use tervol_protocol::{BootId, DiskId};
+use tervol_replication::ReplicationLimits;
+use tervol_storage::StoreOptions;
+
+#[derive(Clone)]
+pub struct ServerOptions {
+    pub name: String,
+    /// `host:port` at which other nodes reach this server.
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    /// Random, and different at every start.
+    pub boot_id: BootId,
+    /// Random; used only if the data directory is empty.
+    pub new_disk_id: DiskId,
+    pub failure_timeout: Duration,
+    pub store: StoreOptions,
+    pub limits: ReplicationLimits,
+    pub scrub: ScrubOptions,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ScrubOptions {
+    /// Zero disables the scrub.
+    pub bytes_per_second: u64,
+    /// The time from the server's start to the first pass.
+    pub initial_delay: Duration,
+    /// The least time between the starts of two passes over all replicas.
+    pub interval: Duration,
+}
+
+impl Default for ScrubOptions {
+    /// One pass over 10 TiB takes 15 days.
+    fn default() -> Self {
+        Self { bytes_per_second: 8 << 20, initial_delay: Duration::from_secs(10), interval: Duration::from_secs(3600) }
+    }
+}

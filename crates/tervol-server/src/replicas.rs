@@ -1,0 +1,145 @@
+//! The replicas of a server: routes inputs to them and advances those that have work.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use tervol_protocol::{ControlCommand, Message, NodeId, RepairMessage, VolumeId};
+use tervol_replication::{Context, JobOutput, Replica, ServerState};
+
+use crate::effects::{Effects, ReplicaEffects, ReplicaKey};
+
+pub(crate) struct ReplicaSet {
+    pub server: ServerState,
+    pub effects: Effects,
+    pub replicas: FxHashMap<VolumeId, Replica>,
+    /// Replicas with an input since their last `advance`.
+    scheduled: BTreeSet<VolumeId>,
+    /// Replicas that wait for a shared resource or a short timer.
+    waiting: BTreeSet<VolumeId>,
+}
+
+impl ReplicaSet {
+    pub fn new(server: ServerState, effects: Effects) -> Self {
+        Self { server, effects, replicas: FxHashMap::default(), scheduled: BTreeSet::new(), waiting: BTreeSet::new() }
+    }
+
+    pub fn insert_replica(&mut self, key: ReplicaKey, create_replica: impl FnOnce(&mut Context) -> Replica) {
+        let mut io = ReplicaEffects { effects: &mut self.effects, key };
+        let replica = create_replica(&mut Context { server: &mut self.server, io: &mut io });
+        self.replicas.insert(key.volume_id, replica);
+        self.scheduled.insert(key.volume_id);
+    }
+
+    fn call_replica<Value>(
+        &mut self,
+        volume_id: VolumeId,
+        action: impl FnOnce(&mut Replica, &mut Context) -> Value,
+    ) -> Option<Value> {
+        let replica = self.replicas.get_mut(&volume_id)?;
+        let mut io =
+            ReplicaEffects { effects: &mut self.effects, key: ReplicaKey { volume_id, replica_id: replica.get_id() } };
+        Some(action(replica, &mut Context { server: &mut self.server, io: &mut io }))
+    }
+
+    /// Gives an input to the volume's replica, if there is one, and schedules it.
+    pub fn deliver(&mut self, volume_id: VolumeId, action: impl FnOnce(&mut Replica, &mut Context)) {
+        if self.call_replica(volume_id, action).is_some() {
+            self.scheduled.insert(volume_id);
+        }
+    }
+
+    /// Like `deliver`, unless the replica has been replaced.
+    pub fn deliver_to_key(&mut self, key: ReplicaKey, action: impl FnOnce(&mut Replica, &mut Context)) {
+        self.deliver(key.volume_id, |replica, context| {
+            if replica.get_id() == key.replica_id {
+                action(replica, context);
+            }
+        });
+    }
+
+    pub fn handle_message(&mut self, source: NodeId, message: Message) {
+        if let NodeId::Server(server_id) = source {
+            self.server.peer_receive_times.insert(server_id, self.server.now);
+        }
+        match (source, message) {
+            (NodeId::Gateway(gateway_id), Message::GuestRequest(request)) => {
+                self.deliver(request.volume_id, |replica, context| {
+                    replica.handle_guest_request(context, gateway_id, request)
+                });
+            }
+            (NodeId::Server(server_id), Message::Primary(message)) => {
+                self.deliver(message.volume_id, |replica, context| {
+                    replica.handle_primary_message(context, server_id, message)
+                });
+            }
+            (NodeId::Server(server_id), Message::Follower(message)) => {
+                self.deliver(message.volume_id, |replica, context| {
+                    replica.handle_follower_message(context, server_id, message)
+                });
+            }
+            (NodeId::Server(server_id), Message::Repair(message)) => {
+                let (RepairMessage::Request { volume_id, .. } | RepairMessage::Reply { volume_id, .. }) = message;
+                self.deliver(volume_id, |replica, context| replica.handle_repair_message(context, server_id, message));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_command(&mut self, command: ControlCommand) {
+        match command {
+            ControlCommand::HeartbeatReply { settings } => self.server.settings = settings,
+            ControlCommand::PrepareHandover { volume_id, epoch, target } => {
+                self.deliver(volume_id, |replica, context| replica.handle_handover_request(context, epoch, target));
+            }
+            ControlCommand::Verify { volume_id, verify_id } => {
+                self.deliver(volume_id, |replica, context| replica.handle_verify_request(context, verify_id));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer: NodeId) {
+        for volume_id in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.deliver(volume_id, |replica, context| replica.handle_disconnect(context, peer));
+        }
+    }
+
+    /// Delivers finished log writes and storage jobs.
+    pub fn deliver_completions(&mut self) {
+        let durable_ticket = self.effects.store.get_durable_ticket();
+        while let Some((_, key)) = self.effects.pending_writes.pop_front_if(|write| write.0 <= durable_ticket) {
+            self.deliver_to_key(key, |replica, _| replica.handle_write_completion());
+        }
+        while let Some(result) = self.effects.jobs.poll_output() {
+            let Some((key, tag, output)) = result else { continue };
+            if let JobOutput::Damaged(blocks) = &output {
+                tracing::warn!(volume_id = %key.volume_id, ?blocks, "blocks fail their checksums");
+            }
+            self.deliver_to_key(key, |replica, context| replica.handle_job_result(context, tag, output));
+        }
+    }
+
+    pub fn schedule_all(&mut self) {
+        self.scheduled.extend(self.replicas.keys());
+    }
+
+    pub fn schedule_waiting(&mut self) {
+        self.scheduled.append(&mut self.waiting);
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn has_scheduled(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
+    pub fn advance_scheduled(&mut self) {
+        while let Some(volume_id) = self.scheduled.pop_first() {
+            if self.call_replica(volume_id, Replica::advance) == Some(true) {
+                self.waiting.insert(volume_id);
+            }
+        }
+    }
+}
