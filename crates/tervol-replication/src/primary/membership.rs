@@ -2,7 +2,7 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ConfigVersion, ControlRequest, Lsn, MembershipProposal, Proof, ReplicaId, Timestamp, VolumeConfig,
+    ConfigVersion, ControlRequest, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId, Timestamp, VolumeConfig,
 };
 
 use super::Peer;
@@ -139,6 +139,7 @@ impl Membership {
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| !peer.has_vote || peer.link.has_failed(server);
         if let Some(proof) = iter_rebuilds().find_map(|rebuild| rebuild.get_proof())
+            && self.members.len() < REPLICA_COUNT
             && iter_backups().all(|peer| !has_failed(&peer))
         {
             return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
