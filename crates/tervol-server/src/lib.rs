@@ -8,6 +8,7 @@ mod effects;
 mod options;
 mod registration;
 mod replicas;
+pub mod runtime;
 mod scrub;
 mod tasks;
 

@@ -1,0 +1,87 @@
+//! Drives a [`ServerCore`] with real sockets, files and time, all on the calling thread.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::path::Path;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use tervol_protocol::{Node, Timestamp};
+use tervol_storage::{DiskQueue, FileDisk, StoreError};
+use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{ServerCore, ServerOptions};
+
+/// The kernel releases a killed predecessor's lock only after its disk requests have completed.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RuntimeError {
+    #[error(transparent)]
+    Open(#[from] StoreError),
+    /// The text of the core's error, which the core owns.
+    #[error("{0}")]
+    Fatal(String),
+}
+
+/// Runs until a fatal error. There is no orderly shutdown, because everything acknowledged is already durable.
+pub async fn run_server(
+    options: ServerOptions,
+    data_directory: &Path,
+    mut network: Network,
+    mut metrics: MetricsEndpoint,
+) -> Result<Infallible, RuntimeError> {
+    let mut disk = open_disk(data_directory).await?;
+    let queue = DiskQueue::new();
+    let mut core = ServerCore::new(options, queue.clone());
+    let origin = Instant::now();
+    let mut timer = pin!(sleep_until(origin));
+    let mut events = Vec::<NetworkEvent>::new();
+    let mut has_waited = true;
+    loop {
+        let now = Timestamp(origin.elapsed());
+        events.drain(..).for_each(|event| event.deliver_to(&mut core, now));
+        let deadline = core.advance(now);
+        if let Some(error) = core.get_fatal_error() {
+            return Err(RuntimeError::Fatal(error.to_string()));
+        }
+        // A backup's copy has the longer path, so it leaves before the local WAL write.
+        network.send_outputs(&mut core);
+        disk.submit_requests(&queue);
+
+        // An early wake-up is harmless, so the timer is not moved for every later deadline.
+        if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
+            timer.as_mut().reset(origin + deadline.0);
+        }
+        // Tokio polls sockets only while this task waits, so an input that is always ready would starve the others.
+        if !std::mem::take(&mut has_waited) {
+            tokio::task::yield_now().await;
+        }
+        poll_fn(|context| {
+            while let Poll::Ready(scrape) = metrics.poll_scrape(context) {
+                scrape.send_counters(&core.get_counters());
+            }
+            let has_events = network.poll_events(context, &mut events).is_ready();
+            let has_completions = disk.poll_completions(context, &queue).is_ready();
+            if has_events || has_completions || deadline <= now || timer.as_mut().poll(context).is_ready() {
+                return Poll::Ready(());
+            }
+            has_waited = true;
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+async fn open_disk(data_directory: &Path) -> Result<FileDisk, StoreError> {
+    let start = Instant::now();
+    loop {
+        match FileDisk::open(data_directory) {
+            Err(StoreError::DirectoryLocked { .. }) if start.elapsed() < LOCK_TIMEOUT => sleep(LOCK_RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+}
