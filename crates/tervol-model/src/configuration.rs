@@ -187,4 +187,77 @@ pub const CONFIGURATIONS: &[Configuration] = &[
             Event::StaleCompletionInFlight,
         ],
     },
+    Configuration {
+        name: "extended-failover",
+        is_extended: true,
+        bounds: Bounds { epoch_count: 4, write_count: 2, restart_count: 1, has_reads: true, ..Bounds::MINIMAL },
+        expected_events: &[Event::ReadAtStalePrimary, Event::TailTruncated, Event::UnflushedRecordLost],
+    },
+    Configuration {
+        name: "extended-eviction",
+        is_extended: true,
+        bounds: Bounds {
+            epoch_count: 3,
+            write_count: 2,
+            restart_count: 1,
+            disk_loss_count: 1,
+            proposal_count: 1,
+            has_reads: true,
+            ..Bounds::MINIMAL
+        },
+        expected_events: &[
+            Event::CommitBySingleMember,
+            Event::ElectionWithVotelessMember,
+            Event::ReadAtStalePrimary,
+            Event::UnflushedRecordLost,
+        ],
+    },
+    Configuration {
+        name: "extended-promotion",
+        is_extended: true,
+        bounds: Bounds {
+            replica_count: 4,
+            epoch_count: 3,
+            write_count: 1,
+            proposal_count: 1,
+            session_count: 1,
+            has_reads: true,
+            ..Bounds::MINIMAL
+        },
+        expected_events: &[Event::FailoverDuringPromotion, Event::PromotedReplicaElected, Event::ReadAtStalePrimary],
+    },
+    Configuration {
+        name: "extended-sessions",
+        is_extended: true,
+        bounds: Bounds {
+            replica_count: 4,
+            epoch_count: 2,
+            write_count: 1,
+            proposal_count: 2,
+            session_count: 2,
+            ..Bounds::MINIMAL
+        },
+        expected_events: &[Event::FormerMemberPromoted, Event::PromotionInLaterSession, Event::StaleCompletionInFlight],
+    },
+    Configuration {
+        name: "extended-combined",
+        is_extended: true,
+        bounds: Bounds {
+            replica_count: 4,
+            epoch_count: 2,
+            write_count: 2,
+            restart_count: 1,
+            disk_loss_count: 1,
+            proposal_count: 1,
+            session_count: 1,
+            has_reads: true,
+            ..Bounds::MINIMAL
+        },
+        expected_events: &[
+            Event::ElectionWithVotelessMember,
+            Event::FailoverDuringPromotion,
+            Event::UnflushedRecordLost,
+            Event::WriteSavedAfterPromotion,
+        ],
+    },
 ];

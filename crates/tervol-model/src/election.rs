@@ -43,9 +43,11 @@ impl ProtocolModel {
     }
 
     fn can_elect(&self, controller: &Controller, reporters: ReplicaSet) -> bool {
-        let is_last_primary = |replica_id| match get_report(controller, replica_id).led_epoch {
+        let is_last_primary = |replica_id| match get_report(controller, replica_id).elected_epoch {
             0 => false,
-            led_epoch => led_epoch == controller.last_elected_epoch || !self.has_rule(Rule::SingleReportEpochCheck),
+            elected_epoch => {
+                elected_epoch == controller.last_elected_epoch || !self.has_rule(Rule::SingleReportEpochCheck)
+            }
         };
         has_seal_quorum(controller, reporters)
             || reporters.iter_replicas().any(is_last_primary)
@@ -66,7 +68,7 @@ impl ProtocolModel {
         replica.sealed_epoch = state.controller.epoch;
         let position = replica.log.get_last_position();
         state.controller.seal_reports[replica_id] =
-            Some(SealReport { position, led_epoch: replica.led_epoch, is_boot_current: true });
+            Some(SealReport { position, elected_epoch: replica.elected_epoch, is_boot_current: true });
     }
 
     pub fn elect_primary(&self, state: &mut State, replica_id: ReplicaId, reporters: ReplicaSet) {
@@ -82,6 +84,7 @@ impl ProtocolModel {
         }
         if get_report(&state.controller, replica_id).is_boot_current {
             state.history.record_violation_if(Promise::P3, !state.replicas[replica_id].is_complete);
+            state.replicas[replica_id].elected_epoch = epoch;
             state.get_epoch_mut(epoch).primary = Some(Primary::new(replica_id, config));
         }
         state.controller.last_elected_epoch = epoch;
@@ -94,7 +97,6 @@ impl ProtocolModel {
         let replica_id = primary.replica_id;
         let backups = primary.config.members.without_replica(replica_id);
         let replica = &mut state.replicas[replica_id];
-        replica.led_epoch = epoch;
         replica.session = Session { epoch, id: 0 };
         replica.log.append_record(Record { epoch, write_id: 0 });
         let log = replica.log;

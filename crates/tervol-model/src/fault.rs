@@ -29,14 +29,14 @@ impl ProtocolModel {
         let replica = &mut state.replicas[replica_id];
         self.record_event_if(Event::UnflushedRecordLost, replica.durable_lsn < replica.log.get_last_lsn());
         replica.log = replica.log.get_prefix(replica.durable_lsn);
-        let Replica { log, led_epoch, .. } = *replica;
+        let Replica { log, elected_epoch, .. } = *replica;
         if self.has_rule(Rule::SingleReportBootCheck) {
-            replica.led_epoch = 0;
+            replica.elected_epoch = 0;
         }
         if self.has_rule(Rule::PrimaryBootCheck) {
             end_boot(state, replica_id);
-        } else if led_epoch != 0 && state.get_epoch(led_epoch).primary.is_some() {
-            state.get_epoch_mut(led_epoch).log = log;
+        } else if elected_epoch != 0 && state.get_epoch(elected_epoch).primary.is_some() {
+            state.get_epoch_mut(elected_epoch).log = log;
         }
     }
 
@@ -70,12 +70,9 @@ impl ProtocolModel {
 /// A restart of a replica without volatile state changes nothing in the model.
 fn has_volatile_state(state: &State, replica_id: ReplicaId) -> bool {
     let replica = &state.replicas[replica_id];
-    let is_elected =
-        |epoch| state.get_epoch(epoch).primary.as_ref().is_some_and(|primary| primary.replica_id == replica_id);
-    replica.led_epoch != 0
+    replica.elected_epoch != 0
         || replica.durable_lsn < replica.log.get_last_lsn()
         || state.controller.seal_reports[replica_id].is_some_and(|report| report.is_boot_current)
-        || state.iter_epochs().any(is_elected)
 }
 
 fn end_boot(state: &mut State, replica_id: ReplicaId) {

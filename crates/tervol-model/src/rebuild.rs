@@ -21,8 +21,7 @@ impl ProtocolModel {
             }
             for (epoch, primary) in state.iter_primaries() {
                 let session_id = primary.config.session_ids[replica_id];
-                let is_epoch_committed = primary.commit_lsn >= state.get_epoch(epoch).start_lsn;
-                if session_id != 0 && primary.session_ids[replica_id] != Some(session_id) && is_epoch_committed {
+                if session_id != 0 && primary.session_ids[replica_id] != Some(session_id) {
                     actions.push(Action::StartSession { epoch, replica_id });
                 }
             }

@@ -50,8 +50,9 @@ impl ProtocolModel {
     }
 
     pub fn is_serving(&self, state: &State, epoch: Epoch, primary: &Primary) -> bool {
+        let is_redundant = self.iter_quorum_sets(primary).all(|members| members.count_replicas() > 1);
         primary.commit_lsn >= state.get_epoch(epoch).start_lsn
-            && (primary.config.members.count_replicas() > 1 || !self.has_rule(Rule::SingleMemberSuspension))
+            && (is_redundant || !self.has_rule(Rule::SingleMemberSuspension))
     }
 
     /// Returns the sets that each commit and each read must satisfy.
@@ -163,8 +164,11 @@ impl ProtocolModel {
         }
         state.history.saved_lsn = write_lsn;
         let saved_log = log.get_prefix(write_lsn);
-        let holders = ReplicaSet::ALL.filter_replicas(|id| state.replicas[id].has_durable_prefix(&saved_log));
-        // A disk may have been lost while its acknowledgment was in flight.
+        // While an acknowledgment is in flight, its sender may lose its disk, or be evicted and reset in a later epoch.
+        let holders = ReplicaSet::ALL.filter_replicas(|id| {
+            let replica = &state.replicas[id];
+            replica.has_durable_prefix(&saved_log) || (replica.session.epoch > epoch && replica.session.id != 0)
+        });
         state.history.record_violation_if(Promise::P1, holders.count_replicas() + state.counters.disk_loss_count < 2);
         self.record_event_if(Event::WriteSavedAfterFailover, log.get_record(write_lsn).epoch > 1);
         let promoted = primary.config.members.filter_replicas(|id| primary.session_ids[id] > Some(0));

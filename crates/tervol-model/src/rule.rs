@@ -22,7 +22,7 @@ pub enum Rule {
     PositionOrder,
     /// The report of a former primary suffices alone only if it has not restarted.
     SingleReportBootCheck,
-    /// The report of a former primary suffices alone only if it led the last elected epoch.
+    /// The report of a former primary suffices alone only if it won the last election.
     SingleReportEpochCheck,
     /// A restarted primary serves only after a new election.
     PrimaryBootCheck,

@@ -33,8 +33,8 @@ pub struct Replica {
     /// The session that last matched or reset the log. Durable.
     pub session: Session,
     pub is_complete: bool,
-    /// The last epoch in which this boot acted as primary, or 0. Volatile.
-    pub led_epoch: Epoch,
+    /// The last epoch in which this boot was elected, or 0.
+    pub elected_epoch: Epoch,
     /// The disk was wiped or rolled back, and the server has not registered since.
     pub is_disk_lost: bool,
 }
@@ -74,7 +74,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SealReport {
     pub position: Position,
-    pub led_epoch: Epoch,
+    pub elected_epoch: Epoch,
     /// False once the sender has restarted.
     pub is_boot_current: bool,
 }
@@ -206,7 +206,7 @@ impl State {
         for backup_id in backups.iter_replicas() {
             primary.replies[backup_id].acknowledged_lsn = 1;
         }
-        state.replicas[ReplicaId::A].led_epoch = 1;
+        state.replicas[ReplicaId::A].elected_epoch = 1;
         state.controller = Controller { epoch: 1, last_elected_epoch: 1, config, ..Controller::default() };
         let log = Log::new_initial();
         state.epochs[0] = EpochState { primary: Some(primary), log, start_lsn: 1, backups, ..EpochState::default() };
