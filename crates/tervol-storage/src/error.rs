@@ -1,7 +1,7 @@
 //! Errors of the store.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
 use crate::FileName;
@@ -19,10 +19,17 @@ pub enum StoreError {
     UnsupportedVersion { file: FileName, format_version: u32, supported_version: u32 },
     #[error("no manifest copy is intact (manifest.0: {}; manifest.1: {})", .causes[0], .causes[1])]
     DamagedManifest { causes: [FormatError; 2] },
-    #[error("wal_bytes={wal_bytes} is less than minimum_bytes={minimum_bytes}")]
-    WalTooSmall { wal_bytes: u64, minimum_bytes: u64 },
+    #[error("wal_bytes={wal_bytes} is not a multiple of 4096 in allowed_bytes={allowed_bytes:?}")]
+    InvalidWalSize { wal_bytes: u64, allowed_bytes: RangeInclusive<u64> },
     #[error("a log entry of entry_bytes={entry_bytes} does not fit in half of wal_bytes={wal_bytes}")]
     EntryTooLarge { entry_bytes: u64, wal_bytes: u64 },
+}
+
+impl StoreError {
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+    }
 }
 
 /// Why an on-disk structure is invalid.
@@ -36,7 +43,9 @@ pub enum FormatError {
     Version { format_version: u32 },
     #[error("checksum={checksum:#010x} does not equal computed_checksum={computed_checksum:#010x}")]
     Checksum { checksum: u32, computed_checksum: u32 },
-    #[error("the content is truncated or malformed")]
+    #[error("the content is truncated")]
+    Truncated,
+    #[error("the content is malformed")]
     Malformed,
 }
 

@@ -3,12 +3,34 @@
 //! The engine is single-threaded and deterministic. It performs I/O only through a [`DiskQueue`], which a
 //! [`FileDisk`] or a [`MemoryDisk`] executes. `docs/disk-format.md` describes the files.
 
+mod checkpoint;
+mod delta;
+mod digest;
 mod disk;
+mod engine;
 mod error;
+mod export;
+mod frame;
+mod geometry;
+mod index_log;
+mod manifest;
 mod options;
+mod read;
+mod reclaim;
+mod recovery;
+mod replica;
+mod scheduler;
+mod signal;
 mod store;
+mod table;
+mod table_merge;
+mod view;
+mod wal;
+mod writeback;
 
 pub use disk::*;
 pub use error::*;
+pub use export::{ExportSummary, export_replica};
 pub use options::StoreOptions;
 pub use store::*;
+pub use wal::WalTicket;

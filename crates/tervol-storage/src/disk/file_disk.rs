@@ -46,8 +46,10 @@ impl FileDisk {
     /// Creates `directory` if necessary and locks it. Uses only the thread pool where io_uring is forbidden.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
         let mut disk = Self::open_without_io_uring(directory)?;
+        // SAFETY: an `IoUring` owns its descriptor and never replaces it.
+        let register_ring = |ring: IoUring| Ok(unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?);
         disk.ring = IoUring::new(RING_ENTRY_COUNT)
-            .and_then(|ring| AsyncFd::with_interest(ring, Interest::READABLE))
+            .and_then(register_ring)
             .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable; disk I/O uses a thread pool"))
             .ok();
         Ok(disk)

@@ -5,6 +5,7 @@ mod directory;
 mod file_disk;
 mod file_name;
 mod memory_disk;
+mod operations;
 mod queue;
 
 use std::any::Any;
@@ -87,6 +88,22 @@ impl DiskOperation {
             | Self::FindData { file, .. }
             | Self::Remove { file } => Some(*file),
             Self::List | Self::SyncDirectory | Self::GetSpace | Self::Compute(_) => None,
+        }
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Open { .. } => "open",
+            Self::Read { .. } => "read",
+            Self::Write { .. } => "write",
+            Self::Flush { .. } => "flush",
+            Self::PunchHole { .. } => "hole punching",
+            Self::FindData { .. } => "seek",
+            Self::Remove { .. } => "removal",
+            Self::List => "directory listing",
+            Self::SyncDirectory => "directory sync",
+            Self::GetSpace => "free space query",
+            Self::Compute(_) => "computation",
         }
     }
 

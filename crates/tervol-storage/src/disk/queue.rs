@@ -1,14 +1,18 @@
 //! Turns requests and completions into futures.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
-use rustc_hash::FxHashMap;
+use tervol_protocol::Timestamp;
 
-use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest};
+use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName};
+
+/// While other requests complete, one outside the WAL counts as stalled only after this time: a flush may take seconds.
+const SLOW_REQUEST_GRACE: Duration = Duration::from_secs(8);
 
 /// The store pushes requests; an executor polls and completes them. The store bounds their number.
 #[derive(Clone, Default)]
@@ -18,7 +22,14 @@ pub struct DiskQueue(Rc<RefCell<QueueState>>);
 struct QueueState {
     next_id: u64,
     requests: VecDeque<DiskRequest>,
-    senders: FxHashMap<u64, oneshot::Sender<io::Result<DiskOutput>>>,
+    pending_requests: BTreeMap<u64, PendingRequest>,
+    last_completion_time: Option<Timestamp>,
+}
+
+struct PendingRequest {
+    sender: oneshot::Sender<io::Result<DiskOutput>>,
+    file: Option<FileName>,
+    start_time: Option<Timestamp>,
 }
 
 impl DiskQueue {
@@ -32,10 +43,13 @@ impl DiskQueue {
 
     /// Wakes the future that waits for the request, if it still exists.
     pub fn complete(&self, completion: DiskCompletion) {
-        let sender = self.0.borrow_mut().senders.remove(&completion.id);
-        if let Some(sender) = sender {
-            let _ = sender.send(completion.result);
+        let mut state = self.0.borrow_mut();
+        let Some(request) = state.pending_requests.remove(&completion.id) else { return };
+        if request.file.is_some() {
+            state.last_completion_time = None;
         }
+        drop(state);
+        let _ = request.sender.send(completion.result);
     }
 
     /// Queues `operation` at once. Dropping the future does not cancel it.
@@ -44,8 +58,28 @@ impl DiskQueue {
         let mut state = self.0.borrow_mut();
         let id = state.next_id;
         state.next_id += 1;
-        state.senders.insert(id, sender);
+        state.pending_requests.insert(id, PendingRequest { sender, file: operation.get_file(), start_time: None });
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }
+    }
+
+    /// Timestamps the events since the last call. Using the later time keeps a process pause from counting as a stall.
+    pub(crate) fn record_time(&self, now: Timestamp) {
+        let mut state = self.0.borrow_mut();
+        state.last_completion_time.get_or_insert(now);
+        for request in state.pending_requests.values_mut().rev().take_while(|request| request.start_time.is_none()) {
+            request.start_time = Some(now);
+        }
+    }
+
+    pub(crate) fn get_stall_duration(&self, now: Timestamp) -> Duration {
+        let state = self.0.borrow();
+        let get_age = |time: Option<Timestamp>| time.map_or(Duration::ZERO, |time| now - time);
+        let mut requests = state.pending_requests.values().filter(|request| request.file.is_some());
+        let oldest_age = get_age(requests.clone().next().and_then(|request| request.start_time));
+        let wal_request = requests.find(|request| request.file == Some(FileName::Wal));
+        let wal_age = get_age(wal_request.and_then(|request| request.start_time));
+        let silence = oldest_age.min(get_age(state.last_completion_time));
+        wal_age.max(silence).max(oldest_age.saturating_sub(SLOW_REQUEST_GRACE))
     }
 }

@@ -1,0 +1,249 @@
+//! The state that all tasks of a store share, with its clock and its I/O error policy.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::channel::mpsc;
+use futures::future::LocalBoxFuture;
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+use tervol_protocol::{DiskId, ReplicaId, Timestamp};
+
+use crate::geometry::Region;
+use crate::manifest::{Manifest, ManifestWriter};
+use crate::replica::Replica;
+use crate::scheduler::{IoClass, Scheduler};
+use crate::signal::Signal;
+use crate::table::TablePage;
+use crate::wal::Wal;
+use crate::{DiskOperation, DiskQueue, DiskSpace, FileName, StoreError, StoreOptions};
+
+/// Resolution of all timers.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(10);
+const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const BUSY_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) type Task = LocalBoxFuture<'static, ()>;
+
+/// Everything that writes runs as a task of `Store::run`, so that dropping a caller's future never abandons a write.
+pub(crate) struct Engine {
+    pub disk: DiskQueue,
+    pub options: StoreOptions,
+    pub disk_id: DiskId,
+    pub scheduler: Scheduler,
+    pub wal: RefCell<Wal>,
+    pub manifest: RefCell<Manifest>,
+    pub manifest_writer: ManifestWriter,
+    pub replicas: RefCell<BTreeMap<ReplicaId, Rc<Replica>>>,
+    /// Keyed by `Replica::cache_key` and region.
+    pub page_cache: RefCell<LruCache<(u64, Region), Arc<TablePage>, FxBuildHasher>>,
+    pub next_cache_key: Cell<u64>,
+    pub open_files: RefCell<BTreeSet<FileName>>,
+    /// The number of unfinished file removals per replica ID.
+    pub removal_counts: RefCell<BTreeMap<ReplicaId, usize>>,
+    pub space: Cell<DiskSpace>,
+    /// The number of writes that wait for free space.
+    pub blocked_write_count: Cell<usize>,
+    pub has_foreground_request: Cell<bool>,
+    pub fatal_error: RefCell<Option<StoreError>>,
+    pub tick: Signal,
+    now: Cell<Timestamp>,
+    last_tick_time: Cell<Timestamp>,
+    last_foreground_time: Cell<Timestamp>,
+    has_written: Cell<bool>,
+    task_sender: mpsc::UnboundedSender<Task>,
+}
+
+impl Engine {
+    pub fn new(
+        disk: DiskQueue,
+        options: StoreOptions,
+        manifest: Manifest,
+    ) -> (Rc<Self>, mpsc::UnboundedReceiver<Task>) {
+        let (task_sender, task_receiver) = mpsc::unbounded();
+        let engine = Self {
+            disk,
+            options,
+            disk_id: manifest.disk_id,
+            scheduler: Scheduler::new(),
+            wal: Wal::new(&manifest).into(),
+            manifest: manifest.into(),
+            manifest_writer: ManifestWriter::default(),
+            replicas: RefCell::default(),
+            page_cache: LruCache::unbounded_with_hasher(FxBuildHasher).into(),
+            next_cache_key: Cell::default(),
+            open_files: RefCell::default(),
+            removal_counts: RefCell::default(),
+            space: Cell::default(),
+            blocked_write_count: Cell::default(),
+            has_foreground_request: Cell::default(),
+            fatal_error: RefCell::default(),
+            tick: Signal::default(),
+            now: Cell::default(),
+            last_tick_time: Cell::default(),
+            last_foreground_time: Cell::default(),
+            has_written: Cell::default(),
+            task_sender,
+        };
+        (Rc::new(engine), task_receiver)
+    }
+
+    pub fn find_replica(&self, replica_id: ReplicaId) -> Option<Rc<Replica>> {
+        self.replicas.borrow().get(&replica_id).cloned()
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
+        // Fails only after `Store::run` was dropped, when nothing runs any more.
+        let _ = self.task_sender.unbounded_send(Box::pin(task));
+    }
+
+    /// The files of `replica` are not removed before `task` ends.
+    pub fn spawn_replica_task(&self, replica: &Rc<Replica>, task: impl Future<Output = ()> + 'static) {
+        let replica = replica.clone();
+        replica.state.borrow_mut().task_count += 1;
+        self.spawn_task(async move {
+            task.await;
+            replica.update_state(|state| state.task_count -= 1);
+        });
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.now.get()
+    }
+
+    pub fn advance_clock(&self, now: Timestamp) {
+        self.now.set(now);
+        self.disk.record_time(now);
+        if self.has_foreground_request.take() {
+            self.last_foreground_time.set(now);
+        }
+        self.scheduler.update_capacities(self.is_foreground_idle(), self.wal.borrow().is_filling());
+        if now - self.last_tick_time.get() >= TICK_INTERVAL {
+            self.last_tick_time.set(now);
+            self.tick.notify_all();
+        }
+    }
+
+    pub fn is_foreground_idle(&self) -> bool {
+        self.get_time() - self.last_foreground_time.get() >= FOREGROUND_IDLE_TIMEOUT
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let deadline = self.get_time() + duration;
+        self.tick.wait_until(|| self.get_time() >= deadline).await;
+    }
+
+    pub fn report_fatal_error(&self, error: StoreError) {
+        self.fatal_error.borrow_mut().get_or_insert(error);
+    }
+
+    /// An error ends `Store::run`. The calling task never resumes, so nothing after a failed write counts as durable.
+    pub async fn require_success<T>(&self, result: Result<T, StoreError>) -> T {
+        match result {
+            Ok(output) => output,
+            Err(error) => {
+                self.report_fatal_error(error);
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Repeats `attempt` while the disk has no space. Does nothing once `replica` is deleted.
+    async fn retry_until_space<F>(&self, replica: Option<&Replica>, mut attempt: impl FnMut() -> F)
+    where
+        F: Future<Output = Result<(), StoreError>>,
+    {
+        let mut is_blocked = false;
+        while !replica.is_some_and(Replica::is_deleted) {
+            match attempt().await {
+                Err(error) if error.is_out_of_space() => {
+                    if !std::mem::replace(&mut is_blocked, true) {
+                        if self.blocked_write_count.get() == 0 {
+                            tracing::warn!(%error, "the disk is full; writes wait for free space");
+                        }
+                        self.blocked_write_count.update(|count| count + 1);
+                    }
+                    self.sleep(NO_SPACE_RETRY_INTERVAL).await;
+                }
+                result => {
+                    self.require_success(result).await;
+                    break;
+                }
+            }
+        }
+        self.blocked_write_count.update(|count| count - usize::from(is_blocked));
+    }
+
+    /// Writes to the WAL or the manifest.
+    pub async fn write_durably(&self, file: FileName, offset: u64, data: Bytes) {
+        self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
+    }
+
+    /// Writes to a file of `replica`, which is created if necessary. `build_data` runs once the write may start, so
+    /// that queued writes hold no buffers.
+    pub async fn write_replica_file(
+        &self,
+        replica: &Replica,
+        class: IoClass,
+        (file, offset, length): (FileName, u64, usize),
+        build_data: impl Fn() -> Bytes,
+    ) {
+        // The files of a deleted replica with the same ID have the same names.
+        self.tick.wait_until(|| replica.is_deleted() || !self.removal_counts.borrow().contains_key(&replica.id)).await;
+        if !self.open_files.borrow().contains(&file) {
+            let open_file = || async {
+                self.disk.execute(DiskOperation::Open { file, should_create: true }).await?;
+                self.require_success(self.disk.execute(DiskOperation::SyncDirectory).await).await;
+                self.open_files.borrow_mut().insert(file);
+                Ok(())
+            };
+            self.retry_until_space(Some(replica), open_file).await;
+        }
+        let write_data = || async {
+            let _permit = self.scheduler.acquire_permit(class, length).await;
+            self.has_written.set(true);
+            let operation = DiskOperation::Write { file, offset, data: build_data(), is_durable: false };
+            self.disk.execute(operation).await.map(drop)
+        };
+        self.retry_until_space(Some(replica), write_data).await;
+    }
+
+    /// A failed flush is fatal even without space: the kernel may have dropped the data.
+    pub async fn flush_file(&self, file: FileName) {
+        if self.open_files.borrow().contains(&file) {
+            self.require_success(self.disk.execute(DiskOperation::Flush { file }).await).await;
+        }
+    }
+
+    /// Returns `None` if the range is unreadable, which callers treat as damage.
+    pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<BytesMut> {
+        let _permit = self.scheduler.acquire_permit(class, length).await;
+        let result = self.disk.read(file, offset, length).await;
+        result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
+    }
+
+    pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let _permit = self.scheduler.acquire_permit(IoClass::Compute, 0).await;
+        self.require_success(self.disk.compute(job).await).await
+    }
+
+    pub async fn run_space_monitor(self: Rc<Self>) {
+        loop {
+            let poll_time = self.get_time();
+            let get_interval =
+                || if self.has_written.get() { BUSY_SPACE_POLL_INTERVAL } else { IDLE_SPACE_POLL_INTERVAL };
+            self.tick.wait_until(|| self.get_time() - poll_time >= get_interval()).await;
+            self.has_written.set(false);
+            match self.disk.get_space().await {
+                Ok(space) => self.space.set(space),
+                Err(error) => tracing::warn!(%error, "cannot measure free space"),
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The envelope of every on-disk structure: magic, version, length and checksums.
+
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tervol_protocol::compute_checksum;
+
+use crate::FormatError;
+use crate::disk::{PAGE_SIZE, allocate_buffer};
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const HEADER_SIZE: usize = 20;
+
+/// Where a frame belongs. The salt is checksummed but not stored, so a stale or misdirected frame is invalid.
+#[derive(Clone, Copy)]
+pub(crate) struct FrameKey {
+    pub magic: [u8; 4],
+    pub salt: [u64; 4],
+}
+
+impl FrameKey {
+    fn compute_header_checksum(&self, header: &[u8]) -> u32 {
+        let mut input = [0; 48];
+        input[..16].copy_from_slice(&header[..16]);
+        input[16..].copy_from_slice(self.salt.map(u64::to_le_bytes).as_flattened());
+        compute_checksum(&input)
+    }
+
+    /// Fills in the header of `frame`, whose body follows the header.
+    pub fn write_header(&self, frame: &mut [u8]) {
+        let (header, body) = frame.split_at_mut(HEADER_SIZE);
+        let body_length = u32::try_from(body.len()).expect("a frame is smaller than 4 GiB");
+        let fields = [u32::from_le_bytes(self.magic), FORMAT_VERSION, body_length, compute_checksum(body)];
+        header[..16].copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
+        let header_checksum = self.compute_header_checksum(header);
+        header[16..].copy_from_slice(&header_checksum.to_le_bytes());
+    }
+
+    /// Returns the body length and the body checksum of the frame at the start of `bytes`.
+    pub fn parse_header(&self, bytes: &[u8]) -> Result<(usize, u32), FormatError> {
+        let (fields, _) = bytes.get(..HEADER_SIZE).ok_or(FormatError::Truncated)?.as_chunks();
+        let [magic, format_version, body_length, body_checksum, header_checksum] =
+            std::array::from_fn(|index| u32::from_le_bytes(fields[index]));
+        let expected_magic = u32::from_le_bytes(self.magic);
+        if magic != expected_magic {
+            return Err(FormatError::Magic { magic, expected_magic });
+        }
+        // The checksum comes first, so that a bit flip is not mistaken for another version.
+        compare_checksums(header_checksum, self.compute_header_checksum(bytes))?;
+        if format_version != FORMAT_VERSION {
+            return Err(FormatError::Version { format_version });
+        }
+        Ok((body_length as usize, body_checksum))
+    }
+
+    pub fn parse_body<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
+        let (body_length, checksum) = self.parse_header(bytes)?;
+        let body = bytes[HEADER_SIZE..].get(..body_length).ok_or(FormatError::Truncated)?;
+        compare_checksums(checksum, compute_checksum(body))?;
+        Ok(body)
+    }
+
+    /// Returns an aligned frame, padded to whole pages.
+    pub fn encode(&self, value: &impl Serialize) -> Bytes {
+        let padded_size = get_padded_size(compute_encoded_size(value));
+        let mut buffer = allocate_buffer(padded_size);
+        buffer.put_bytes(0, HEADER_SIZE);
+        postcard::to_io(value, (&mut buffer).writer()).expect("encoding to memory succeeds");
+        self.write_header(&mut buffer);
+        buffer.resize(padded_size, 0);
+        buffer.freeze()
+    }
+
+    /// Returns the value at the start of `bytes` and the padded size of its frame.
+    pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<(T, usize), FormatError> {
+        let body = self.parse_body(bytes)?;
+        let value = postcard::from_bytes(body).map_err(|_| FormatError::Malformed)?;
+        Ok((value, get_padded_size(body.len())))
+    }
+}
+
+fn compare_checksums(checksum: u32, computed_checksum: u32) -> Result<(), FormatError> {
+    if checksum == computed_checksum { Ok(()) } else { Err(FormatError::Checksum { checksum, computed_checksum }) }
+}
+
+pub(crate) fn compute_encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting bytes succeeds")
+}
+
+pub(crate) fn get_padded_size(body_size: usize) -> usize {
+    (HEADER_SIZE + body_size).next_multiple_of(PAGE_SIZE)
+}

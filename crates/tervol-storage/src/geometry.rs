@@ -1,0 +1,57 @@
+//! Conversions between blocks, regions and data file offsets.
+
+use std::ops::Range;
+
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, END_REGION};
+
+/// Every region index fits, which halves the size of the indexes that use it.
+pub(crate) type Region = u32;
+
+pub(crate) const END_BLOCK: u64 = END_REGION * BLOCKS_PER_REGION;
+pub(crate) const REGION_BLOCK_COUNT: usize = BLOCKS_PER_REGION as usize;
+/// Data files hold 1 TiB each, because ext4 limits a file to less than the largest volume.
+pub(crate) const BLOCKS_PER_SEGMENT: u64 = (1 << 40) / BLOCK_BYTES;
+/// Background transfers are at most 256 KiB, so that a WAL write never queues behind a long one.
+pub(crate) const MAX_BACKGROUND_PAGE_COUNT: usize = 64;
+
+pub(crate) fn get_region(block: u64) -> Region {
+    (block.min(END_BLOCK) / BLOCKS_PER_REGION) as Region
+}
+
+pub(crate) fn get_blocks(region: Region) -> Range<u64> {
+    u64::from(region) * BLOCKS_PER_REGION..(u64::from(region) + 1) * BLOCKS_PER_REGION
+}
+
+pub(crate) fn get_index_in_region(block: u64) -> usize {
+    (block % BLOCKS_PER_REGION) as usize
+}
+
+/// Returns the regions that `blocks` touches.
+pub(crate) fn get_regions(blocks: &Range<u64>) -> Range<Region> {
+    let first_region = get_region(blocks.start);
+    first_region..if blocks.is_empty() { first_region } else { get_region(blocks.end.min(END_BLOCK) - 1) + 1 }
+}
+
+pub(crate) fn intersect_region(blocks: &Range<u64>, region: Region) -> Range<u64> {
+    let region_blocks = get_blocks(region);
+    blocks.start.max(region_blocks.start)..blocks.end.min(region_blocks.end)
+}
+
+/// Returns the segment of `block` and its byte offset in that segment.
+pub(crate) fn locate_block(block: u64) -> (u8, u64) {
+    ((block / BLOCKS_PER_SEGMENT) as u8, block % BLOCKS_PER_SEGMENT * BLOCK_BYTES)
+}
+
+/// Covers the ascending `pages` with ranges of at most `max_length` that bridge gaps of at most `max_gap`.
+pub(crate) fn coalesce_pages(pages: impl IntoIterator<Item = u64>, max_gap: u64, max_length: usize) -> Vec<Range<u64>> {
+    let mut ranges: Vec<Range<u64>> = Vec::new();
+    for page in pages {
+        match ranges.last_mut() {
+            Some(range) if page - range.end <= max_gap && page - range.start < max_length as u64 => {
+                range.end = page + 1;
+            }
+            _ => ranges.push(page..page + 1),
+        }
+    }
+    ranges
+}

@@ -1,0 +1,241 @@
+//! Formats a directory, and rebuilds the in-memory state from the manifest, the index logs and the WAL.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use futures::channel::mpsc;
+use tervol_protocol::{DiskId, ReplicaId};
+
+use crate::disk::{PAGE_BYTES, PAGE_SIZE};
+use crate::engine::{Engine, Task};
+use crate::index_log::IndexExtent;
+use crate::manifest::{
+    ALLOWED_WAL_BYTES, COPIES, Manifest, ManifestContent, ManifestEntry, ReplicaMetadata, SLACK_SIZE, WalSegment,
+};
+use crate::replica::ReplicaState;
+use crate::wal::{EntryId, WalBatch, WalEntry, WalTicket, get_batch_key};
+use crate::{DiskOperation, DiskQueue, FileName, StoreError, StoreOptions};
+
+/// A recovered store that has not changed the directory yet.
+pub(crate) struct LoadedStore {
+    pub engine: Rc<Engine>,
+    pub task_receiver: mpsc::UnboundedReceiver<Task>,
+    /// The manifest copy that was loaded, which may be the only intact one.
+    current_copy: usize,
+}
+
+/// Formats the directory if it holds no store and no remains of one.
+pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
+    let files = open_files(disk).await?;
+    let has_content = files.iter().any(|file| file.get_replica_id().is_some())
+        || (files.contains(&FileName::Wal)
+            && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
+    if has_content || !matches!(Manifest::read(disk).await, Err(StoreError::DamagedManifest { .. })) {
+        return Ok(());
+    }
+    if !ALLOWED_WAL_BYTES.contains(&wal_bytes) || !wal_bytes.is_multiple_of(PAGE_BYTES) {
+        return Err(StoreError::InvalidWalSize { wal_bytes, allowed_bytes: ALLOWED_WAL_BYTES });
+    }
+    let frame = Manifest::new(disk_id, wal_bytes).encode_next_version();
+    let manifest_bytes = (frame.len() + SLACK_SIZE) as u64;
+    for (file, length) in [(FileName::Wal, wal_bytes), (COPIES[0], manifest_bytes), (COPIES[1], manifest_bytes)] {
+        disk.create_file(file).await?;
+        disk.fill_file(file, length).await?;
+    }
+    disk.write_durably(COPIES[0], 0, frame).await
+}
+
+async fn open_files(disk: &DiskQueue) -> Result<BTreeSet<FileName>, StoreError> {
+    let files = disk.list_files().await?;
+    for &file in &files {
+        disk.execute(DiskOperation::Open { file, should_create: false }).await?;
+    }
+    Ok(files.into_iter().collect())
+}
+
+impl LoadedStore {
+    pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
+        let files = open_files(&disk).await?;
+        let (manifest, current_copy) = Manifest::read(&disk).await?;
+        // Unlike damage within it, a missing WAL is an error: its preallocation is gone too.
+        disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
+        let (engine, task_receiver) = Engine::new(disk, options, manifest.clone());
+        engine.open_files.replace(files);
+        let mut replay =
+            Replay { engine: &engine, manifest: &manifest, resets: BTreeMap::new(), damaged: BTreeSet::new() };
+        replay.load_checkpoints().await;
+        replay.replay_wal().await;
+        replay.clear_damaged_replicas();
+        Ok(Self { engine, task_receiver, current_copy })
+    }
+
+    /// Makes the recovered state and the new boot generation durable. Allocates no space.
+    pub async fn start_boot(&self) -> Result<(), StoreError> {
+        let (engine, disk) = (&self.engine, &self.engine.disk);
+        // After a process crash, what was just read may be only in a volatile cache.
+        disk.execute(DiskOperation::Flush { file: FileName::Wal }).await?;
+        disk.execute(DiskOperation::Flush { file: COPIES[self.current_copy] }).await?;
+        disk.create_file(COPIES[1 - self.current_copy]).await?;
+        let frame = engine.manifest.borrow_mut().encode_next_version();
+        for copy in [1 - self.current_copy, self.current_copy] {
+            disk.write_durably(COPIES[copy], 0, frame.clone()).await?;
+        }
+        engine.manifest_writer.allocated_size.set(frame.len());
+
+        let files = engine.open_files.borrow().clone();
+        for file in files {
+            let Some(replica_id) = file.get_replica_id() else { continue };
+            let extent = engine.find_replica(replica_id).map(|replica| replica.state.borrow().index_extent);
+            match extent {
+                None if !engine.removal_counts.borrow().contains_key(&replica_id) => {
+                    engine.start_file_removal(replica_id, None);
+                }
+                Some(extent) if matches!(file, FileName::Index { .. }) && file != extent.get_file(replica_id) => {
+                    engine.open_files.borrow_mut().remove(&file);
+                    disk.execute(DiskOperation::Remove { file }).await?;
+                }
+                _ => {}
+            }
+        }
+        engine.space.set(disk.get_space().await?);
+        Ok(())
+    }
+}
+
+struct Replay<'a> {
+    engine: &'a Rc<Engine>,
+    /// As it is on disk.
+    manifest: &'a Manifest,
+    /// For each replica, the last boot generation with a reset that no checkpoint covers.
+    resets: BTreeMap<ReplicaId, u64>,
+    /// Replicas whose index log is damaged.
+    damaged: BTreeSet<ReplicaId>,
+}
+
+impl Replay<'_> {
+    async fn load_checkpoints(&mut self) {
+        for (&replica_id, entry) in &self.manifest.replicas {
+            let ManifestContent::Checkpoint(metadata, index_extent) = &entry.content else { continue };
+            let mut state =
+                ReplicaState { metadata: metadata.clone(), index_extent: *index_extent, ..ReplicaState::default() };
+            if let Err(cause) = self.engine.read_index_log(replica_id, &mut state).await {
+                tracing::error!(file = %index_extent.get_file(replica_id), %cause, "damaged index log; the replica needs a full rebuild");
+                self.damaged.insert(replica_id);
+            }
+            self.engine.insert_replica(replica_id, state);
+        }
+    }
+
+    /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
+    async fn replay_wal(&mut self) {
+        let (manifest, disk) = (self.manifest, &self.engine.disk);
+        let (tail, tail_offset) = (manifest.wal_tail, manifest.wal_tail % manifest.wal_bytes);
+        // `ring[position - tail]` is the byte at `position`.
+        let mut ring = Vec::with_capacity(manifest.wal_bytes as usize);
+        let mut is_damaged =
+            !disk.read_chunks(FileName::Wal, tail_offset, (manifest.wal_bytes - tail_offset) as usize, &mut ring).await;
+        is_damaged |= !disk.read_chunks(FileName::Wal, 0, tail_offset as usize, &mut ring).await;
+        let decode_batch = |boot_generation: u64, position: u64| {
+            let key = get_batch_key(manifest.disk_id, boot_generation, position);
+            key.decode::<WalBatch>(ring.get((position - tail) as usize..)?).ok()
+        };
+
+        let (mut segments, mut position) = (Vec::new(), tail);
+        for (index, segment) in manifest.wal_segments.iter().enumerate() {
+            let (boot_generation, is_last) = (segment.boot_generation, index + 1 == manifest.wal_segments.len());
+            if segment.follows_damage {
+                self.mark_suspect(boot_generation);
+            }
+            position = segment.positions.start.max(tail);
+            while (is_last || position < segment.positions.end)
+                && let Some((batch, frame_size)) = decode_batch(boot_generation, position)
+            {
+                for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
+                    self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
+                }
+                position += frame_size as u64;
+            }
+            if position > segment.positions.start || segment.follows_damage {
+                segments.push(WalSegment { positions: segment.positions.start..position, ..segment.clone() });
+            }
+            // A batch that was once durable cannot be a torn write.
+            let is_witness = |later_position| {
+                decode_batch(boot_generation, later_position)
+                    .is_some_and(|(batch, _)| batch.durable_position > position)
+            };
+            if position < segment.positions.end
+                || (is_last && (position..tail + manifest.wal_bytes).step_by(PAGE_SIZE).any(is_witness))
+            {
+                is_damaged = true;
+                break;
+            }
+        }
+
+        let boot_generation = self.engine.wal.borrow().boot_generation;
+        if is_damaged {
+            tracing::error!(position, "damaged WAL; all replicas are suspect until they pass a proof");
+            self.mark_suspect(boot_generation);
+        }
+        let head = position.max(manifest.get_last_segment().positions.end);
+        segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged });
+        self.engine.manifest.borrow_mut().wal_segments = segments;
+        let mut wal = self.engine.wal.borrow_mut();
+        (wal.head, wal.durable_position) = (head, head);
+    }
+
+    fn get_last_entry(&self, replica_id: ReplicaId) -> EntryId {
+        self.manifest.replicas.get(&replica_id).map_or_else(EntryId::default, |entry| entry.last_entry)
+    }
+
+    /// Repeats what `boot_generation` did when it found damage, unless a checkpoint since then holds the result.
+    fn mark_suspect(&self, boot_generation: u64) {
+        for replica in self.engine.replicas.borrow().values() {
+            if self.get_last_entry(replica.id).boot_generation < boot_generation {
+                self.engine.change_replica(replica, |state| state.metadata.header.is_suspect = true);
+            }
+        }
+    }
+
+    fn replay_entry(&mut self, entry_id: EntryId, replica_id: ReplicaId, entry: WalEntry) {
+        if entry_id <= self.get_last_entry(replica_id) {
+            return;
+        }
+        let Some(replica) = self.engine.find_replica(replica_id) else {
+            if let WalEntry::Create(content) = entry {
+                self.engine.create_replica(replica_id, *content);
+            }
+            return;
+        };
+        if let WalEntry::Delete = entry {
+            self.resets.remove(&replica_id);
+            self.damaged.remove(&replica_id);
+            return self.engine.remove_replica(replica, entry_id);
+        }
+        let follows_reset = self.resets.get(&replica_id) == Some(&entry_id.boot_generation);
+        self.engine.change_replica(&replica, |state| match entry {
+            WalEntry::Header(header) => state.metadata.header = *header,
+            WalEntry::Reset => drop(self.resets.insert(replica_id, entry_id.boot_generation)),
+            _ if follows_reset => {}
+            WalEntry::Append(record) => state.unapplied.push_back(record),
+            WalEntry::Truncate { last_lsn } => state.truncate_log(last_lsn),
+            WalEntry::Commit { lsn } => drop(state.apply_through(lsn)),
+            WalEntry::Create(_) | WalEntry::Delete => {}
+        });
+    }
+
+    /// Keeps only the header, whose sealed epoch must never decrease, and the volume state.
+    fn clear_damaged_replicas(&self) {
+        for replica in self.damaged.iter().filter_map(|replica_id| self.engine.find_replica(*replica_id)) {
+            let old_state = replica.state.take();
+            let ReplicaMetadata { mut header, volume_state, .. } = old_state.metadata;
+            header.is_suspect = true;
+            let metadata = ReplicaMetadata { header, volume_state, ..ReplicaMetadata::default() };
+            let index_extent =
+                IndexExtent { generation: old_state.index_extent.generation + 1, ..IndexExtent::default() };
+            let content = ManifestContent::Checkpoint(metadata.clone(), index_extent);
+            let entry = ManifestEntry { last_entry: self.engine.wal.borrow().get_last_entry(), content };
+            self.engine.manifest.borrow_mut().replicas.insert(replica.id, entry);
+            replica.state.replace(ReplicaState { metadata, index_extent, ..ReplicaState::default() });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Bounds the I/O in flight per class, so that the device queue stays short for the WAL and for guest reads.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use futures::channel::oneshot;
+
+/// A small transfer costs as much as one of this size.
+const MIN_COST_BYTES: usize = 64 << 10;
+/// Four small writes or one large one. See `journal/storage-engine.md` for the effect on WAL latency.
+const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
+const SHALLOW_BULK_BYTES: usize = 512 << 10;
+const DEEP_BYTES: usize = 2 << 20;
+const GUEST_BYTES: usize = 32 << 20;
+const COMPUTE_JOB_COUNT: usize = 4;
+
+/// WAL writes have no class: they are never queued.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IoClass {
+    Guest,
+    /// Checkpoints, which free WAL space.
+    Writeback,
+    /// Rebuild, proof, scrub and table merges.
+    Bulk,
+    Compute,
+}
+
+pub(crate) struct Scheduler {
+    semaphores: [Rc<Semaphore>; 4],
+}
+
+impl Scheduler {
+    pub fn new() -> Self {
+        let capacities = [GUEST_BYTES, SHALLOW_WRITEBACK_BYTES, SHALLOW_BULK_BYTES, COMPUTE_JOB_COUNT * MIN_COST_BYTES];
+        Self {
+            semaphores: capacities.map(|bytes| Rc::new(Semaphore { capacity: bytes.into(), ..Semaphore::default() })),
+        }
+    }
+
+    /// Background I/O runs deep only if no foreground request would notice, or if the WAL would otherwise fill up.
+    pub fn update_capacities(&self, is_foreground_idle: bool, is_wal_filling: bool) {
+        let writeback_bytes = if is_foreground_idle || is_wal_filling { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
+        let bulk_bytes = if is_foreground_idle { DEEP_BYTES } else { SHALLOW_BULK_BYTES };
+        for (class, capacity) in [(IoClass::Writeback, writeback_bytes), (IoClass::Bulk, bulk_bytes)] {
+            let semaphore = &self.semaphores[class as usize];
+            if semaphore.capacity.replace(capacity) < capacity {
+                semaphore.grant_permits();
+            }
+        }
+    }
+
+    /// Permits of one class are granted in request order.
+    pub async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
+        let (semaphore, cost) = (&self.semaphores[class as usize], transfer_bytes.max(MIN_COST_BYTES));
+        if semaphore.waiters.borrow().is_empty() && semaphore.has_capacity(cost) {
+            return semaphore.create_permit(cost);
+        }
+        let (sender, receiver) = oneshot::channel();
+        semaphore.waiters.borrow_mut().push_back((cost, sender));
+        receiver.await.expect("the semaphore outlives its waiters")
+    }
+}
+
+#[derive(Default)]
+struct Semaphore {
+    capacity: Cell<usize>,
+    used_cost: Cell<usize>,
+    waiters: RefCell<VecDeque<(usize, oneshot::Sender<Permit>)>>,
+}
+
+impl Semaphore {
+    fn has_capacity(&self, cost: usize) -> bool {
+        self.used_cost.get() == 0 || self.used_cost.get() + cost <= self.capacity.get()
+    }
+
+    fn create_permit(self: &Rc<Self>, cost: usize) -> Permit {
+        self.used_cost.update(|used_cost| used_cost + cost);
+        Permit { semaphore: self.clone(), cost }
+    }
+
+    fn grant_permits(self: &Rc<Self>) {
+        loop {
+            let waiter = self.waiters.borrow_mut().pop_front_if(|(cost, _)| self.has_capacity(*cost));
+            let Some((cost, sender)) = waiter else { return };
+            if !sender.is_canceled() {
+                let _ = sender.send(self.create_permit(cost));
+            }
+        }
+    }
+}
+
+pub(crate) struct Permit {
+    semaphore: Rc<Semaphore>,
+    cost: usize,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.semaphore.used_cost.update(|used_cost| used_cost - self.cost);
+        self.semaphore.grant_permits();
+    }
+}
