@@ -1,0 +1,244 @@
+//! Random log operations, snapshot reads, crashes and full disks, compared with a model.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rand::Rng;
+use tervol_protocol::*;
+use tervol_storage::{ReadError, WalTicket};
+
+use crate::driver::{Driver, Output};
+use crate::model::*;
+
+const REPLICA_IDS: [ReplicaId; 3] = [ReplicaId(1), ReplicaId(2), ReplicaId(3)];
+
+#[derive(Clone, PartialEq)]
+pub struct ReplicaLog {
+    pub header: ReplicaHeader,
+    pub records: Vec<Arc<Record>>,
+}
+
+/// Every state of one replica ID since the last start. `None` means that the replica does not exist.
+#[derive(Default)]
+pub struct History {
+    pub states: Vec<(WalTicket, Option<ReplicaLog>)>,
+    applied_count: usize,
+}
+
+impl History {
+    pub fn get_log(&self) -> Option<&ReplicaLog> {
+        self.states.last()?.1.as_ref()
+    }
+
+    /// Returns the states that a crash may leave.
+    fn get_allowed_states(&self, durable_ticket: WalTicket) -> &[(WalTicket, Option<ReplicaLog>)] {
+        &self.states[self.states.partition_point(|(ticket, _)| *ticket <= durable_ticket) - 1..]
+    }
+}
+
+pub struct Workload {
+    pub driver: Driver,
+    pub histories: BTreeMap<ReplicaId, History>,
+    checks: Vec<Output<()>>,
+    /// Checks that have captured their view but are not polled yet.
+    delayed_checks: Vec<LocalBoxFuture<'static, ()>>,
+    next_epoch: u64,
+}
+
+impl Workload {
+    pub fn new(seed: u64) -> Self {
+        let create_history = |id| (id, History { states: vec![(WalTicket::default(), None)], applied_count: 0 });
+        let histories = REPLICA_IDS.map(create_history).into();
+        Self { driver: Driver::new(seed), histories, checks: Vec::new(), delayed_checks: Vec::new(), next_epoch: 1 }
+    }
+
+    pub fn run_operations(&mut self, operation_count: usize) {
+        let probability = [0.15, 0.5, 1.0][self.driver.rng.random_range(0..3)];
+        for _ in 0..operation_count {
+            let replica_id = REPLICA_IDS[self.driver.rng.random_range(0..REPLICA_IDS.len())];
+            match self.driver.rng.random_range(0..100) {
+                0..25 if self.driver.store.get_status().backlog_bytes < 400_000 => self.change_log(replica_id),
+                25..37 => self.apply_records(replica_id),
+                37..47 => self.start_read(replica_id),
+                47 => drop(self.driver.store.checkpoint(replica_id)),
+                48 => drop(self.delayed_checks.pop()),
+                49..53 => self.spawn_delayed_checks(),
+                _ => self.driver.run_step(probability),
+            }
+        }
+    }
+
+    fn spawn_delayed_checks(&mut self) {
+        self.checks.extend(self.delayed_checks.drain(..).map(|check| self.driver.spawn_future(check)));
+    }
+
+    /// Waits until every read has been checked and every entry is durable.
+    pub fn drain_operations(&mut self) {
+        self.spawn_delayed_checks();
+        let are_checks_done = || self.checks.iter().all(|check| check.borrow().is_some());
+        self.driver.wait_until(|driver| are_checks_done() && driver.store.get_status().backlog_bytes == 0);
+    }
+
+    fn change_log(&mut self, id: ReplicaId) {
+        let (history, Driver { store, rng, .. }) = (self.histories.get_mut(&id).unwrap(), &mut self.driver);
+        self.next_epoch += 1;
+        let header = create_header(self.next_epoch);
+        let Some(mut log) = history.get_log().cloned() else {
+            let ticket = store.create_replica(id, header.clone(), VOLUME_STATE, Coverage::new_complete());
+            return history.states.push((ticket, Some(ReplicaLog { header, records: Vec::new() })));
+        };
+        let ticket = match rng.random_range(0..200) {
+            0 => {
+                history.applied_count = 0;
+                return history.states.push((store.delete_replica(id), None));
+            }
+            1..8 => {
+                log.header = header.clone();
+                store.write_header(id, header)
+            }
+            8..18 => {
+                log.records.truncate(rng.random_range(history.applied_count..=log.records.len()));
+                store.truncate(id, Lsn(log.records.len() as u64))
+            }
+            _ => {
+                let mut record = generate_record(rng, log.records.len() as u64 + 1);
+                // A unique epoch tells a record from the truncated one that had its LSN.
+                Arc::make_mut(&mut record).position.epoch = Epoch(self.next_epoch);
+                log.records.push(record.clone());
+                store.append(id, record)
+            }
+        };
+        history.states.push((ticket, Some(log)));
+    }
+
+    fn apply_records(&mut self, id: ReplicaId) {
+        let history = self.histories.get_mut(&id).unwrap();
+        let Some(log) = history.get_log() else { return };
+        let count_common_records = |(_, other): &(_, Option<ReplicaLog>)| {
+            let records = other.iter().flat_map(|other| &other.records);
+            records.zip(&log.records).take_while(|(left, right)| Arc::ptr_eq(left, right)).count()
+        };
+        let allowed_states = history.get_allowed_states(self.driver.store.get_durable_ticket());
+        let durable_count = allowed_states.iter().map(count_common_records).min().unwrap();
+        history.applied_count = self.driver.rng.random_range(history.applied_count..=durable_count);
+        self.driver.store.apply_through(id, Lsn(history.applied_count as u64));
+    }
+
+    fn start_read(&mut self, id: ReplicaId) {
+        let (history, Driver { store, rng, .. }) = (&self.histories[&id], &mut self.driver);
+        let Some(log) = history.get_log() else { return };
+        let content = Content::from_records(&log.records[..history.applied_count]);
+        let blocks = generate_range(rng, 16);
+        let check = match rng.random_range(0..4) {
+            0 => {
+                let blocks = blocks.start..blocks.end.min((blocks.start + 1).next_multiple_of(BLOCKS_PER_REGION));
+                let first_stamp = rng.random_range(0..=history.applied_count as u64) * rng.random_range(0..2);
+                let stamps = Lsn(first_stamp)..=Lsn(first_stamp + rng.random_range(0..100));
+                check_read(
+                    store.read_versions(id, blocks.clone(), stamps.clone()),
+                    content.read_versions(blocks, stamps),
+                )
+            }
+            1 => {
+                let expand_run = |run: AllocationRun| vec![run.has_data; run.block_count as usize];
+                let read = store.read_allocation(id, blocks.clone());
+                let read = read.map(move |runs| Ok(runs?.into_iter().flat_map(expand_run).collect::<Vec<_>>()));
+                check_read(read, blocks.map(|block| content.get_version(block).1.is_some()).collect())
+            }
+            _ => check_read(store.read_blocks(id, blocks.clone()), content.read_blocks(blocks)),
+        };
+        if rng.random_bool(0.3) {
+            self.delayed_checks.push(check);
+        } else {
+            self.checks.push(self.driver.spawn_future(check));
+        }
+    }
+
+    fn restart_and_verify(mut self) -> Self {
+        let (durable_ticket, old_status) = (self.driver.store.get_durable_ticket(), self.driver.store.get_status());
+        let old_recovery = self.driver.recovery.clone();
+        self.checks.clear();
+        self.delayed_checks.clear();
+        self.driver = self.driver.restart_randomly();
+        let recovery = self.driver.recovery.clone();
+        assert_eq!(recovery.disk_id, old_recovery.disk_id);
+        assert!(recovery.boot_generation > old_recovery.boot_generation);
+        assert!(recovery.wal_position >= old_status.wal_position);
+        for (id, history) in &mut self.histories {
+            let replica = recovery.replicas.iter().find(|replica| replica.replica_id == *id);
+            let is_match = |log: &&Option<ReplicaLog>| match (log, replica) {
+                (Some(log), Some(replica)) => {
+                    let applied_count = replica.applied.lsn.0 as usize;
+                    log.header == replica.header
+                        && log.records.get(applied_count..) == Some(&replica.unapplied)
+                        && log.records[..applied_count].last().is_none_or(|last| last.position == replica.applied)
+                        && Content::from_records(&log.records[..applied_count]).state == replica.state
+                }
+                (log, replica) => log.is_none() && replica.is_none(),
+            };
+            let mut allowed_logs = history.get_allowed_states(durable_ticket).iter().map(|(_, log)| log);
+            let log = allowed_logs.find(is_match).expect("the recovered state is not a durable one").clone();
+            // Blocks may be ahead of the recovered applied LSN, but not of what was applied before the crash.
+            let is_same_replica = history.states.iter().skip(1).all(|(_, log)| log.is_some());
+            let record_count = log.as_ref().map_or(0, |log| log.records.len());
+            let applied_count = if is_same_replica { history.applied_count } else { record_count };
+            self.driver.store.apply_through(*id, Lsn(applied_count as u64));
+            if let Some(log) = &log {
+                verify_content(&mut self.driver, *id, &Content::from_records(&log.records[..applied_count]));
+            }
+            *history = History { states: vec![(WalTicket::default(), log)], applied_count };
+        }
+        self
+    }
+}
+
+fn check_read<T: PartialEq + 'static>(
+    read: impl Future<Output = Result<T, ReadError>> + 'static,
+    expected: T,
+) -> LocalBoxFuture<'static, ()> {
+    let check = move |result| match result {
+        Ok(output) => assert!(output == expected, "a read differs from the state at its call"),
+        Err(error) => assert_eq!(error, ReadError::Deleted),
+    };
+    read.map(check).boxed_local()
+}
+
+pub fn verify_content(driver: &mut Driver, id: ReplicaId, content: &Content) {
+    let mut next_region = 0;
+    for region in content.list_regions() {
+        assert_eq!(driver.store.find_allocated_region(id, next_region), Some(region));
+        let blocks = get_region_blocks(region..region + 1);
+        let versions = driver.resolve_future(driver.store.read_versions(id, blocks.clone(), ALL_STAMPS)).unwrap();
+        let expected = content.read_versions(blocks, ALL_STAMPS);
+        assert_eq!(versions.runs, expected.runs);
+        assert!(versions.payload == expected.payload, "the data of region={region} differs");
+        next_region = region + 1;
+    }
+    assert_eq!(driver.store.count_allocated_regions(id), content.list_regions().len() as u64);
+}
+
+#[test]
+fn keep_durable_entries_and_snapshots_across_crashes_and_full_disks() {
+    crate::check_seeds(60, |seed| {
+        let mut workload = Workload::new(seed);
+        for _ in 0..8 {
+            let operation_count = workload.driver.rng.random_range(0..900);
+            workload.run_operations(operation_count);
+            if workload.driver.rng.random_bool(0.3) {
+                let capacity_bytes =
+                    workload.driver.disk.get_used_bytes() + workload.driver.rng.random_range(0..40_000);
+                workload.driver.disk.set_capacity(capacity_bytes);
+                workload.run_operations(operation_count);
+            }
+            if workload.driver.rng.random_bool(0.3) {
+                workload.driver.disk.set_capacity(u64::MAX);
+                workload.drain_operations();
+            }
+            assert!(workload.driver.fatal_error.borrow().is_none(), "{:?}", workload.driver.fatal_error);
+            workload = workload.restart_and_verify();
+            workload.driver.disk.set_capacity(u64::MAX);
+        }
+    });
+}

@@ -1,0 +1,117 @@
+//! The store and the export on a real directory.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::model::*;
+
+const SIZE_BYTES: u64 = 64 << 20;
+const LEARNER: ReplicaId = ReplicaId(8);
+
+fn create_records() -> Vec<Arc<Record>> {
+    let create_writes = (1..200).map(|lsn| create_write(lsn, lsn * 13 % 2000..lsn * 13 % 2000 + lsn % 20 + 1));
+    create_writes.chain([create_trim(200, 100..700), create_write(201, 300..302)]).collect()
+}
+
+/// Opens the store and drives it until `body` resolves.
+async fn run_store(mut disk: FileDisk, body: impl AsyncFnOnce(Store, Recovery)) {
+    let (queue, start_time) = (DiskQueue::new(), Instant::now());
+    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1));
+    let (store, recovery) = disk.run_until(&queue, open).await.unwrap();
+    let advance_clock = async {
+        while start_time.elapsed() < Duration::from_secs(120) {
+            store.advance(Timestamp(start_time.elapsed()));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let run_all = async {
+        tokio::select! {
+            () = body(store.clone(), recovery) => {}
+            () = advance_clock => panic!("timeout"),
+            error = store.run() => panic!("{error}"),
+        }
+    };
+    disk.run_until(&queue, run_all).await;
+}
+
+/// Applies all records but the last.
+async fn write_records(disk: FileDisk) {
+    run_store(disk, async |store, _| {
+        let state = VolumeState { size_bytes: SIZE_BYTES, ..VOLUME_STATE };
+        store.create_replica(REPLICA, create_header(1), state, Coverage::new_complete());
+        let header = ReplicaHeader { volume_name: "learner".into(), ..create_header(1) };
+        store.create_replica(LEARNER, header, state, Coverage::default());
+        for record in create_records() {
+            store.apply_through(REPLICA, Lsn(record.position.lsn.0 - 1));
+            let ticket = store.append(REPLICA, record);
+            while store.get_durable_ticket() < ticket {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+    })
+    .await;
+}
+
+/// Pool threads of a dropped `FileDisk` hold the directory lock until their requests end.
+fn wait_for_unlock(directory: &Path) {
+    std::fs::File::open(directory).unwrap().lock().unwrap();
+}
+
+#[tokio::test]
+async fn recover_with_io_uring_and_with_the_thread_pool() {
+    for open_disk in [FileDisk::open, FileDisk::open_without_io_uring] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("nested/data");
+        write_records(open_disk(&path).unwrap()).await;
+        wait_for_unlock(&path);
+        run_store(open_disk(&path).unwrap(), async |store, recovery| {
+            assert!(matches!(open_disk(&path), Err(StoreError::DirectoryLocked { .. })));
+            assert_eq!((recovery.boot_generation, recovery.replicas[0].header.is_suspect), (2, false));
+            store.apply_through(REPLICA, Lsn(201));
+            store.checkpoint(REPLICA).await;
+            let content = Content::from_records(&create_records());
+            for blocks in (0..2400).step_by(200).map(|block| block..block + 200) {
+                assert!(store.read_blocks(REPLICA, blocks.clone()).await.unwrap() == content.read_blocks(blocks));
+            }
+            store.delete_replica(REPLICA);
+            while std::fs::read_dir(&path).unwrap().count() > 3 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn export_a_sparse_image_with_the_logged_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, output) = (directory.path().join("data"), directory.path().join("image"));
+    write_records(FileDisk::open(&path).unwrap()).await;
+    wait_for_unlock(&path);
+    let read_files = || {
+        let paths = std::fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect::<std::collections::BTreeMap<_, _>>()
+    };
+    let (original_files, mut progress) = (read_files(), (0, 0));
+
+    let summary = export_replica(&path, "volume", &output, |count, total| progress = (count, total)).unwrap();
+    let expected = Content::from_records(&create_records()).read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
+    assert!(std::fs::read(&output).unwrap() == expected.data && read_files() == original_files);
+    assert_eq!((summary.position.lsn, progress), (Lsn(201), (8, 8)));
+    assert!(output.metadata().unwrap().blocks() * 512 < SIZE_BYTES / 4);
+
+    let export_volume = |volume_name| export_replica(&path, volume_name, &output, |_, _| ());
+    assert!(matches!(export_volume("volume"), Err(ExportError::Output { .. })));
+    std::fs::remove_file(&output).unwrap();
+    assert!(matches!(export_volume("learner"), Err(ExportError::Incomplete { .. })));
+    assert!(matches!(export_volume("other"), Err(ExportError::UnknownVolume { .. })));
+    let data_file = std::fs::File::options().write(true).open(path.join("replica.7.data.0")).unwrap();
+    data_file.write_all_at(b"damage", 78 * BLOCK_BYTES).unwrap();
+    assert!(matches!(export_volume("volume"), Err(ExportError::Read(ReadError::Damaged { .. }))));
+    assert!(!output.exists());
+}

@@ -1,0 +1,17 @@
+//! Tests of the store through its public interface.
+
+mod corruption;
+mod crash_property;
+mod driver;
+mod file_disk;
+mod model;
+mod rebuild_property;
+mod scenarios;
+
+/// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` if set, and prints the seed that fails.
+fn check_seeds(default_count: u64, check_seed: fn(u64)) {
+    let seed_count = std::env::var("TERVOL_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        assert!(std::panic::catch_unwind(|| check_seed(seed)).is_ok(), "failed with seed={seed}");
+    }
+}

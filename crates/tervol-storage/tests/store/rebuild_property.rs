@@ -1,0 +1,104 @@
+//! A learner that merges a base image while it applies the log, with crashes, must end equal to its source.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::Rng;
+use tervol_protocol::*;
+
+use crate::crash_property::verify_content;
+use crate::driver::Driver;
+use crate::model::*;
+
+fn start_digests(driver: &Driver, watermark: Lsn) -> impl Future<Output = [Digest; 2]> + use<> {
+    let content = driver.store.compute_digest(REPLICA, DigestScope::Content { regions: 0..END_REGION, watermark });
+    let barrier = driver.store.compute_digest(REPLICA, DigestScope::Barrier);
+    async { [content.await.unwrap(), barrier.await.unwrap()] }
+}
+
+/// Computes the digests on a store that has only applied `records`.
+fn compute_reference_digests(records: &[Arc<Record>], watermark: Lsn) -> [Digest; 2] {
+    let mut driver = Driver::new(0);
+    create_complete_replica(&driver.store, REPLICA);
+    let ticket = records.iter().map(|record| driver.store.append(REPLICA, record.clone())).last();
+    driver.wait_for_ticket(ticket.unwrap_or_default());
+    driver.store.apply_through(REPLICA, Lsn(records.len() as u64));
+    driver.resolve_future(start_digests(&driver, watermark))
+}
+
+fn append_records(driver: &mut Driver, records: &mut Vec<Arc<Record>>, max_count: usize) {
+    for _ in 0..driver.rng.random_range(0..=max_count) {
+        let record = generate_record(&mut driver.rng, records.len() as u64 + 1);
+        records.push(record.clone());
+        let ticket = driver.store.append(REPLICA, record);
+        driver.wait_for_ticket(ticket);
+        driver.store.apply_through(REPLICA, Lsn(records.len() as u64));
+    }
+}
+
+/// Returns false if the session is interrupted.
+fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
+    let replica = driver.recovery.replicas[0].clone();
+    let get_watermark = |region: u64| {
+        let watermark = replica.coverage.watermarks.iter().find(|watermark| region < watermark.end_region);
+        let lsn = watermark.map_or(Lsn(0), |watermark| watermark.lsn);
+        if region < replica.coverage.verified_region { replica.applied.lsn } else { lsn }
+    };
+    let (image, base) = (Content::from_records(records), records.last().unwrap().position);
+    let watermarks = image.list_regions().into_iter().flat_map(|region| {
+        [
+            Watermark { end_region: region, lsn: Lsn(0) },
+            Watermark { end_region: region + 1, lsn: get_watermark(region) },
+        ]
+    });
+    let mut coverage = Coverage { watermarks: watermarks.collect(), ..Coverage::default() };
+    driver.store.reset_replica(REPLICA, base, image.state, coverage.clone());
+    driver.resolve_future(driver.store.checkpoint(REPLICA));
+
+    let mut merges = VecDeque::new();
+    for region in image.list_regions() {
+        append_records(driver, records, 8);
+        // The image includes blocks that the log has overwritten since, so the merge rule must reject them.
+        let versions =
+            image.read_versions(get_region_blocks(region..region + 1), get_watermark(region).next()..=base.lsn);
+        merges.push_back(driver.store.merge_versions(REPLICA, versions));
+        coverage.verified_region = region + 1;
+        driver.store.set_coverage(REPLICA, coverage.clone());
+        if driver.rng.random() {
+            drop(driver.store.checkpoint(REPLICA));
+        }
+        append_records(driver, records, 4);
+        if driver.rng.random_bool(0.15) {
+            return false;
+        }
+    }
+    merges.into_iter().for_each(|merge| driver.resolve_future(merge).unwrap());
+    true
+}
+
+#[test]
+fn converge_to_the_source_after_interrupted_rebuilds() {
+    crate::check_seeds(60, |seed| {
+        let (mut driver, mut records) = (Driver::new(seed), Vec::new());
+        let ticket = driver.store.create_replica(REPLICA, create_header(0), VOLUME_STATE, Coverage::default());
+        driver.wait_for_ticket(ticket);
+        loop {
+            driver = driver.restart_randomly();
+            for _ in 0..driver.rng.random_range(1..30) {
+                records.push(generate_record(&mut driver.rng, records.len() as u64 + 1));
+            }
+            if run_session(&mut driver, &mut records) {
+                break;
+            }
+        }
+        verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+
+        let watermark = Lsn(driver.rng.random_range(0..records.len() as u64));
+        let (digests, expected_digests) =
+            (start_digests(&driver, watermark), compute_reference_digests(&records, watermark));
+        let digests = driver.spawn_future(digests);
+        append_records(&mut driver, &mut records, 40);
+        driver.wait_until(|_| digests.borrow().is_some());
+        assert_eq!(digests.take(), Some(expected_digests));
+    });
+}
