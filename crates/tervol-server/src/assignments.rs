@@ -16,7 +16,7 @@ pub(crate) struct Assignments {
     server_id: ServerId,
     /// Replicas found on disk. None runs before the controller has sent the current epochs.
     recovered: BTreeMap<ReplicaId, RecoveredReplica>,
-    /// The revision of the newest full list; `None` before the first.
+    /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
     revision: Option<Revision>,
 }
 
@@ -66,6 +66,10 @@ impl Assignments {
             .map(|location| location.replica_id);
         if existing_id != assigned_id {
             delete_replica(set, volume_id);
+        }
+        if existing_id.is_some() && assigned_id.is_none() {
+            // A delayed older config would otherwise recreate the replica without its sealed epoch.
+            self.revision = self.revision.max(Some(config.revision));
         }
         let Some(replica_id) = assigned_id else { return };
         for peer in config.iter_locations().filter(|location| location.server_id != self.server_id) {
