@@ -282,6 +282,8 @@ pub enum ApiError {
     VolumeUnavailable { name: String },
     #[error("verify_id={verify_id} is unknown: the controller leader changed or the result expired")]
     UnknownVerification { verify_id: u64 },
+    #[error("the request is malformed: {reason}")]
+    MalformedRequest { reason: String },
     #[error("timeout while waiting for {condition}")]
     Timeout { condition: String },
 }

@@ -1,11 +1,13 @@
 //! The control plane: epochs, membership, placement and rebuild admission.
 //!
 //! [`ControllerCore`] is deterministic and performs no I/O. It needs a replicated log of [`Command`]s, which
-//! the runtime provides with Raft.
+//! [`runtime`] provides with Raft.
 
 pub mod api;
+pub mod client;
 mod controller;
 mod leader;
+pub mod runtime;
 mod state;
 
 pub use controller::{ControllerCore, ControllerOptions};

@@ -36,7 +36,7 @@ impl Election {
 
     pub fn decide(&mut self, view: &VolumeView, detector: &FailureDetector) -> Option<(Command, Vec<Reservation>)> {
         self.reports.retain(|_, report| view.state.is_report_valid(view.record, report));
-        let deposed_replica = view.record.last_elected.map(|(_, replica_id)| replica_id);
+        let deposed_replica = view.record.last_elected.map(|primary| primary.replica_id);
         let handover_target = match view.record.election_cause {
             Some(ElectionCause::Handover { target }) => Some(target),
             _ => None,

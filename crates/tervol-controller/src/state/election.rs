@@ -13,9 +13,10 @@ pub(crate) fn compute_seal_quorum(config: &VolumeConfig) -> usize {
 }
 
 impl VolumeRecord {
-    /// The last primary, if it has not restarted, holds every committed record.
+    /// The last primary, if it has not restarted, holds every committed record. The test is on the boot and not on
+    /// `led_epoch`, because the next election may start before the winner learns of its own.
     pub(crate) fn is_from_last_primary(&self, report: &SealReport) -> bool {
-        report.led_epoch.is_some_and(|epoch| self.last_elected == Some((epoch, report.replica_id)))
+        self.last_elected == Some(Primary { replica_id: report.replica_id, boot_id: report.boot_id })
     }
 }
 
@@ -67,7 +68,7 @@ impl Transaction<'_> {
         }
         record.config.primary = Some(Primary { replica_id: winner.replica_id, boot_id: winner.boot_id });
         record.config.is_new = false;
-        record.last_elected = Some((winner.epoch, winner.replica_id));
+        record.last_elected = record.config.primary;
         let detail = format!("epoch={} last_lsn={} report_count={}", winner.epoch, winner.position.lsn, reports.len());
         self.log_replica_event(EventKind::PrimaryElected, &record, winner.replica_id, detail);
         self.publish_volume(record)

@@ -12,15 +12,15 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachError, ConfigVersion, Epoch, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId, VolumeConfig,
-    VolumeId,
+    AttachError, ConfigVersion, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId,
+    VolumeConfig, VolumeId,
 };
 
 use self::attachment::AttachRequest;
 pub use self::command::{Command, ElectionCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::membership::is_proposal_resolved;
-pub(crate) use self::volume::validate_volume;
+pub(crate) use self::volume::{validate_name, validate_volume};
 use crate::api::{Event, EventKind, RebuildLimits};
 
 const EVENT_CAPACITY: usize = 10_000;
@@ -67,8 +67,8 @@ pub struct ServerLoad {
 pub struct VolumeRecord {
     pub config: VolumeConfig,
     pub(crate) creation_token: u64,
-    /// The last epoch that had a primary, and that primary.
-    pub(crate) last_elected: Option<(Epoch, ReplicaId)>,
+    /// The primary of the last epoch that had one.
+    pub(crate) last_elected: Option<Primary>,
     /// The cause of the current or last election. `None` for the first.
     pub(crate) election_cause: Option<ElectionCause>,
     pub(crate) replicas: BTreeMap<ReplicaId, ReplicaRecord>,

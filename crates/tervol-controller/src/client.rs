@@ -1,0 +1,207 @@
+//! A typed client of the HTTP API that finds the leader and retries across leader changes.
+
+use std::error::Error;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+use tervol_transport::{Credentials, Role};
+
+use crate::api::{
+    ApiError, ClusterStatus, CreateVolumeRequest, Event, RebuildLimits, ServerStatus, SetPrimaryRequest, VerifyStatus,
+    VolumePage, VolumeStatus,
+};
+use crate::state::validate_name;
+
+const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Includes the TLS handshake, so a paused controller costs no more than this.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("no controller leader answered within {timeout:?}: {}", causes.join("; "))]
+    NoLeader { timeout: Duration, causes: Vec<String> },
+    #[error("the list of controller addresses is empty")]
+    NoAddress,
+    #[error("cannot create the HTTP client: {0}")]
+    Setup(#[from] reqwest::Error),
+}
+
+#[derive(Clone, Debug)]
+pub struct ApiClient {
+    http: reqwest::Client,
+    addresses: Arc<[String]>,
+    leader_index: Arc<AtomicUsize>,
+    leader_timeout: Duration,
+}
+
+impl ApiClient {
+    /// `addresses` holds the `host:port` of each controller's API listener.
+    pub fn new(credentials: &Credentials, addresses: Vec<String>) -> Result<Self, ClientError> {
+        if addresses.is_empty() {
+            return Err(ClientError::NoAddress);
+        }
+        let http = build_http_client(credentials, None, CONNECT_TIMEOUT)?;
+        Ok(Self {
+            http,
+            addresses: addresses.into(),
+            leader_index: Arc::default(),
+            leader_timeout: DEFAULT_LEADER_TIMEOUT,
+        })
+    }
+
+    /// Sets how long each call looks for a leader. The default is 10 s. Every controller is tried at least once.
+    pub fn with_leader_timeout(self, leader_timeout: Duration) -> Self {
+        Self { leader_timeout, ..self }
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
+        self.send_request(Method::GET, "status", |request| request).await
+    }
+
+    pub async fn list_servers(&self) -> Result<Vec<ServerStatus>, ClientError> {
+        self.send_request(Method::GET, "servers", |request| request).await
+    }
+
+    /// Returns when the volume has a primary.
+    pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<VolumeStatus, ClientError> {
+        let body = CreateVolumeRequest { name: name.into(), size_bytes, idempotency_token: Some(rand::random()) };
+        self.send_request(Method::POST, "volumes", |request| request.json(&body)).await
+    }
+
+    /// Returns at most `limit` volumes, and at most 1,000, whose names are greater than `after`.
+    pub async fn list_volume_page(&self, after: &str, limit: usize) -> Result<VolumePage, ClientError> {
+        let add_query = |request: RequestBuilder| request.query(&[("after", after)]).query(&[("limit", limit)]);
+        self.send_request(Method::GET, "volumes", add_query).await
+    }
+
+    /// Returns all volumes, sorted by name.
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeStatus>, ClientError> {
+        let (mut volumes, mut next_after) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next_after {
+            let page = self.list_volume_page(&after, usize::MAX).await?;
+            volumes.extend(page.volumes);
+            next_after = page.next_after;
+        }
+        Ok(volumes)
+    }
+
+    pub async fn get_volume(&self, name: &str) -> Result<VolumeStatus, ClientError> {
+        self.send_request(Method::GET, &format_volume_path(name, "")?, |request| request).await
+    }
+
+    pub async fn delete_volume(&self, name: &str) -> Result<(), ClientError> {
+        self.get_volume(name).await?;
+        match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request).await {
+            // An attempt whose response was lost has deleted it.
+            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns when the replica on `server` is the primary.
+    pub async fn set_primary(&self, name: &str, server: &str) -> Result<VolumeStatus, ClientError> {
+        let body = SetPrimaryRequest { server: server.into() };
+        self.send_request(Method::PUT, &format_volume_path(name, "/primary")?, |request| request.json(&body)).await
+    }
+
+    pub async fn force_detach(&self, name: &str) -> Result<(), ClientError> {
+        self.send_request(Method::DELETE, &format_volume_path(name, "/attachment")?, |request| request).await
+    }
+
+    /// Starts a comparison of the volume's replicas. Poll [`Self::get_verification`] until it has an outcome.
+    pub async fn start_verification(&self, name: &str) -> Result<VerifyStatus, ClientError> {
+        self.send_request(Method::POST, &format_volume_path(name, "/verifications")?, |request| request).await
+    }
+
+    pub async fn get_verification(&self, verify_id: u64) -> Result<VerifyStatus, ClientError> {
+        self.send_request(Method::GET, &format!("verifications/{verify_id}"), |request| request).await
+    }
+
+    /// Returns the last `limit` events whose sequence number is greater than `after`, oldest first.
+    pub async fn list_events(&self, volume: Option<&str>, after: u64, limit: usize) -> Result<Vec<Event>, ClientError> {
+        let add_query = |request: RequestBuilder| {
+            request.query(&[("volume", volume)]).query(&[("after", after)]).query(&[("limit", limit)])
+        };
+        self.send_request(Method::GET, "events", add_query).await
+    }
+
+    pub async fn get_rebuild_limits(&self) -> Result<RebuildLimits, ClientError> {
+        self.send_request(Method::GET, "rebuild-limits", |request| request).await
+    }
+
+    pub async fn set_rebuild_limits(&self, limits: RebuildLimits) -> Result<(), ClientError> {
+        self.send_request(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
+        let started_at = Instant::now();
+        loop {
+            let mut causes = Vec::new();
+            let first_index = self.leader_index.load(Ordering::Relaxed);
+            for index in (first_index..self.addresses.len()).chain(0..first_index) {
+                let address = &self.addresses[index];
+                let request =
+                    self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
+                match execute_request(add_parameters(request)).await {
+                    Ok(Err(error @ (ApiError::NotLeader | ApiError::Overloaded))) => {
+                        causes.push(format!("{address}: {error}"))
+                    }
+                    Ok(result) => {
+                        self.leader_index.store(index, Ordering::Relaxed);
+                        return Ok(result?);
+                    }
+                    Err(error) => causes.push(format!("{address}: {}", describe_root_cause(&error))),
+                }
+            }
+            if started_at.elapsed() >= self.leader_timeout {
+                return Err(ClientError::NoLeader { timeout: self.leader_timeout, causes });
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+async fn execute_request<T: DeserializeOwned>(request: RequestBuilder) -> reqwest::Result<Result<T, ApiError>> {
+    let response = request.send().await?;
+    Ok(if response.status().is_success() { Ok(response.json().await?) } else { Err(response.json().await?) })
+}
+
+/// A valid name needs no escaping.
+fn format_volume_path(name: &str, suffix: &str) -> Result<String, ApiError> {
+    validate_name(name).map(|()| format!("volumes/{name}{suffix}"))
+}
+
+fn describe_root_cause(mut error: &dyn Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}
+
+pub(crate) fn build_http_client(
+    credentials: &Credentials,
+    source_ip: Option<IpAddr>,
+    connect_timeout: Duration,
+) -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder()
+        .tls_backend_preconfigured(credentials.build_client_config(Role::Controller))
+        .no_proxy()
+        .local_address(source_ip)
+        .connect_timeout(connect_timeout)
+        .build()
+}

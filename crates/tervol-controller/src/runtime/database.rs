@@ -1,0 +1,164 @@
+//! The controller's redb file. Writes are durable in submission order, and queued ones share a commit.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot};
+
+use super::RuntimeError;
+
+const FILE_NAME: &str = "controller.redb";
+/// Covers the tables, the JSON of log entries and the postcard encoding of snapshots.
+const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION_KEY: &str = "format_version";
+const WRITE_QUEUE_CAPACITY: usize = 256;
+/// The log and the state are in memory, so the file is read only at startup and for a peer's snapshot.
+const CACHE_BYTES: usize = 16 << 20;
+
+const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const VALUE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+
+pub(super) enum Change {
+    PutValue(&'static str, Vec<u8>),
+    PutEntry(u64, Vec<u8>),
+    RemoveEntries((Bound<u64>, Bound<u64>)),
+}
+
+impl Change {
+    pub fn put_json(key: &'static str, value: &impl Serialize) -> Self {
+        Self::PutValue(key, serde_json::to_vec(value).expect("stored values have no non-string map keys"))
+    }
+}
+
+struct Write {
+    changes: Vec<Change>,
+    on_completion: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+#[derive(Clone)]
+pub(super) struct Database {
+    path: PathBuf,
+    file: Arc<redb::Database>,
+    writes: mpsc::Sender<Write>,
+}
+
+impl Database {
+    pub fn open(directory: &Path) -> Result<Self, RuntimeError> {
+        let path = directory.join(FILE_NAME);
+        Self::open_file(directory, path.clone()).map_err(|error| RuntimeError::Storage { path, error })
+    }
+
+    fn open_file(directory: &Path, path: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let file = Arc::new(redb::Builder::new().set_cache_size(CACHE_BYTES).create(&path).map_err(io::Error::other)?);
+        commit_changes(&file, []).map_err(io::Error::other)?;
+        let (writes, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
+        let database = Self { path, file, writes };
+        match database.read_json::<u32>(FORMAT_VERSION_KEY)? {
+            Some(FORMAT_VERSION) => {}
+            Some(version) => {
+                return Err(io::Error::other(format!(
+                    "format_version={version} is not supported: expected {FORMAT_VERSION}"
+                )));
+            }
+            None => {
+                commit_changes(&database.file, [&Change::put_json(FORMAT_VERSION_KEY, &FORMAT_VERSION)])
+                    .map_err(io::Error::other)?;
+                for ancestor in fs::canonicalize(directory)?.ancestors().take(2) {
+                    File::open(ancestor)?.sync_all()?;
+                }
+            }
+        }
+        tokio::spawn(commit_writes(database.file.clone(), receiver));
+        Ok(database)
+    }
+
+    pub fn wrap_error(&self, error: io::Error) -> RuntimeError {
+        RuntimeError::Storage { path: self.path.clone(), error }
+    }
+
+    pub fn read_value(&self, key: &str) -> io::Result<Option<Vec<u8>>> {
+        let read = || -> Result<_, redb::Error> {
+            Ok(self.file.begin_read()?.open_table(VALUE_TABLE)?.get(key)?.map(|value| value.value().to_vec()))
+        };
+        read().map_err(io::Error::other)
+    }
+
+    pub fn read_json<T: DeserializeOwned>(&self, key: &str) -> io::Result<Option<T>> {
+        Ok(self.read_value(key)?.map(|bytes| serde_json::from_slice(&bytes)).transpose()?)
+    }
+
+    pub fn read_entries(&self) -> io::Result<Vec<(u64, Vec<u8>)>> {
+        let read = || -> Result<_, redb::Error> {
+            let table = self.file.begin_read()?.open_table(LOG_TABLE)?;
+            let rows = table.iter()?.map(|row| row.map(|(index, entry)| (index.value(), entry.value().to_vec())));
+            Ok(rows.collect::<Result<_, _>>()?)
+        };
+        read().map_err(io::Error::other)
+    }
+
+    /// Queues `changes` as one atomic write. `on_completion` runs when they are durable.
+    pub async fn submit(
+        &self,
+        changes: Vec<Change>,
+        on_completion: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
+        self.writes
+            .send(Write { changes, on_completion: Box::new(on_completion) })
+            .await
+            .map_err(|_| build_stopped_error())
+    }
+
+    /// Returns when `changes` are durable.
+    pub async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(changes, |result| drop(sender.send(result))).await?;
+        receiver.await.map_err(|_| build_stopped_error())?
+    }
+}
+
+fn build_stopped_error() -> io::Error {
+    io::Error::other("the database writer has stopped")
+}
+
+/// Stops at the first failure: a later write must not become durable without an earlier one.
+async fn commit_writes(file: Arc<redb::Database>, mut receiver: mpsc::Receiver<Write>) {
+    loop {
+        let mut writes = Vec::new();
+        if receiver.recv_many(&mut writes, WRITE_QUEUE_CAPACITY).await == 0 {
+            return;
+        }
+        let file = file.clone();
+        let commit = tokio::task::spawn_blocking(move || {
+            let result = commit_changes(&file, writes.iter().flat_map(|write| &write.changes));
+            for write in writes {
+                (write.on_completion)(result.as_ref().copied().map_err(|error| io::Error::other(error.to_string())));
+            }
+            result
+        });
+        if !matches!(commit.await, Ok(Ok(()))) {
+            return;
+        }
+    }
+}
+
+fn commit_changes<'a>(file: &redb::Database, changes: impl IntoIterator<Item = &'a Change>) -> Result<(), redb::Error> {
+    let transaction = file.begin_write()?;
+    {
+        let (mut log, mut values) = (transaction.open_table(LOG_TABLE)?, transaction.open_table(VALUE_TABLE)?);
+        for change in changes {
+            match change {
+                Change::PutValue(key, value) => drop(values.insert(key, value.as_slice())?),
+                Change::PutEntry(index, entry) => drop(log.insert(index, entry.as_slice())?),
+                Change::RemoveEntries(range) => log.retain_in(*range, |_, _| false)?,
+            }
+        }
+    }
+    Ok(transaction.commit()?)
+}

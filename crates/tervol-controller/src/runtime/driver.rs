@@ -1,0 +1,158 @@
+//! The loop that connects the core to the node network and to Raft.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics};
+use serde::Serialize;
+use tervol_protocol::{Node, Timestamp};
+use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
+
+use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
+use crate::api::EventKind;
+use crate::{Command, ControllerCore};
+
+/// Commands that arrive while this many entries are uncommitted wait in the core and form a larger batch.
+const MAX_WRITES_IN_FLIGHT: usize = 4;
+const MAX_BATCH_LENGTH: usize = 1024;
+/// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
+const QUORUM_LOSS_TIMEOUTS: u32 = 2;
+
+#[derive(Serialize)]
+struct Counters<'a> {
+    is_leader: bool,
+    revision: u64,
+    server_count: usize,
+    volume_count: usize,
+    events: &'a BTreeMap<EventKind, u64>,
+    #[serde(flatten)]
+    leader: Option<LeaderCounters>,
+}
+
+#[derive(Serialize)]
+struct LeaderCounters {
+    online_server_count: usize,
+    degraded_volume_count: usize,
+    unavailable_volume_count: usize,
+    rebuild_count: usize,
+}
+
+pub(super) async fn drive_core(
+    context: &Context,
+    raft: &Raft,
+    mut network: Network,
+    mut metrics: MetricsEndpoint,
+) -> Result<(), RuntimeError> {
+    let shared = &context.shared;
+    let mut raft_metrics = raft.metrics();
+    let mut leading_term = None;
+    let mut logged_sequence = 0;
+    let mut writes = FuturesUnordered::new();
+    let write_batch = |batch| raft.client_write(batch).map_ok(|response| response.log_id.index);
+    let mut completed_write = None;
+    let mut events = Vec::<NetworkEvent>::new();
+    loop {
+        let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
+        let deadline = {
+            let (mut locked, now) = shared.lock();
+            let LockedCore { core, admin_waiters } = &mut *locked;
+            let write_result = completed_write.take();
+            if term != leading_term || matches!(write_result, Some(Err(_))) {
+                if core.is_leading() {
+                    tracing::warn!("no longer the leader");
+                }
+                leading_term = term;
+                core.stop_leading();
+                admin_waiters.clear();
+                writes.clear();
+                // Once this entry is applied, the state includes everything that earlier leaders committed.
+                writes.extend(term.map(|_| write_batch(Batch::default())));
+            } else if let Some(Ok(index)) = write_result
+                && !core.is_leading()
+            {
+                tracing::info!(term, "became the leader");
+                // Unlike a Raft term, this index is never shared by two periods of leadership.
+                core.start_leading(now, index);
+                logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
+            }
+            network.set_accepting(core.is_leading());
+            events.drain(..).for_each(|event| event.deliver_to(core, now));
+            let deadline = core.advance(now);
+            network.send_outputs(core);
+            while let Some((request_id, reply)) = core.poll_admin_reply() {
+                // The client may have disconnected.
+                admin_waiters.remove(&request_id).map(|waiter| waiter.send(reply));
+            }
+            if writes.len() < MAX_WRITES_IN_FLIGHT {
+                writes.extend(core.take_commands().chunks(MAX_BATCH_LENGTH).map(build_batch).map(&write_batch));
+            }
+            if core.is_leading() {
+                log_new_events(core, &mut logged_sequence);
+            }
+            shared.origin + deadline.0
+        };
+        tokio::select! {
+            () = network.receive_events(&mut events) => {}
+            () = shared.input_signal.notified() => {}
+            () = tokio::time::sleep_until(deadline.into()) => {}
+            Some(result) = writes.next() => {
+                if result.is_err() {
+                    // The metrics may not show the cause yet; do not spin until they do.
+                    tokio::time::sleep(context.failure_timeout / 20).await;
+                }
+                completed_write = Some(result);
+            }
+            result = raft_metrics.changed() => {
+                if result.is_err() {
+                    find_leading_term(context, &raft_metrics.borrow_watched())?;
+                    return Err(RuntimeError::Raft("its task has exited".into()));
+                }
+            }
+            scrape = metrics.receive_scrape() => {
+                let (locked, now) = shared.lock();
+                scrape.send_counters(&collect_counters(&locked.core, now));
+            }
+        }
+    }
+}
+
+fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Result<Option<u64>, RuntimeError> {
+    metrics.running_state.clone().map_err(RuntimeError::from_raft)?;
+    let quorum_timeout = context.failure_timeout * QUORUM_LOSS_TIMEOUTS;
+    let has_quorum = context.peers.members.len() == 1
+        || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < quorum_timeout);
+    Ok((metrics.state.is_leader() && has_quorum).then_some(metrics.current_term))
+}
+
+fn build_batch(commands: &[Command]) -> Batch {
+    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    Batch([&[Command::SetClock { unix_milliseconds }], commands].concat())
+}
+
+fn log_new_events(core: &ControllerCore, logged_sequence: &mut u64) {
+    let events = core.get_state().get_events();
+    for event in events.range(events.partition_point(|event| event.sequence <= *logged_sequence)..) {
+        tracing::info!(kind = ?event.kind, volume = event.volume, server = event.server, "{}", event.detail);
+        *logged_sequence = event.sequence;
+    }
+}
+
+fn collect_counters(core: &ControllerCore, now: Timestamp) -> Counters<'_> {
+    let state = core.get_state();
+    Counters {
+        is_leader: core.is_leading(),
+        revision: state.get_revision().0,
+        server_count: state.get_servers().len(),
+        volume_count: state.get_volumes().len(),
+        events: state.get_event_counts(),
+        leader: core.read_status(now).ok().map(|reader| reader.get_cluster_status()).map(|status| LeaderCounters {
+            online_server_count: status.online_server_count,
+            degraded_volume_count: status.degraded_volume_count,
+            unavailable_volume_count: status.unavailable_volume_count,
+            rebuild_count: status.rebuild_count,
+        }),
+    }
+}

@@ -1,0 +1,50 @@
+//! HTTP over mutual TLS. Each request carries the peer's [`Identity`] as an extension.
+
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tervol_transport::{Credentials, Identity};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONNECTION_COUNT: usize = 4096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Dropping the future closes all connections.
+pub(super) async fn serve_connections(listener: TcpListener, credentials: Credentials, router: Router) {
+    let acceptor = TlsAcceptor::from(std::sync::Arc::new(credentials.build_server_config()));
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
+                Ok((stream, address)) => {
+                    let connection = serve_connection(stream, acceptor.clone(), router.clone());
+                    connections.spawn(async move {
+                        connection.await.unwrap_or_else(|error| tracing::debug!(%address, error, "API connection failed"));
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an API connection");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            },
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    stream.set_nodelay(true)?;
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let identity = Identity::from_peer(stream.get_ref().1).ok_or("the client certificate has no identity")?;
+    let service = TowerToHyperService::new(router.layer(Extension(identity)));
+    Ok(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service).await?)
+}

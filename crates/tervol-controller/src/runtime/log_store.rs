@@ -1,0 +1,111 @@
+//! The Raft log and vote. Reads come from memory, so a leader replicates an entry while it flushes it.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use openraft::{LogState, RaftLogReader};
+
+use super::TypeConfig;
+use super::database::{Change, Database};
+
+pub(super) const VOTE_KEY: &str = "vote";
+const LAST_PURGED_KEY: &str = "last_purged";
+
+#[derive(Clone)]
+pub(super) struct LogStore {
+    database: Database,
+    cache: Arc<Mutex<LogCache>>,
+}
+
+struct LogCache {
+    vote: Option<VoteOf<TypeConfig>>,
+    last_purged: Option<LogIdOf<TypeConfig>>,
+    entries: BTreeMap<u64, EntryOf<TypeConfig>>,
+}
+
+impl LogStore {
+    pub fn load(database: Database) -> io::Result<Self> {
+        let entries =
+            database.read_entries()?.into_iter().map(|(index, bytes)| Ok((index, serde_json::from_slice(&bytes)?)));
+        let cache = LogCache {
+            vote: database.read_json(VOTE_KEY)?,
+            last_purged: database.read_json(LAST_PURGED_KEY)?,
+            entries: entries.collect::<io::Result<_>>()?,
+        };
+        Ok(Self { database, cache: Arc::new(Mutex::new(cache)) })
+    }
+
+    fn lock_cache(&self) -> MutexGuard<'_, LogCache> {
+        self.cache.lock().expect("no task panics while it holds the log cache")
+    }
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<EntryOf<TypeConfig>>> {
+        // `BTreeMap::range` panics if the start is beyond the end.
+        let cache = self.lock_cache();
+        let entries = cache.entries.range((range.start_bound(), Bound::Unbounded));
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<VoteOf<TypeConfig>>> {
+        Ok(self.lock_cache().vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let cache = self.lock_cache();
+        let last_log_id = cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged);
+        Ok(LogState { last_purged_log_id: cache.last_purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &VoteOf<TypeConfig>) -> io::Result<()> {
+        self.database.write(vec![Change::put_json(VOTE_KEY, vote)]).await?;
+        self.lock_cache().vote = Some(*vote);
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = EntryOf<TypeConfig>> + Send,
+        I::IntoIter: Send,
+    {
+        let mut changes = Vec::new();
+        for entry in entries {
+            changes.push(Change::PutEntry(entry.log_id.index, serde_json::to_vec(&entry)?));
+            self.lock_cache().entries.insert(entry.log_id.index, entry);
+        }
+        self.database.submit(changes, |result| callback.io_completed(result)).await
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogIdOf<TypeConfig>>) -> io::Result<()> {
+        let first_index = last_log_id.map_or(0, |log_id| log_id.index + 1);
+        self.lock_cache().entries.retain(|index, _| *index < first_index);
+        self.database.write(vec![Change::RemoveEntries((Bound::Included(first_index), Bound::Unbounded))]).await
+    }
+
+    async fn purge(&mut self, log_id: LogIdOf<TypeConfig>) -> io::Result<()> {
+        {
+            let mut cache = self.lock_cache();
+            cache.last_purged = Some(log_id);
+            cache.entries.retain(|index, _| *index > log_id.index);
+        }
+        let removal = Change::RemoveEntries((Bound::Unbounded, Bound::Included(log_id.index)));
+        self.database.write(vec![Change::put_json(LAST_PURGED_KEY, &log_id), removal]).await
+    }
+}

@@ -1,0 +1,206 @@
+//! Runs a [`ControllerCore`] on Raft, with the node listener and the HTTP API.
+
+mod database;
+mod driver;
+mod enrollment;
+mod http_api;
+mod http_server;
+mod log_store;
+mod raft_rpc;
+mod state_machine;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use openraft::{EmptyNode, SnapshotPolicy};
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{ServerId, Timestamp};
+use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkError, NetworkOptions};
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinSet;
+
+use self::database::Database;
+use self::enrollment::Enrollment;
+use self::log_store::LogStore;
+use self::raft_rpc::Peers;
+use self::state_machine::StateMachine;
+use crate::api::ApiError;
+use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
+
+/// Log entries between snapshots, which bounds both the log's memory and the replay after a restart.
+const SNAPSHOT_INTERVAL: u64 = 2000;
+
+#[derive(Clone, Debug)]
+pub struct RuntimeConfig {
+    pub options: ControllerOptions,
+    /// Its name must be a key of `members`.
+    pub credentials: Credentials,
+    pub data_directory: PathBuf,
+    /// For servers and gateways.
+    pub listen_address: SocketAddr,
+    /// For clients and the other controllers. Its IP is also the source of outbound connections.
+    pub api_listen_address: SocketAddr,
+    pub metrics_address: Option<SocketAddr>,
+    /// The API `host:port` of every controller, including this one, by name. Addresses may change; names may not.
+    pub members: BTreeMap<String, String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RuntimeError {
+    #[error("name={name:?} of the credentials is not among members={members:?}")]
+    UnknownMember { name: String, members: Vec<String> },
+    #[error("the data directory belongs to {recorded}, but the configuration describes {configured}")]
+    MembersChanged { recorded: String, configured: String },
+    #[error("cannot use {path}: {error}")]
+    Storage { path: PathBuf, error: io::Error },
+    #[error("cannot listen on api_listen_address={address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("cannot create the HTTP client: {0}")]
+    HttpClient(#[from] reqwest::Error),
+    #[error("Raft stopped: {0}")]
+    Raft(Box<dyn std::error::Error + Send + Sync>),
+}
+
+impl RuntimeError {
+    fn from_raft(error: impl std::error::Error + Send + Sync + 'static) -> Self {
+        Self::Raft(Box::new(error))
+    }
+}
+
+/// One Raft log entry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, derive_more::Display)]
+#[display("{} commands", _0.len())]
+struct Batch(Vec<Command>);
+
+openraft::declare_raft_types!(TypeConfig: D = Batch, R = (), Node = EmptyNode);
+
+type Raft = openraft::Raft<TypeConfig, StateMachine>;
+
+/// The core, shared by the driver, the Raft state machine and the API handlers. No one awaits while holding it.
+struct SharedCore {
+    origin: Instant,
+    inner: Mutex<LockedCore>,
+    /// Wakes the driver after another task has given the core an input.
+    input_signal: Notify,
+}
+
+struct LockedCore {
+    core: ControllerCore,
+    admin_waiters: BTreeMap<u64, oneshot::Sender<Result<AdminReply, ApiError>>>,
+}
+
+impl SharedCore {
+    fn new(options: ControllerOptions) -> Self {
+        let core = ControllerCore::new(options, ClusterState::default());
+        let inner = Mutex::new(LockedCore { core, admin_waiters: BTreeMap::new() });
+        Self { origin: Instant::now(), inner, input_signal: Notify::new() }
+    }
+
+    /// Reads the clock under the lock, so the core never sees time decrease.
+    fn lock(&self) -> (MutexGuard<'_, LockedCore>, Timestamp) {
+        let guard = self.inner.lock().expect("no task panics while it holds the core");
+        (guard, Timestamp(self.origin.elapsed()))
+    }
+}
+
+struct Context {
+    name: String,
+    failure_timeout: Duration,
+    shared: Arc<SharedCore>,
+    peers: Arc<Peers>,
+    enrollment: Mutex<Enrollment>,
+    /// Empty until this member may take part in Raft.
+    raft: OnceLock<Raft>,
+    is_voter: AtomicBool,
+}
+
+fn compute_member_id(name: &str) -> u64 {
+    ServerId::from_name(name).0
+}
+
+/// Runs one controller until `shutdown` completes or its storage fails.
+pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> Result<(), RuntimeError> {
+    let name = config.credentials.get_identity().name.clone();
+    if !config.members.contains_key(&name) {
+        return Err(RuntimeError::UnknownMember { name, members: config.members.into_keys().collect() });
+    }
+    let failure_timeout = config.options.failure_timeout;
+    let database = Database::open(&config.data_directory)?;
+    let enrollment = Enrollment::load(&database, &name, &config.members).await?;
+    let address = config.api_listen_address;
+    let listener = TcpListener::bind(address).await.map_err(|error| RuntimeError::Listen { address, error })?;
+    let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller").await?;
+    let network = Network::start(NetworkOptions {
+        credentials: config.credentials.clone(),
+        listen_address: Some(config.listen_address),
+        source_ip: None,
+        controller_addresses: Vec::new(),
+        failure_timeout,
+    })
+    .await?;
+    let context = Arc::new(Context {
+        name,
+        failure_timeout,
+        shared: Arc::new(SharedCore::new(config.options)),
+        peers: Arc::new(Peers::new(&config)?),
+        enrollment: Mutex::new(enrollment),
+        raft: OnceLock::new(),
+        is_voter: AtomicBool::new(false),
+    });
+    let router = http_api::build_router().merge(raft_rpc::build_router(&context.name)).with_state(context.clone());
+    let mut server_task = JoinSet::new();
+    server_task.spawn(http_server::serve_connections(listener, config.credentials, router));
+
+    let result = tokio::select! {
+        result = run_raft(&context, &database, network, metrics) => result,
+        () = shutdown => Ok(()),
+    };
+    if let Some(raft) = context.raft.get() {
+        raft.shutdown().await.map_err(RuntimeError::from_raft)?;
+    }
+    result
+}
+
+async fn run_raft(
+    context: &Context,
+    database: &Database,
+    network: Network,
+    metrics: MetricsEndpoint,
+) -> Result<(), RuntimeError> {
+    enrollment::enroll_member(context, database).await?;
+    let log_store = LogStore::load(database.clone()).map_err(|error| database.wrap_error(error))?;
+    let state_machine =
+        StateMachine::load(database.clone(), context.shared.clone()).map_err(|error| database.wrap_error(error))?;
+    let raft_config = Arc::new(build_raft_config(context.failure_timeout));
+    let raft =
+        Raft::new(compute_member_id(&context.name), raft_config, context.peers.clone(), log_store, state_machine);
+    let raft = raft.await.map_err(RuntimeError::from_raft)?;
+    let raft = context.raft.get_or_init(|| raft);
+    let driver = driver::drive_core(context, raft, network, metrics);
+    tokio::try_join!(enrollment::enable_voting(context, database, raft), driver).map(|_| ())
+}
+
+fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
+    let tick_milliseconds = (failure_timeout.as_millis() as u64 / 10).max(1);
+    openraft::Config {
+        heartbeat_interval: tick_milliseconds,
+        election_timeout_min: tick_milliseconds * 4,
+        election_timeout_max: tick_milliseconds * 7,
+        install_snapshot_timeout: raft_rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
+        max_payload_entries: 64,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+        enable_pre_vote: Some(true),
+        // Enrollment enables elections, and makes it safe for a member's log to revert to empty.
+        enable_elect: false,
+        allow_log_reversion: Some(true),
+        ..openraft::Config::default()
+    }
+}

@@ -1,0 +1,232 @@
+//! Both ends of the RPCs between controllers: JSON over the API listener, for the controller role only.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::post;
+use axum::{Extension, Json, Router};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::network::v2::RaftNetworkV2;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::{EmptyNode, RaftNetworkFactory, Vote};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tervol_transport::{Identity, Role};
+
+use super::enrollment::{Barrier, Enrollment};
+use super::state_machine::{Snapshot, decode_with_header, encode_with_header};
+use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
+use crate::api::ApiError;
+use crate::client::build_http_client;
+
+pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+const RPC_TIMEOUTS: u32 = 3;
+const MAX_BODY_BYTES: usize = 1 << 30;
+
+/// [`AppendResult`], which has no serde implementation.
+#[derive(Serialize, Deserialize)]
+enum AppendResponse {
+    Matched(Option<LogIdOf<TypeConfig>>),
+    Conflict { log_id: LogIdOf<TypeConfig>, hint: Option<Vec<LogIdOf<TypeConfig>>> },
+    HigherVote(VoteOf<TypeConfig>),
+}
+
+pub(super) struct Peers {
+    http: reqwest::Client,
+    timeout: Duration,
+    /// Name and address, by Raft node ID.
+    pub members: BTreeMap<u64, (String, String)>,
+}
+
+impl Peers {
+    pub fn new(config: &RuntimeConfig) -> reqwest::Result<Self> {
+        let failure_timeout = config.options.failure_timeout;
+        let source_ip = Some(config.api_listen_address.ip()).filter(|ip| !ip.is_unspecified());
+        Ok(Self {
+            http: build_http_client(&config.credentials, source_ip, failure_timeout)?,
+            timeout: failure_timeout * RPC_TIMEOUTS,
+            members: config.members.clone().into_iter().map(|member| (compute_member_id(&member.0), member)).collect(),
+        })
+    }
+
+    /// The path names the destination, so a wrong address cannot make one controller count as two.
+    fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
+        let (name, address) = &self.members[&member_id];
+        self.http.post(format!("https://{address}/raft/v1/{name}/{method}"))
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        member_id: u64,
+        method: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Unreachable<TypeConfig>> {
+        execute_request(self.build_request(member_id, method).json(body).timeout(self.timeout)).await
+    }
+}
+
+async fn execute_request<T: DeserializeOwned>(request: reqwest::RequestBuilder) -> Result<T, Unreachable<TypeConfig>> {
+    let result = async { request.send().await?.error_for_status()?.json().await };
+    result.await.map_err(|error: reqwest::Error| Unreachable::new(&error))
+}
+
+pub(super) struct PeerClient {
+    peers: Arc<Peers>,
+    member_id: u64,
+}
+
+impl RaftNetworkFactory<TypeConfig> for Arc<Peers> {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, member_id: u64, _node: &EmptyNode) -> PeerClient {
+        PeerClient { peers: self.clone(), member_id }
+    }
+}
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+impl RaftNetworkV2<TypeConfig> for PeerClient {
+    type SnapshotData = Vec<u8>;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        Ok(match self.peers.call(self.member_id, "append", &request).await? {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self.peers.call(self.member_id, "vote", &request).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        Ok(self.peers.call(self.member_id, "pre-vote", &request).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<TypeConfig>,
+        snapshot: Snapshot,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let body =
+            encode_with_header(&(vote, snapshot.meta), &snapshot.snapshot).map_err(|error| Unreachable::new(&error))?;
+        let request = self.peers.build_request(self.member_id, "snapshot").body(body).timeout(SNAPSHOT_TIMEOUT);
+        tokio::select! {
+            response = execute_request(request) => Ok(response?),
+            closed = cancellation => Err(closed.into()),
+        }
+    }
+
+    fn backoff(&self) -> Option<openraft::network::Backoff> {
+        // Shorter than the election timeout, so that a restarted member hears the leader before it campaigns.
+        Some(openraft::network::Backoff::new(std::iter::repeat(self.peers.timeout / RPC_TIMEOUTS / 10)))
+    }
+}
+
+pub(super) fn build_router(name: &str) -> Router<Arc<Context>> {
+    let routes = Router::new()
+        .route("/append", post(handle_append))
+        .route("/vote", post(handle_vote))
+        .route("/pre-vote", post(handle_pre_vote))
+        .route("/snapshot", post(handle_snapshot))
+        .route("/enrollment", post(handle_enrollment))
+        .route("/barrier", post(handle_barrier))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn(require_controller_role));
+    Router::new().nest(&format!("/raft/v1/{name}"), routes)
+}
+
+async fn require_controller_role(
+    Extension(peer): Extension<Identity>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if peer.role == Role::Controller { Ok(next.run(request).await) } else { Err(ApiError::Forbidden) }
+}
+
+/// The caller treats every failure as an unreachable peer.
+type HandlerResult<T> = Result<Json<T>, StatusCode>;
+const UNAVAILABLE: StatusCode = StatusCode::SERVICE_UNAVAILABLE;
+
+fn get_raft(context: &Context) -> Result<&Raft, StatusCode> {
+    context.raft.get().ok_or(UNAVAILABLE)
+}
+
+fn get_voting_raft(context: &Context) -> Result<&Raft, StatusCode> {
+    context.raft.get().filter(|_| context.is_voter.load(Ordering::Acquire)).ok_or(UNAVAILABLE)
+}
+
+async fn handle_append(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<AppendEntriesRequest<TypeConfig>>,
+) -> HandlerResult<AppendResponse> {
+    Ok(Json(match get_raft(&context)?.append_entries(request).await.map_err(|_| UNAVAILABLE)? {
+        Ok(log_id) => AppendResponse::Matched(log_id),
+        Err(AppendError::Conflict { log_id, hint }) => {
+            AppendResponse::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+        }
+        Err(AppendError::HigherVote(vote)) => AppendResponse::HigherVote(vote),
+    }))
+}
+
+async fn handle_vote(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<VoteRequest<TypeConfig>>,
+) -> HandlerResult<VoteResponse<TypeConfig>> {
+    get_voting_raft(&context)?.vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
+}
+
+async fn handle_pre_vote(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<VoteRequest<TypeConfig>>,
+) -> HandlerResult<VoteResponse<TypeConfig>> {
+    get_voting_raft(&context)?.pre_vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
+}
+
+async fn handle_snapshot(
+    State(context): State<Arc<Context>>,
+    body: Bytes,
+) -> HandlerResult<SnapshotResponse<TypeConfig>> {
+    let ((vote, meta), snapshot) = decode_with_header(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+    get_raft(&context)?
+        .install_full_snapshot(vote, Snapshot { meta, snapshot })
+        .await
+        .map(Json)
+        .map_err(|_| UNAVAILABLE)
+}
+
+async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Enrollment> {
+    Json(context.get_enrollment())
+}
+
+async fn handle_barrier(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<Barrier> {
+    let log_id = get_raft(&context)?.client_write(Batch::default()).await.map_err(|_| UNAVAILABLE)?.log_id;
+    Ok(Json(Barrier {
+        vote: Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id),
+        index: log_id.index,
+    }))
+}

@@ -1,0 +1,292 @@
+//! Three controllers with real Raft, TLS and files, each on its own runtime in this process.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tervol_controller::ControllerOptions;
+use tervol_controller::api::{ApiError, EventKind, Health, RebuildLimits};
+use tervol_controller::client::{ApiClient, ClientError};
+use tervol_controller::runtime::{self, RuntimeConfig, RuntimeError};
+use tervol_protocol::{
+    BootId, ControlCommand, ControlRequest, DiskId, Heartbeat, Lane, Message, NodeId, Position, Registration,
+    SealReport, ServerId,
+};
+use tervol_transport::{CertificateAuthority, Credentials, Identity, Network, NetworkEvent, NetworkOptions, Role};
+use tokio::sync::oneshot;
+
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const NAMES: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
+
+struct Cluster {
+    authority: CertificateAuthority,
+    configs: BTreeMap<String, RuntimeConfig>,
+    running: BTreeMap<String, (oneshot::Sender<()>, JoinHandle<()>)>,
+    _directory: TempDir,
+}
+
+/// Each listener gets a loopback IP of its own, so no other socket takes its port while it is stopped.
+fn allocate_address() -> SocketAddr {
+    static LAST_OCTET: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let ip = Ipv4Addr::new(127, high | 0x80, low, LAST_OCTET.fetch_add(1, Ordering::Relaxed));
+    TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap()
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let (directory, authority) = (TempDir::new().unwrap(), CertificateAuthority::generate().unwrap());
+        let addresses = BTreeMap::from(NAMES.map(|name| (name.to_owned(), allocate_address())));
+        let build_config = |name: &str| RuntimeConfig {
+            options: ControllerOptions { failure_timeout: FAILURE_TIMEOUT, ..ControllerOptions::default() },
+            credentials: authority.issue_credentials(&Identity::new(name, Role::Controller), &[]).unwrap(),
+            data_directory: directory.path().join(name),
+            listen_address: allocate_address(),
+            api_listen_address: addresses[name],
+            metrics_address: None,
+            members: addresses.iter().map(|(name, address)| (name.clone(), address.to_string())).collect(),
+        };
+        let configs = NAMES.map(|name| (name.to_owned(), build_config(name))).into();
+        let mut cluster = Self { authority, configs, running: BTreeMap::new(), _directory: directory };
+        NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+        cluster
+    }
+
+    fn start_controller(&mut self, name: &str) {
+        let config = self.configs[name].clone();
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(runtime::run(config, async { stop_receiver.await.unwrap_or_default() })).unwrap();
+        });
+        self.running.insert(name.to_owned(), (stop_sender, thread));
+    }
+
+    fn stop_controller(&mut self, name: &str) {
+        let (stop_sender, thread) = self.running.remove(name).unwrap();
+        drop(stop_sender);
+        thread.join().unwrap();
+    }
+
+    fn get_directory(&self, name: &str) -> &PathBuf {
+        &self.configs[name].data_directory
+    }
+
+    fn issue_credentials(&self, name: &str, role: Role) -> Credentials {
+        self.authority.issue_credentials(&Identity::new(name, role), &[]).unwrap()
+    }
+
+    fn build_client(&self, credentials: &Credentials) -> ApiClient {
+        let addresses = self.configs.values().map(|config| config.api_listen_address.to_string()).collect();
+        ApiClient::new(credentials, addresses).unwrap().with_leader_timeout(TEST_TIMEOUT)
+    }
+
+    fn build_admin_client(&self) -> ApiClient {
+        self.build_client(&self.issue_credentials("admin", Role::Admin))
+    }
+
+    async fn start_servers(&self, client: &ApiClient) {
+        for name in ["server-1", "server-2", "server-3"] {
+            let options = NetworkOptions {
+                credentials: self.issue_credentials(name, Role::Server),
+                listen_address: None,
+                source_ip: None,
+                controller_addresses: self.configs.values().map(|config| config.listen_address.to_string()).collect(),
+                failure_timeout: FAILURE_TIMEOUT,
+            };
+            tokio::spawn(run_mock_server(name, Network::start(options).await.unwrap()));
+        }
+        wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (stop_sender, thread) in std::mem::take(&mut self.running).into_values() {
+            drop(stop_sender);
+            assert!(thread.join().is_ok() || std::thread::panicking(), "a controller failed");
+        }
+    }
+}
+
+/// Registers, sends heartbeats and answers seals. Its fingerprint never matches, so each heartbeat fetches the configs.
+async fn run_mock_server(name: &'static str, mut network: Network) {
+    let (boot_id, capacity_bytes, free_bytes) = (BootId(1), 1 << 40, 1 << 40);
+    let mut heartbeats = tokio::time::interval(FAILURE_TIMEOUT / 10);
+    loop {
+        let (mut events, mut requests) = (Vec::new(), Vec::new());
+        tokio::select! {
+            () = network.receive_events(&mut events) => {}
+            _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
+                boot_id, has_assignments: false, config_fingerprint: 0, wal_position: 0, capacity_bytes, free_bytes,
+                is_disk_full: false, is_disk_stalled: false, volumes: Vec::new(),
+            })),
+        }
+        for event in events {
+            let NetworkEvent::Message { message: Message::ControlCommand(command), .. } = event else { continue };
+            match *command {
+                ControlCommand::RegistrationRequired { nonce, .. } => {
+                    requests.push(ControlRequest::Register(Registration {
+                        nonce,
+                        boot_id,
+                        name: name.into(),
+                        address: format!("{name}:1"),
+                        host: name.into(),
+                        rack: name.into(),
+                        disk_id: DiskId(1),
+                        boot_generation: 1,
+                        wal_position: 0,
+                        capacity_bytes,
+                        free_bytes,
+                    }))
+                }
+                ControlCommand::Assignments { configs, .. } => {
+                    for config in configs.iter().filter(|config| config.primary.is_none()) {
+                        let location =
+                            config.iter_locations().find(|location| location.server_id == ServerId::from_name(name));
+                        requests.push(ControlRequest::SealReport(SealReport {
+                            volume_id: config.volume_id,
+                            replica_id: location.unwrap().replica_id,
+                            boot_id,
+                            epoch: config.epoch,
+                            position: Position::default(),
+                            led_epoch: None,
+                            is_confirmed: true,
+                        }));
+                    }
+                }
+                _ => {}
+            }
+        }
+        for request in requests {
+            network.send(NodeId::Controller, Lane::Foreground, Message::ControlRequest(Box::new(request)));
+        }
+    }
+}
+
+async fn wait_until(condition: impl AsyncFn() -> bool) {
+    let started_at = Instant::now();
+    while !condition().await {
+        assert!(started_at.elapsed() < TEST_TIMEOUT, "the condition is false after timeout={TEST_TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn build_limits(source_slots: u32) -> RebuildLimits {
+    RebuildLimits { source_slots: Some(source_slots), target_slots: None, ..RebuildLimits::default() }
+}
+
+fn unwrap_api_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> ApiError {
+    match result {
+        Err(ClientError::Api(error)) => error,
+        other => panic!("expected an API error, got {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn keep_volumes_across_leader_loss_and_full_restart() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    cluster.start_servers(&client).await;
+    let first_volume = client.create_volume("first", 1 << 30).await.unwrap();
+    assert!(first_volume.primary.is_some());
+    assert_eq!(
+        unwrap_api_error(client.create_volume("first", 1 << 30).await),
+        ApiError::VolumeExists { name: "first".into() }
+    );
+
+    let leader = client.get_status().await.unwrap().leader;
+    cluster.stop_controller(&leader);
+    wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
+    client.create_volume("second", 1 << 30).await.unwrap();
+    client.create_volume("third", 1 << 30).await.unwrap();
+    client.delete_volume("third").await.unwrap();
+
+    NAMES.into_iter().filter(|name| *name != leader).for_each(|name| cluster.stop_controller(name));
+    NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+    wait_until(async || client.get_status().await.unwrap().health == Health::Healthy).await;
+    let page = client.list_volume_page("", 1).await.unwrap();
+    assert_eq!((page.volumes, page.next_after), (vec![first_volume], Some("first".into())));
+    let names: Vec<_> = client.list_volumes().await.unwrap().into_iter().map(|volume| volume.name).collect();
+    assert_eq!(names, ["first", "second"]);
+    let events = client.list_events(Some("first"), 0, 100).await.unwrap();
+    assert_eq!(
+        events.iter().map(|event| event.kind).collect::<Vec<_>>(),
+        [EventKind::VolumeCreated, EventKind::PrimaryElected]
+    );
+    assert_eq!(client.list_events(None, 0, 2).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn refuse_vote_of_emptied_member_until_it_catches_up() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    wait_until(async || client.get_status().await.unwrap().controllers.iter().all(|member| member.is_reachable)).await;
+    let [holder, emptied, stale] = NAMES;
+    cluster.stop_controller(stale);
+    client.set_rebuild_limits(build_limits(7)).await.unwrap();
+    cluster.stop_controller(holder);
+    cluster.stop_controller(emptied);
+    std::fs::remove_dir_all(cluster.get_directory(emptied)).unwrap();
+
+    // These two are a majority, and neither has the committed write.
+    cluster.start_controller(emptied);
+    cluster.start_controller(stale);
+    let result = client.clone().with_leader_timeout(FAILURE_TIMEOUT * 4).get_rebuild_limits().await;
+    assert!(matches!(result, Err(ClientError::NoLeader { .. })), "result={result:?}");
+
+    cluster.start_controller(holder);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+    wait_until(async || client.get_status().await.unwrap().controllers.iter().all(|member| member.is_reachable)).await;
+    // This commit needs the emptied member, which therefore holds the whole log afterwards.
+    let leader = client.get_status().await.unwrap().leader;
+    let follower = if leader == holder { stale } else { holder };
+    cluster.stop_controller(follower);
+    client.set_rebuild_limits(build_limits(8)).await.unwrap();
+    client.set_rebuild_limits(build_limits(9)).await.unwrap();
+    cluster.stop_controller(if follower == stale { holder } else { stale });
+    cluster.start_controller(follower);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(9));
+    assert_eq!(client.get_status().await.unwrap().leader, emptied);
+}
+
+#[tokio::test]
+async fn check_role_and_authority_of_clients() {
+    let cluster = Cluster::start();
+    let reader = cluster.build_client(&cluster.issue_credentials("monitor", Role::ReadOnly));
+    assert_eq!(reader.get_status().await.unwrap().volume_count, 0);
+    assert_eq!(unwrap_api_error(reader.set_rebuild_limits(build_limits(1)).await), ApiError::Forbidden);
+    let gateway = cluster.build_client(&cluster.issue_credentials("gateway", Role::Gateway));
+    assert_eq!(unwrap_api_error(gateway.get_status().await), ApiError::Forbidden);
+
+    let foreign_credentials =
+        CertificateAuthority::generate().unwrap().issue_credentials(&Identity::new("admin", Role::Admin), &[]);
+    let foreign_client = cluster.build_client(&foreign_credentials.unwrap()).with_leader_timeout(Duration::ZERO);
+    assert!(matches!(foreign_client.get_status().await, Err(ClientError::NoLeader { .. })));
+
+    let admin_tls = cluster.issue_credentials("admin", Role::Admin).build_client_config(Role::Controller);
+    let http = reqwest::Client::builder().tls_backend_preconfigured(admin_tls).no_proxy().build().unwrap();
+    let origin = format!("https://{}", cluster.configs[NAMES[0]].api_listen_address);
+    let response = http.post(format!("{origin}/raft/v1/{}/barrier", NAMES[0])).json(&()).send().await.unwrap();
+    assert_eq!(response.status(), 403);
+    let response =
+        http.post(format!("{origin}/v1/volumes")).json(&serde_json::json!({"name": "a"})).send().await.unwrap();
+    let error = response.json().await.unwrap();
+    assert!(matches!(&error, ApiError::MalformedRequest { reason } if reason.contains("size_bytes")), "error={error}");
+}
+
+#[tokio::test]
+async fn refuse_directory_of_another_member() {
+    let mut cluster = Cluster::start();
+    cluster.build_admin_client().get_status().await.unwrap();
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    let config =
+        RuntimeConfig { data_directory: cluster.get_directory(NAMES[1]).clone(), ..cluster.configs[NAMES[0]].clone() };
+    let result = runtime::run(config, tokio::time::sleep(TEST_TIMEOUT)).await;
+    assert!(matches!(result, Err(RuntimeError::MembersChanged { .. })), "result={result:?}");
+}
