@@ -33,4 +33,4 @@ pub use error::*;
 pub use export::{ExportSummary, export_replica};
 pub use options::StoreOptions;
 pub use store::*;
-pub use wal::WalTicket;
+pub use wal::{WalEntry, WalTicket, decode_wal_frame};

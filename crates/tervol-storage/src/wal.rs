@@ -10,7 +10,7 @@ use tervol_protocol::{Coverage, DiskId, Lsn, Record, ReplicaHeader, ReplicaId, T
 
 use crate::checkpoint::CheckpointRound;
 use crate::engine::Engine;
-use crate::frame::{FrameKey, compute_encoded_size, get_padded_size};
+use crate::frame::{FrameKey, HEADER_SIZE, compute_encoded_size, get_padded_size};
 use crate::manifest::Manifest;
 use crate::{FileName, StoreError};
 
@@ -33,7 +33,7 @@ pub(crate) struct EntryId {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum WalEntry {
+pub enum WalEntry {
     Create(Box<(ReplicaHeader, VolumeState, Coverage)>),
     Header(Box<ReplicaHeader>),
     Append(Arc<Record>),
@@ -59,6 +59,12 @@ pub(crate) struct WalBatch {
 
 pub(crate) fn get_batch_key(disk_id: DiskId, boot_generation: u64, position: u64) -> FrameKey {
     FrameKey { magic: *b"TVWL", salt: [disk_id.0, boot_generation, position, 0] }
+}
+
+/// Returns the entries of a batch as it is written, or `None` if `frame` is only its first part. Verifies nothing: it
+/// lets the simulator see what a disk holds.
+pub fn decode_wal_frame(frame: &[u8]) -> Option<Vec<(ReplicaId, WalEntry)>> {
+    postcard::from_bytes::<WalBatch>(frame.get(HEADER_SIZE..)?).ok().map(|batch| batch.entries)
 }
 
 struct QueuedEntry {

@@ -101,6 +101,20 @@ impl MemoryDisk {
         }
     }
 
+    /// Models the worst power loss: every unflushed write and every unsynced creation or removal is undone.
+    pub fn discard_unflushed_changes(&mut self) {
+        for (name, old_file) in std::mem::take(&mut self.unsynced_names) {
+            self.files.remove(&name);
+            self.files.extend(old_file.map(|file| (name, file)));
+        }
+        for file in self.files.values_mut().filter(|file| !file.old_versions.is_empty()).map(Rc::make_mut) {
+            for (page, mut versions) in std::mem::take(&mut file.old_versions) {
+                file.pages.remove(&page);
+                file.pages.extend(versions.swap_remove(0).map(|data| (page, data)));
+            }
+        }
+    }
+
     /// Executes a request that is in flight at a crash: a write happens without becoming durable.
     pub fn interrupt(&mut self, request: DiskRequest) {
         if let DiskOperation::Write { file, offset, data, .. } = request.operation {

@@ -1,0 +1,174 @@
+//! The controllers: production leaders on top of a simulated Raft log.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::Rng;
+use tervol_controller::{AdminRequest, ClusterState, Command, ControllerCore, ControllerOptions};
+use tervol_protocol::{NodeId, ReplicaLocation, Timestamp, VolumeConfig};
+
+use super::{Event, Input, Simulation, advance_node, get_volume_name};
+use crate::Address;
+use crate::scheduler::sample_duration;
+
+#[derive(Default)]
+pub(super) struct ControllerGroup {
+    committed: ClusterState,
+    term: u64,
+    has_quorum: bool,
+    leader: Option<ControllerCore>,
+    /// A deposed leader that has not noticed, and the nodes that still talk to it. It commits and learns nothing.
+    stale_leader: Option<(ControllerCore, BTreeSet<Address>)>,
+    /// Entries in some controller's log, which the next leader may commit.
+    uncommitted: Vec<Command>,
+    last_commit_time: Duration,
+}
+
+impl Simulation {
+    /// The committed state.
+    pub fn get_cluster_state(&self) -> &ClusterState {
+        &self.controllers.committed
+    }
+
+    /// The committed config.
+    pub fn get_volume_config(&self, volume: usize) -> &VolumeConfig {
+        &self.get_cluster_state().find_volume(&get_volume_name(volume)).expect("the volume exists").config
+    }
+
+    pub fn find_server(&self, location: &ReplicaLocation) -> usize {
+        match self.find_address(NodeId::Server(location.server_id)) {
+            Address::Server(server) => server,
+            address => unreachable!("{address} has a server ID"),
+        }
+    }
+
+    /// The primary's server; `None` during an election.
+    pub fn find_primary(&self, volume: usize) -> Option<usize> {
+        self.get_volume_config(volume).find_primary_location().map(|location| self.find_server(location))
+    }
+
+    /// The servers of the in-sync set.
+    pub fn list_members(&self, volume: usize) -> Vec<usize> {
+        self.get_volume_config(volume).members.iter().map(|member| self.find_server(&member.location)).collect()
+    }
+
+    pub fn list_learners(&self, volume: usize) -> Vec<usize> {
+        self.get_volume_config(volume).learners.iter().map(|learner| self.find_server(&learner.location)).collect()
+    }
+
+    /// Returns whether a leader accepted the request. Its reply is discarded.
+    pub fn submit_admin_request(&mut self, request: AdminRequest) -> bool {
+        trace!(self, "ADMIN {request:?}");
+        let now = self.get_local_time(Address::Controller);
+        self.schedule_batch(Address::Controller);
+        self.controllers.leader.as_mut().is_some_and(|leader| leader.submit_admin_request(now, request).is_ok())
+    }
+
+    pub fn request_handover(&mut self, volume: usize, server: usize) -> bool {
+        let (name, server) = (get_volume_name(volume), Address::Server(server).to_string());
+        self.submit_admin_request(AdminRequest::SetPrimary { name, server })
+    }
+
+    pub fn request_verification(&mut self, volume: usize) -> bool {
+        self.submit_admin_request(AdminRequest::StartVerify { name: get_volume_name(volume) })
+    }
+
+    /// Stops all commits. The leader goes on serving `stale_clients` from its old state.
+    pub fn remove_controller_quorum(&mut self, stale_clients: &[Address]) {
+        trace!(self, "FAULT remove the controller quorum; stale_clients={stale_clients:?}");
+        let group = &mut self.controllers;
+        (group.has_quorum, group.term) = (false, group.term + 1);
+        if let Some(leader) = group.leader.take().filter(|_| !stale_clients.is_empty()) {
+            group.stale_leader = Some((leader, stale_clients.iter().copied().collect()));
+        }
+    }
+
+    /// Elects a new leader, unless one exists.
+    pub fn restore_controller_quorum(&mut self) {
+        if !std::mem::replace(&mut self.controllers.has_quorum, true) {
+            let time = self.now + self.config.commit_latency;
+            self.scheduler.schedule_event(time, Event::LeaderElected { term: self.controllers.term });
+        }
+    }
+
+    pub fn stop_stale_leader(&mut self) {
+        self.controllers.stale_leader = None;
+    }
+
+    /// Returns whether the controllers have committed the registration of the server's running process.
+    pub fn is_registered(&self, server: usize) -> bool {
+        let mut records = self.get_cluster_state().get_servers().values();
+        self.servers[server].core.is_some()
+            && records.any(|record| record.registration.boot_id == self.servers[server].boot_id)
+    }
+
+    pub(super) fn start_leader(&mut self, term: u64) {
+        if term != self.controllers.term {
+            return;
+        }
+        trace!(self, "FAULT a controller leads term={term}");
+        let options = ControllerOptions {
+            failure_timeout: self.config.failure_timeout,
+            replacement_delay: self.config.replacement_delay,
+        };
+        let mut leader = ControllerCore::new(options, self.controllers.committed.clone());
+        leader.start_leading(self.get_local_time(Address::Controller), term + 1);
+        self.controllers.leader = Some(leader);
+        let mut commands = std::mem::take(&mut self.controllers.uncommitted);
+        commands.truncate(self.random.random_range(0..=commands.len()));
+        self.propose_commands(commands);
+        self.schedule_batch(Address::Controller);
+    }
+
+    fn propose_commands(&mut self, commands: Vec<Command>) {
+        if commands.is_empty() {
+            return;
+        }
+        let latency = sample_duration(&mut self.random, self.config.commit_latency / 2, self.config.commit_latency * 2);
+        let group = &mut self.controllers;
+        group.last_commit_time = group.last_commit_time.max(self.now + latency);
+        for time in
+            self.network.message_faults.sample_arrivals(&mut self.random, group.last_commit_time).into_iter().flatten()
+        {
+            self.scheduler.schedule_event(time, Event::Commit(commands.clone()));
+        }
+    }
+
+    pub(super) fn commit_commands(&mut self, commands: Vec<Command>) {
+        let now = self.get_local_time(Address::Controller);
+        for command in commands {
+            let Some(leader) = &mut self.controllers.leader else {
+                self.controllers.uncommitted.push(command);
+                continue;
+            };
+            leader.apply(now, &command);
+            let applied = self.controllers.committed.apply(&command);
+            trace!(self, "COMMIT {command:?}");
+            for change in applied.changes {
+                self.check_config_change(&command, change);
+            }
+        }
+        self.schedule_batch(Address::Controller);
+    }
+
+    pub(super) fn advance_controllers(&mut self, now: Timestamp, mut inputs: VecDeque<Input>) -> Option<Timestamp> {
+        let mut deadline = None;
+        if let Some((leader, clients)) = &mut self.controllers.stale_leader {
+            let is_client = |(Input::Message(peer, _) | Input::Disconnect(peer)): &Input| clients.contains(peer);
+            let (stale_inputs, other_inputs): (VecDeque<_>, _) = inputs.into_iter().partition(is_client);
+            inputs = other_inputs;
+            self.statistics.add_count("stale_leader_requests", stale_inputs.len() as u64);
+            let (stale_deadline, outputs) = advance_node(leader, now, &self.node_ids, stale_inputs);
+            leader.take_commands();
+            deadline = Some(stale_deadline);
+            self.send_outputs(Address::Controller, outputs);
+        }
+        let Some(leader) = &mut self.controllers.leader else { return deadline };
+        let (leader_deadline, outputs) = advance_node(leader, now, &self.node_ids, inputs);
+        while leader.poll_admin_reply().is_some() {}
+        let commands = leader.take_commands();
+        self.propose_commands(commands);
+        self.send_outputs(Address::Controller, outputs);
+        Some(deadline.map_or(leader_deadline, |deadline| leader_deadline.min(deadline)))
+    }
+}

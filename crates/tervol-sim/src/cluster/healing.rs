@@ -1,0 +1,285 @@
+//! Ends all faults, and checks that the cluster recovers unaided and that its replicas are identical.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tervol_protocol::{Position, REPLICA_COUNT};
+
+use super::Simulation;
+use crate::audit::{Audit, Difference};
+use crate::content::{CELLS_PER_BLOCK, get_block_cells};
+use crate::history::OperationKind;
+use crate::{Address, Statistics, Violation};
+
+/// Covers the controller's longest backoff, several rebuilds and two scrub intervals.
+const HEALING_TIMEOUTS: u32 = 150;
+/// Longer than any peer needs to detect a failure.
+const STABILITY_TIMEOUTS: u32 = 4;
+
+impl Simulation {
+    /// Three voting members, no learner, and a primary that serves and reaches both backups.
+    pub fn is_healthy(&self, volume: usize) -> bool {
+        let config = self.get_volume_config(volume);
+        let is_member_healthy = |server| {
+            self.is_registered(server)
+                && self.inspect_replica(server, volume).is_some_and(|replica| {
+                    replica.coverage.is_complete
+                        && !replica.header.is_suspect
+                        && replica.header.sealed_epoch == config.epoch
+                })
+        };
+        let find_report = || self.inspect_replica(self.find_primary(volume)?, volume)?.primary_report;
+        config.learners.is_empty()
+            && config.members.len() == REPLICA_COUNT
+            && config.members.iter().all(|member| member.has_vote)
+            && self.list_members(volume).into_iter().all(is_member_healthy)
+            && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
+    }
+
+    fn are_volumes_healthy(&self) -> bool {
+        (0..self.config.volume_count).all(|volume| self.is_healthy(volume))
+    }
+
+    /// Like `wait_until` for a costly predicate, which it evaluates once per `interval`.
+    fn poll_until(
+        &mut self,
+        (timeout, interval): (Duration, Duration),
+        condition: &str,
+        mut predicate: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let mut next_time = self.now;
+        self.wait_until(timeout, condition, |simulation| {
+            simulation.now >= next_time && {
+                next_time = simulation.now + interval;
+                predicate(simulation)
+            }
+        })
+    }
+
+    pub fn wait_until_healthy(&mut self, timeout: Duration) -> Result<(), Violation> {
+        self.poll_until(
+            (timeout, self.config.failure_timeout / 20),
+            "all volumes are healthy",
+            Self::are_volumes_healthy,
+        )
+    }
+
+    /// Waits until all volumes have been healthy, without a config change, for longer than failure detection takes.
+    pub(crate) fn wait_until_stable(&mut self) -> Result<(), Violation> {
+        let timeout = self.config.failure_timeout;
+        let list_versions = |simulation: &Self| -> Vec<_> {
+            simulation.get_cluster_state().get_volumes().values().map(|record| record.config.config_version).collect()
+        };
+        let (mut versions, mut start_time) = (list_versions(self), self.now);
+        self.poll_until((timeout * HEALING_TIMEOUTS, timeout / 4), "all volumes stay healthy", |simulation| {
+            if std::mem::replace(&mut versions, list_versions(simulation)) != versions
+                || !simulation.are_volumes_healthy()
+            {
+                start_time = simulation.now;
+            }
+            simulation.now - start_time >= timeout * STABILITY_TIMEOUTS
+        })
+    }
+
+    /// Starts and resumes every node that is not destroyed, and ends all network and disk faults.
+    pub fn end_faults(&mut self) {
+        self.heal_network();
+        self.stop_stale_leader();
+        self.restore_controller_quorum();
+        for address in self.list_addresses() {
+            self.resume_node(address);
+            match address {
+                Address::Server(server) => {
+                    let disk = &mut self.servers[server].disk;
+                    (disk.has_write_error, disk.read_error_count) = (false, 0);
+                    if disk.has_failed {
+                        self.crash_server(server, crate::CrashKind::Process);
+                    }
+                    self.resume_disk(server);
+                    self.set_free_space(server, None);
+                    self.start_server(server);
+                }
+                Address::Gateway(gateway) => self.start_gateway(gateway),
+                Address::Controller => {}
+            }
+        }
+    }
+
+    /// Returns whether no volume would lose its only copy of anything if the server lost its disk now.
+    pub(crate) fn is_disk_expendable(&self, server: usize) -> bool {
+        (0..self.config.volume_count).all(|volume| {
+            let config = self.get_volume_config(volume);
+            let is_shrinking =
+                self.checker.sole_member_proposals.get(&config.volume_id) == Some(&config.config_version);
+            let has_other_voters = config.members.len() > 1 && config.members.iter().all(|member| member.has_vote);
+            !self.list_members(volume).contains(&server) || has_other_voters && !is_shrinking
+        })
+    }
+
+    /// Returns whether every volume has recovered from the damage to this server's disk. If so, the checks tolerate
+    /// that damage no longer.
+    pub(crate) fn poll_damage_repair(&mut self, server: usize) -> bool {
+        let is_repaired = self.is_registered(server)
+            && self.servers[server].disk.read_error_count == 0
+            && self.are_volumes_healthy()
+            && self.compare_members(server).is_ok();
+        if is_repaired {
+            self.clear_corruption(server);
+        }
+        is_repaired
+    }
+
+    /// Compares the server's members with the reference model, and returns the ends of their logs by volume.
+    fn compare_members(&self, server: usize) -> Result<Vec<(usize, Position)>, (bool, Violation)> {
+        let mut audit = Audit::open_flushed(&self.servers[server].disk.content, &self.config.store);
+        let volumes = (0..self.config.volume_count).filter(|volume| self.list_members(*volume).contains(&server));
+        let compare_volume = |volume| {
+            let replica_id = self.find_replica_id(server, volume).expect("a member has a replica");
+            let ledger = &self.checker.ledgers[&self.get_volume_config(volume).volume_id];
+            let result = match &mut audit {
+                Ok(audit) => audit.compare_replica(replica_id, ledger),
+                Err(error) => Err(Difference::Detected(error.to_string())),
+            };
+            result.map(|last| (volume, last)).map_err(|difference| {
+                let is_detected = matches!(difference, Difference::Detected(_));
+                (
+                    is_detected,
+                    Violation::ReplicaDiffers {
+                        occasion: "after healing",
+                        replica_id,
+                        difference: difference.to_string(),
+                    },
+                )
+            })
+        };
+        volumes.map(compare_volume).collect()
+    }
+
+    /// Ends all faults and runs the final checks. Returns the counts of the whole run.
+    pub fn finish(&mut self) -> Result<Statistics, Violation> {
+        self.check_history()?;
+        self.end_faults();
+        self.wait_until_stable()?;
+        self.stop_workload();
+        let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
+        self.poll_until(timeouts, "all guest requests complete", |simulation| !simulation.has_pending_operations())?;
+        self.checker.is_no_space_allowed = false;
+        self.read_back_volumes()?;
+        self.check_history()?;
+        self.expose_latent_damage()?;
+        self.poll_until(timeouts, "no server keeps files of a removed replica", Self::are_files_reclaimed)?;
+        self.check_final_replicas()?;
+        Ok(self.collect_statistics())
+    }
+
+    /// Reads every block that was ever written, and writes once more.
+    fn read_back_volumes(&mut self) -> Result<(), Violation> {
+        for volume in 0..self.config.volume_count {
+            self.disconnect_guest(volume);
+        }
+        self.run_for(self.config.failure_timeout)?;
+        for volume in 0..self.config.volume_count {
+            let writes = self.history.iter_operations().map(|(_, operation)| operation);
+            let writes =
+                writes.filter(|operation| operation.client.volume == volume && operation.kind == OperationKind::Write);
+            let blocks: BTreeSet<u64> = writes
+                .flat_map(|write| write.cells.start / CELLS_PER_BLOCK..write.cells.end.div_ceil(CELLS_PER_BLOCK))
+                .collect();
+            // A new process holds no attachment that an old request could have revoked.
+            if volume == 0 {
+                self.crash_gateway(0, crate::CrashKind::Process);
+                self.start_gateway(0);
+            }
+            let client = self.attach_volume(0, volume, true)?;
+            let mut submit_read =
+                |block| self.submit_operation(client, OperationKind::Read, get_block_cells(block..block + 1));
+            let reads: Vec<_> = blocks.into_iter().map(&mut submit_read).collect();
+            for read in reads {
+                self.wait_for_success(self.config.failure_timeout * HEALING_TIMEOUTS, read)?;
+            }
+            self.write_bytes(client, 0..512)?;
+        }
+        Ok(())
+    }
+
+    /// Damage to the WAL or an index log matters only at a start, and the scrub must repair all other damage.
+    fn expose_latent_damage(&mut self) -> Result<(), Violation> {
+        let timeout = self.config.failure_timeout;
+        for server in 0..self.servers.len() {
+            if !self.servers[server].is_corrupted
+                || self.servers[server].is_destroyed
+                || self.compare_members(server).is_ok()
+            {
+                continue;
+            }
+            self.restart_server(server, crate::CrashKind::Process);
+            self.run_for(timeout)?;
+            self.start_server(server);
+            self.poll_until((timeout * HEALING_TIMEOUTS, timeout * 2), "all damage is repaired", |simulation| {
+                simulation.are_volumes_healthy() && !matches!(simulation.compare_members(server), Err((true, _)))
+            })?;
+            self.wait_until_stable()?;
+        }
+        Ok(())
+    }
+
+    fn are_files_reclaimed(&self) -> bool {
+        self.servers.iter().enumerate().filter(|(_, server)| server.core.is_some()).all(|(index, server)| {
+            let assigned: Vec<_> =
+                (0..self.config.volume_count).filter_map(|volume| self.find_replica_id(index, volume)).collect();
+            server
+                .disk
+                .content
+                .list_files()
+                .into_iter()
+                .filter_map(|file| file.get_replica_id())
+                .all(|id| assigned.contains(&id))
+        })
+    }
+
+    /// Every member, recovered alone from its flushed bytes, must equal the reference model at the primary's position.
+    fn check_final_replicas(&mut self) -> Result<(), Violation> {
+        let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
+        let find_position = |simulation: &Self, server, volume| {
+            let replica = simulation.inspect_replica(server, volume)?;
+            (replica.durable_lsn == replica.last_position.lsn).then_some(replica.last_position)
+        };
+        let find_common_position = |simulation: &Self, volume| {
+            let position = find_position(simulation, simulation.find_primary(volume)?, volume)?;
+            let mut members = simulation.list_members(volume).into_iter();
+            members.all(|server| find_position(simulation, server, volume) == Some(position)).then_some(position)
+        };
+        self.poll_until(timeouts, "all members have the same log", |simulation| {
+            (0..simulation.config.volume_count).all(|volume| find_common_position(simulation, volume).is_some())
+        })?;
+        for server in (0..self.servers.len()).filter(|server| self.servers[*server].core.is_some()) {
+            for (volume, last) in self.compare_members(server).map_err(|(_, violation)| violation)? {
+                let volume_id = self.get_volume_config(volume).volume_id;
+                let (ledger, expected) = (&self.checker.ledgers[&volume_id], find_common_position(self, volume));
+                if !ledger.is_in_log(ledger.last_saved, last) || Some(last) != expected {
+                    return Err(Violation::SavedWriteLost {
+                        volume_id,
+                        saved: expected.unwrap_or(ledger.last_saved),
+                        last,
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The counts so far, including the counters of all processes, running or not.
+    pub fn collect_statistics(&self) -> Statistics {
+        let mut statistics = self.statistics.clone();
+        for core in self.servers.iter().filter_map(|server| server.core.as_ref()) {
+            statistics.add_counters("server", &core.get_counters());
+        }
+        for core in self.gateways.iter().filter_map(|gateway| gateway.core.as_ref()) {
+            statistics.add_counters("gateway", &core.get_counters());
+        }
+        statistics.add_counters("controller", self.get_cluster_state().get_event_counts());
+        statistics.add_count("guest_operations", self.history.iter_operations().count() as u64);
+        statistics.add_count("simulated_seconds", self.now.as_secs());
+        statistics
+    }
+}

@@ -1,0 +1,70 @@
+//! The reference model of a volume: every record that any disk was asked to write, and the blocks that a log implies.
+//!
+//! It shares no logic with the storage engine or the rebuild, and uses no digest or checksum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody};
+
+/// The blocks that hold data, with the LSN that wrote each.
+pub(crate) type Image = BTreeMap<u64, (Lsn, Bytes)>;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    records: FxHashMap<Position, Arc<Record>>,
+    /// Per epoch, the end of its primary's log at the election.
+    predecessors: BTreeMap<Epoch, Position>,
+    /// The acknowledged write with the highest LSN.
+    pub last_saved: Position,
+}
+
+impl Ledger {
+    /// Returns false if a different record has the same position.
+    pub fn insert_record(&mut self, record: &Arc<Record>) -> bool {
+        record.body == RecordBody::Omitted
+            || self.records.entry(record.position).or_insert_with(|| record.clone()) == record
+    }
+
+    pub fn record_election(&mut self, epoch: Epoch, predecessor: Position) {
+        self.predecessors.insert(epoch, predecessor);
+    }
+
+    pub fn find_last_election(&self) -> Option<(Epoch, Position)> {
+        self.predecessors.last_key_value().map(|(epoch, predecessor)| (*epoch, *predecessor))
+    }
+
+    /// Returns the position of `lsn` in the log that ends at `last`.
+    fn find_position(&self, last: Position, lsn: Lsn) -> Position {
+        let mut epoch = last.epoch;
+        while let Some(predecessor) = self.predecessors.get(&epoch).filter(|predecessor| lsn <= predecessor.lsn) {
+            epoch = predecessor.epoch;
+        }
+        Position { epoch, lsn }
+    }
+
+    pub fn is_in_log(&self, position: Position, last: Position) -> bool {
+        position.lsn == Lsn(0) || position.lsn <= last.lsn && self.find_position(last, position.lsn) == position
+    }
+
+    /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
+    pub fn compute_image(&self, last: Position) -> Result<Image, Position> {
+        let mut image = Image::new();
+        for lsn in (1..=last.lsn.0).map(Lsn) {
+            let position = self.find_position(last, lsn);
+            match &self.records.get(&position).ok_or(position)?.body {
+                RecordBody::Write { first_block, payload } => {
+                    let blocks = payload.data.chunks(BLOCK_SIZE).map(|block| (lsn, payload.data.slice_ref(block)));
+                    image.extend((*first_block..).zip(blocks));
+                }
+                RecordBody::Trim { blocks } => {
+                    blocks.iter().for_each(|range| image.extract_if(range.clone(), |_, _| true).for_each(drop));
+                }
+                _ => {}
+            }
+        }
+        Ok(image)
+    }
+}

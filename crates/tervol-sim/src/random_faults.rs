@@ -1,0 +1,472 @@
+//! Injects random faults, at random times and at chosen protocol steps, within the fault model.
+//!
+//! Faults that only delay or interrupt are unlimited. Faults that destroy data affect one server at a time: no other
+//! disk is wiped, rolled back or corrupted until every volume has recovered.
+
+use std::time::Duration;
+
+use rand::prelude::*;
+use rand::rngs::SmallRng;
+use tervol_storage::{DiskOperation, FileName};
+
+use crate::config::choose;
+use crate::scheduler::{Scheduler, sample_duration};
+use crate::{
+    Address, CrashKind, DiskSnapshot, Envelope, LinkFault, MessageFaults, MessageKind, RuleAction, RuleId, Simulation,
+    Violation,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    PowerLoss,
+    ClusterPowerLoss,
+    Pause,
+    ClockJump,
+    Isolation,
+    LinkCut,
+    Partition,
+    ConnectionReset,
+    MessageFaults,
+    LateMessages,
+    DiskStall,
+    SlowDisk,
+    DiskFull,
+    WriteError,
+    ReadError,
+    BitFlip,
+    Wipe,
+    Rollback,
+    ShortRollback,
+    Destruction,
+    Handover,
+    Verification,
+    Takeover,
+    Reattachment,
+}
+
+/// Each fault with its weight when it is enabled.
+const FAULTS: [(Fault, u32); 25] = [
+    (Fault::Crash, 12),
+    (Fault::PowerLoss, 12),
+    (Fault::ClusterPowerLoss, 2),
+    (Fault::Pause, 8),
+    (Fault::ClockJump, 2),
+    (Fault::Isolation, 8),
+    (Fault::LinkCut, 8),
+    (Fault::Partition, 4),
+    (Fault::ConnectionReset, 4),
+    (Fault::MessageFaults, 6),
+    (Fault::LateMessages, 10),
+    (Fault::DiskStall, 5),
+    (Fault::SlowDisk, 3),
+    (Fault::DiskFull, 4),
+    (Fault::WriteError, 3),
+    (Fault::ReadError, 2),
+    (Fault::BitFlip, 8),
+    (Fault::Wipe, 5),
+    (Fault::Rollback, 5),
+    (Fault::ShortRollback, 1),
+    (Fault::Destruction, 1),
+    (Fault::Handover, 5),
+    (Fault::Verification, 4),
+    (Fault::Takeover, 4),
+    (Fault::Reattachment, 2),
+];
+
+/// The steps at which faults are aimed, and whose messages are delayed.
+const STEPS: [MessageKind; 24] = {
+    use MessageKind::*;
+    [
+        GuestOpen,
+        GuestRead,
+        GuestWrite,
+        GuestSaved,
+        MatchLog,
+        Append,
+        Barrier,
+        EmptyAppend,
+        Acknowledgment,
+        StartRebuild,
+        RebuildStarted,
+        BaseChunk,
+        BaseChunkWritten,
+        Digest,
+        Verified,
+        CompleteRebuild,
+        RebuildCompleted,
+        Repair,
+        Register,
+        SealReport,
+        PromotionProposal,
+        EvictionProposal,
+        HandoverReady,
+        Config,
+    ]
+};
+
+enum Action {
+    /// Injects a fault at a random node.
+    InjectFault,
+    /// Injects a fault at this node.
+    InjectFaultAt(Address),
+    /// Waits for this step, and then injects a fault at a node that takes part in it.
+    AimFault(MessageKind),
+    Burst,
+    Snapshot,
+    Start(Address),
+    Resume(Address),
+    RestoreLink(Address, Address),
+    EndMessageFaults,
+    DisableRule(RuleId),
+    ReleaseMessages(RuleId),
+    ResumeDisk(usize),
+    FreeSpace(usize),
+    StopStaleLeader,
+}
+
+pub(crate) struct FaultInjector<'a> {
+    simulation: &'a mut Simulation,
+    random: SmallRng,
+    actions: Scheduler<Action>,
+    faults: Vec<(Fault, u32)>,
+    aimed_steps: Vec<MessageKind>,
+    snapshots: Vec<(usize, DiskSnapshot)>,
+    /// The one server whose disk may lack data.
+    damaged_server: Option<usize>,
+    failure_timeout: Duration,
+    /// The longest that a fault lasts.
+    max_duration: Duration,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(simulation: &'a mut Simulation) -> Self {
+        let mut random = SmallRng::seed_from_u64(simulation.get_config().seed ^ 0xFA17_0000_0000_0000);
+        let enabled_fraction = choose(&mut random, &[0.2, 0.5, 1.0]);
+        let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| random.random_bool(enabled_fraction)).collect();
+        faults.push((choose(&mut random, &[Fault::Crash, Fault::PowerLoss, Fault::Isolation]), 4));
+        let failure_timeout = simulation.get_config().failure_timeout;
+        Self {
+            max_duration: failure_timeout * choose(&mut random, &[4, 8, 16]),
+            simulation,
+            random,
+            actions: Scheduler::new(),
+            faults,
+            aimed_steps: Vec::new(),
+            snapshots: Vec::new(),
+            damaged_server: None,
+            failure_timeout,
+        }
+    }
+
+    pub fn run(mut self) -> Result<(), Violation> {
+        let duration = self.failure_timeout * choose(&mut self.random, &[10, 20, 40]);
+        let end_time = self.simulation.get_time() + duration;
+        let (fault_count, aimed_count) = (self.random.random_range(2..16), self.random.random_range(0..24));
+        for index in 0..fault_count + aimed_count {
+            let delay = self.failure_timeout / 2 + duration * self.random.random_range(0..900) / 1000;
+            let action = if index < fault_count {
+                Action::InjectFault
+            } else {
+                Action::AimFault(choose(&mut self.random, &STEPS))
+            };
+            // A fault should find requests in flight.
+            let lead_time = self.simulation.get_config().workload.burst_interval * self.random.random_range(1..16);
+            self.schedule_action(delay.saturating_sub(lead_time), Action::Burst);
+            self.schedule_action(delay, action);
+        }
+        for index in 0..4 {
+            self.schedule_action(duration * index / 6, Action::Snapshot);
+        }
+        while self.simulation.get_time() < end_time {
+            let next_time = self.actions.get_next_time().map_or(end_time, |time| time.min(end_time));
+            let (timeout, steps) = (next_time.saturating_sub(self.simulation.get_time()), self.aimed_steps.clone());
+            if let Some(envelope) =
+                self.simulation.run_until_message(timeout, move |envelope| steps.contains(&envelope.get_kind()))?
+            {
+                self.aim_fault(&envelope);
+            }
+            while let Some((_, action)) = self.actions.pop_event(self.simulation.get_time()) {
+                self.execute_action(action)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_action(&mut self, delay: Duration, action: Action) {
+        self.actions.schedule_event(self.simulation.get_time() + delay, action);
+    }
+
+    /// Most faults last about as long as failure detection; some are much shorter.
+    fn sample_fault_duration(&mut self) -> Duration {
+        let min = self.failure_timeout / if self.random.random_bool(0.25) { 512 } else { 2 };
+        sample_duration(&mut self.random, min, self.max_duration)
+    }
+
+    fn sample_server(&mut self) -> usize {
+        let volume = self.sample_volume();
+        let candidates = match self.random.random_range(0..8) {
+            0..3 => self.simulation.find_primary(volume).into_iter().collect(),
+            3..5 => self.simulation.list_members(volume),
+            5..7 => self.simulation.list_learners(volume),
+            _ => Vec::new(),
+        };
+        let server = candidates.choose(&mut self.random).copied();
+        server.unwrap_or_else(|| self.random.random_range(0..self.simulation.get_config().server_count))
+    }
+
+    fn sample_volume(&mut self) -> usize {
+        self.random.random_range(0..self.simulation.get_config().volume_count)
+    }
+
+    fn sample_gateway(&mut self) -> usize {
+        self.random.random_range(0..self.simulation.get_config().gateway_count)
+    }
+
+    fn sample_address(&mut self) -> Address {
+        match self.random.random_range(0..8) {
+            0 => Address::Controller,
+            1 => Address::Gateway(self.sample_gateway()),
+            _ => Address::Server(self.sample_server()),
+        }
+    }
+
+    fn aim_fault(&mut self, envelope: &Envelope) {
+        let index = self.aimed_steps.iter().position(|step| *step == envelope.get_kind());
+        self.aimed_steps.swap_remove(index.expect("the message matched a step"));
+        let other = self.sample_address();
+        let target = choose(
+            &mut self.random,
+            &[envelope.source, envelope.source, envelope.destination, envelope.destination, other],
+        );
+        let config = self.simulation.get_config();
+        let max_delay = (config.network_latency + config.disk_latency) * 4;
+        let delay = if self.random.random() {
+            Duration::ZERO
+        } else {
+            sample_duration(&mut self.random, max_delay / 32, max_delay)
+        };
+        self.schedule_action(delay, Action::InjectFaultAt(target));
+    }
+
+    fn execute_action(&mut self, action: Action) -> Result<(), Violation> {
+        match action {
+            Action::InjectFault => {
+                let target = self.sample_address();
+                return self.inject_fault(target);
+            }
+            Action::InjectFaultAt(target) => return self.inject_fault(target),
+            Action::AimFault(step) => self.aimed_steps.push(step),
+            Action::Burst => self.simulation.start_burst(self.random.random_range(4..40)),
+            Action::Snapshot => {
+                for server in 0..self.simulation.get_config().server_count {
+                    self.snapshots.push((server, self.simulation.snapshot_disk(server)));
+                }
+            }
+            Action::Start(Address::Server(server)) => self.simulation.start_server(server),
+            Action::Start(Address::Gateway(gateway)) => self.simulation.start_gateway(gateway),
+            Action::Start(Address::Controller) => self.simulation.restore_controller_quorum(),
+            Action::Resume(address) => self.simulation.resume_node(address),
+            Action::RestoreLink(source, destination) => self.simulation.restore_link(source, destination),
+            Action::EndMessageFaults => self.simulation.set_message_faults(MessageFaults::default()),
+            Action::DisableRule(rule) => self.simulation.disable_rule(rule),
+            Action::ReleaseMessages(rule) => self.simulation.release_messages(rule),
+            Action::ResumeDisk(server) => self.simulation.resume_disk(server),
+            Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
+            Action::StopStaleLeader => self.simulation.stop_stale_leader(),
+        }
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, target: Address) -> Result<(), Violation> {
+        let fault = self.faults.choose_weighted(&mut self.random, |(_, weight)| *weight).expect("a fault is enabled").0;
+        let server = if let Address::Server(server) = target { server } else { self.sample_server() };
+        let (duration, volume) = (self.sample_fault_duration(), self.sample_volume());
+        let others: Vec<_> =
+            self.simulation.list_addresses().into_iter().filter(|address| *address != target).collect();
+        match fault {
+            Fault::Crash => self.crash_node(target, CrashKind::Process, duration),
+            Fault::PowerLoss => self.crash_node(target, CrashKind::PowerLoss, duration),
+            Fault::ClusterPowerLoss => {
+                for address in self.simulation.list_addresses() {
+                    let duration = self.sample_fault_duration();
+                    self.crash_node(address, CrashKind::PowerLoss, duration);
+                }
+            }
+            Fault::Pause => {
+                self.simulation.pause_node(target);
+                self.schedule_action(duration, Action::Resume(target));
+            }
+            Fault::ClockJump => self.simulation.advance_clock(target, duration * 4),
+            Fault::Isolation => self.cut_links(&[target], &others, duration),
+            Fault::LinkCut => {
+                let peer = Some(self.sample_address()).filter(|peer| *peer != target).unwrap_or(others[0]);
+                self.cut_links(&[target], &[peer], duration);
+            }
+            Fault::Partition => {
+                let (mut inside, outside): (Vec<_>, Vec<_>) = others.iter().partition(|_| self.random.random_bool(0.3));
+                inside.push(target);
+                self.cut_links(&inside, &outside, duration);
+            }
+            Fault::ConnectionReset => self.simulation.reset_connection(target, choose(&mut self.random, &others)),
+            Fault::MessageFaults => {
+                let [drop_probability, duplicate_probability, delay_probability] =
+                    std::array::from_fn(|_| choose(&mut self.random, &[0.0, 0.01, 0.05, 0.2]));
+                let max_delay = self.failure_timeout * choose(&mut self.random, &[1, 100, 400]) / 100;
+                self.simulation.set_message_faults(MessageFaults {
+                    drop_probability,
+                    duplicate_probability,
+                    delay_probability,
+                    max_delay,
+                });
+                self.schedule_action(duration, Action::EndMessageFaults);
+            }
+            Fault::LateMessages => self.delay_messages(target, duration),
+            Fault::DiskStall => {
+                let is_stalled = choose(&mut self.random, &STALL_PREDICATES);
+                self.simulation.stall_disk(server, is_stalled);
+                self.schedule_action(duration, Action::ResumeDisk(server));
+            }
+            Fault::SlowDisk => {
+                self.simulation.slow_disk(server, choose(&mut self.random, &[4, 16, 64]));
+                self.schedule_action(duration, Action::ResumeDisk(server));
+            }
+            Fault::DiskFull => {
+                let is_cluster_full = self.random.random_bool(0.2);
+                for server in
+                    (0..self.simulation.get_config().server_count).filter(|other| is_cluster_full || *other == server)
+                {
+                    self.simulation.set_free_space(server, Some(choose(&mut self.random, &[0, 16, 100, 400]) << 10));
+                    self.schedule_action(duration, Action::FreeSpace(server));
+                }
+            }
+            Fault::WriteError => {
+                self.simulation.fail_next_write(server);
+                self.schedule_action(duration, Action::Start(Address::Server(server)));
+            }
+            Fault::ReadError | Fault::BitFlip | Fault::Wipe | Fault::Rollback | Fault::Destruction => {
+                if !self.damage_disk(fault, server, duration) {
+                    return Ok(());
+                }
+            }
+            Fault::ShortRollback if self.damaged_server.is_none() => self.roll_back_undetectably(server)?,
+            Fault::ShortRollback => return Ok(()),
+            Fault::Handover => {
+                let target = choose(&mut self.random, &self.simulation.list_members(volume));
+                self.simulation.request_handover(volume, target);
+            }
+            Fault::Verification => drop(self.simulation.request_verification(volume)),
+            Fault::Takeover => {
+                let gateway = self.sample_gateway();
+                self.simulation.migrate_guest(volume, gateway, self.random.random_bool(0.8));
+            }
+            Fault::Reattachment => self.simulation.disconnect_guest(volume),
+        }
+        self.simulation.count_state(&format!("fault.{fault:?}"));
+        Ok(())
+    }
+
+    fn crash_node(&mut self, target: Address, kind: CrashKind, duration: Duration) {
+        match target {
+            Address::Server(server) => self.simulation.crash_server(server, kind),
+            Address::Gateway(gateway) => self.simulation.crash_gateway(gateway, kind),
+            Address::Controller => {
+                let mut stale_clients = self.simulation.list_addresses();
+                let stale_fraction = choose(&mut self.random, &[0.0, 0.4, 1.0]);
+                stale_clients.retain(|_| self.random.random_bool(stale_fraction));
+                self.simulation.remove_controller_quorum(&stale_clients);
+                let stale_duration = self.sample_fault_duration();
+                self.schedule_action(stale_duration, Action::StopStaleLeader);
+            }
+        }
+        self.schedule_action(duration, Action::Start(target));
+    }
+
+    /// Cuts the links between two groups, in one direction or in both.
+    fn cut_links(&mut self, inside: &[Address], outside: &[Address], duration: Duration) {
+        let fault = choose(&mut self.random, &[LinkFault::Drop, LinkFault::Stall]);
+        let directions = choose(&mut self.random, &[[true, true], [true, true], [true, false], [false, true]]);
+        for (&first, &second) in inside.iter().flat_map(|first| outside.iter().map(move |second| (first, second))) {
+            for ((source, destination), is_cut) in [(first, second), (second, first)].into_iter().zip(directions) {
+                if is_cut {
+                    self.simulation.cut_link(source, destination, fault);
+                    self.schedule_action(duration, Action::RestoreLink(source, destination));
+                }
+            }
+        }
+    }
+
+    /// Holds or copies the messages of some steps, and delivers them when their epoch or session may have ended.
+    fn delay_messages(&mut self, target: Address, duration: Duration) {
+        let step_count = choose(&mut self.random, &[1, 4, STEPS.len()]);
+        let steps: Vec<_> = STEPS.choose_multiple(&mut self.random, step_count).copied().collect();
+        let is_global = step_count < STEPS.len() && self.random.random();
+        let action = choose(&mut self.random, &[RuleAction::Hold, RuleAction::Copy]);
+        let rule = self.simulation.add_rule(action, move |envelope| {
+            (is_global || envelope.source == target || envelope.destination == target)
+                && steps.contains(&envelope.get_kind())
+        });
+        self.schedule_action(duration, Action::DisableRule(rule));
+        let release_delay = duration + self.sample_fault_duration();
+        self.schedule_action(release_delay, Action::ReleaseMessages(rule));
+    }
+
+    /// Returns false if the fault model does not permit the fault now.
+    fn damage_disk(&mut self, fault: Fault, server: usize, duration: Duration) -> bool {
+        self.damaged_server.take_if(|damaged| *damaged != server && self.simulation.poll_damage_repair(*damaged));
+        let server = self.damaged_server.unwrap_or(server);
+        if !self.simulation.is_disk_expendable(server) {
+            return false;
+        }
+        match fault {
+            Fault::ReadError => self.simulation.fail_next_reads(server, self.random.random_range(1..4)),
+            Fault::BitFlip => {
+                (0..choose(&mut self.random, &[1, 3, 10])).for_each(|_| self.simulation.corrupt_random_page(server))
+            }
+            Fault::Wipe => self.simulation.wipe_disk(server),
+            Fault::Destruction if self.simulation.get_config().server_count > 3 => {
+                self.simulation.destroy_server(server)
+            }
+            Fault::Rollback => {
+                let snapshots = self.snapshots.iter().filter(|(owner, _)| *owner == server);
+                let Some((_, snapshot)) = snapshots.choose(&mut self.random) else { return false };
+                if !self.simulation.is_rollback_detectable(server, snapshot) {
+                    return false;
+                }
+                self.simulation.restore_disk(server, snapshot);
+            }
+            _ => return false,
+        }
+        self.damaged_server = Some(server);
+        self.schedule_action(duration, Action::Start(Address::Server(server)));
+        true
+    }
+
+    /// A rollback that the controllers' record does not reveal is survivable only while all other holders answer, so
+    /// it is the only fault until the cluster has recovered.
+    fn roll_back_undetectably(&mut self, server: usize) -> Result<(), Violation> {
+        self.simulation.end_faults();
+        self.simulation.wait_until_stable()?;
+        let snapshot = self.simulation.snapshot_disk(server);
+        self.simulation.start_burst(40);
+        let config = self.simulation.get_config();
+        let max_delay = config.workload.burst_interval * 64;
+        self.simulation.run_for(sample_duration(&mut self.random, max_delay / 16, max_delay))?;
+        self.simulation.restore_disk(server, &snapshot);
+        self.simulation.run_for(sample_duration(
+            &mut self.random,
+            self.failure_timeout / 512,
+            self.failure_timeout * 2,
+        ))?;
+        self.simulation.start_server(server);
+        self.simulation.wait_until_stable()
+    }
+}
+
+const STALL_PREDICATES: [fn(&DiskOperation) -> bool; 5] = [
+    |_| true,
+    |_| true,
+    |operation| operation.get_file() == Some(FileName::Wal),
+    |operation| matches!(operation, DiskOperation::Flush { .. }),
+    |operation| matches!(operation, DiskOperation::Read { .. }),
+];
