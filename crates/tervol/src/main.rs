@@ -1,1 +1,90 @@
-fn main() {}
+//! The `tervol` binary: the three node types, the local cluster and the administration commands.
+
+mod admin;
+mod config_file;
+mod credentials;
+mod demo;
+mod local;
+mod node;
+mod output;
+mod replica;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated block store that rebuilds lost replicas while guests keep writing.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The client's or the node's TOML configuration
+    #[arg(long, global = true, env = "TERVOL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Kill a server of a temporary cluster under write load, watch the rebuild and verify every block
+    Demo,
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Cluster(local::ClusterCommand),
+    #[command(flatten)]
+    Admin(admin::AdminCommand),
+    /// Read a stopped server's replicas
+    #[command(subcommand)]
+    Replica(replica::ReplicaCommand),
+    /// Create a certificate authority and issue credentials
+    #[command(subcommand)]
+    Credentials(credentials::CredentialsCommand),
+    /// Run a controller
+    Controller,
+    /// Run a storage server, or list the cluster's servers
+    Server {
+        #[command(subcommand)]
+        command: Option<admin::ServerCommand>,
+    },
+    /// Run an NBD gateway
+    Gateway,
+}
+
+async fn execute_command(Arguments { config, command }: Arguments) -> Result<()> {
+    let config_path = config.context("no configuration file: pass --config or set TERVOL_CONFIG");
+    match command {
+        Command::Demo => demo::run_demo().await,
+        Command::Cluster(command) => command.execute().await,
+        Command::Admin(command) => command.execute(&admin::Client::load(&config_path?)?).await,
+        Command::Replica(command) => command.execute().await,
+        Command::Credentials(command) => command.execute(),
+        Command::Controller => node::run_controller(&config_path?).await,
+        Command::Server { command: None } => node::run_server(&config_path?).await,
+        Command::Server { command: Some(command) } => command.execute(&admin::Client::load(&config_path?)?).await,
+        Command::Gateway => node::run_gateway(&config_path?).await,
+    }
+}
+
+fn run_in_runtime(arguments: Arguments) -> Result<()> {
+    let runtime = tokio::runtime::LocalRuntime::new()?;
+    // Waking a spawned task needs no system call, unlike waking the future that the runtime blocks on.
+    let result = runtime.block_on(runtime.spawn_local(execute_command(arguments)));
+    // A blocking task on a stalled disk or socket must not prevent the exit.
+    runtime.shutdown_background();
+    result?
+}
+
+fn main() -> ExitCode {
+    match run_in_runtime(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The commands that use the controllers' API.
+
+mod client;
+mod events;
+mod rebuild;
+mod server;
+mod status;
+mod volume;
+
+use anyhow::Result;
+
+pub use self::client::{Client, ClientConfig};
+pub use self::server::ServerCommand;
+pub use self::status::format_rebuild;
+pub use self::volume::verify_volume;
+use crate::output::Format;
+
+#[derive(clap::Subcommand)]
+pub enum AdminCommand {
+    /// Show cluster health, degraded volumes and rebuild progress
+    Status(Format),
+    /// Create, inspect and delete volumes
+    #[command(subcommand)]
+    Volume(volume::VolumeCommand),
+    /// Show recent elections, evictions, rebuild sessions and promotions
+    Events(events::EventsCommand),
+    /// Control rebuilds
+    #[command(subcommand)]
+    Rebuild(rebuild::RebuildCommand),
+}
+
+impl AdminCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        match self {
+            Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
+            Self::Volume(command) => command.execute(client).await,
+            Self::Events(command) => command.execute(client).await,
+            Self::Rebuild(command) => command.execute(client).await,
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The client configuration file and the connection that it describes.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tervol_controller::client::ApiClient;
+use tervol_transport::Credentials;
+
+use crate::config_file::load_config;
+use crate::node::validate_controllers;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub credentials: PathBuf,
+    /// The API address of every controller.
+    pub controllers: Vec<String>,
+    /// The NBD socket of each gateway on this machine, by name.
+    #[serde(default)]
+    pub gateways: BTreeMap<String, PathBuf>,
+}
+
+pub struct Client {
+    pub api: ApiClient,
+    socket_paths: BTreeMap<String, PathBuf>,
+}
+
+impl Client {
+    pub fn load(config_path: &Path) -> Result<Self> {
+        let config_path = std::path::absolute(config_path)?;
+        let (config, directory) = load_config::<ClientConfig>(&config_path)?;
+        let credentials = Credentials::load(&directory.join(config.credentials))?;
+        Ok(Self {
+            api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?,
+            socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
+        })
+    }
+
+    /// Without `gateway`, uses the first gateway by name.
+    pub fn format_volume_uri(&self, volume_name: &str, gateway: Option<&str>) -> Result<String> {
+        let socket_path = match gateway {
+            None => self.socket_paths.values().next().context("the client configuration has no [gateways] entry"),
+            Some(name) => self.socket_paths.get(name).with_context(|| {
+                format!("gateway={name:?} is not among the configured gateways {:?}", self.socket_paths.keys())
+            }),
+        };
+        Ok(tervol_nbd::format_export_uri(socket_path?, volume_name))
+    }
+}

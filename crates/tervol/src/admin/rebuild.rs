@@ -1,0 +1,88 @@
+//! `tervol rebuild`
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
+use tervol_controller::api::RebuildLimits;
+
+use super::Client;
+use crate::output::Format;
+
+const UNLIMITED: &str = "unlimited";
+
+#[derive(clap::Subcommand)]
+pub enum RebuildCommand {
+    /// Show the rebuild limits, after changing those that are given
+    Limits {
+        /// Concurrent rebuilds that one server may send
+        #[arg(long, value_name = "N|unlimited")]
+        source_slots: Option<Limit<u32>>,
+        /// Concurrent rebuilds that one server may receive
+        #[arg(long, value_name = "N|unlimited")]
+        target_slots: Option<Limit<u32>>,
+        /// Base-lane bytes that one server may send per second, such as 50MB
+        #[arg(long, value_name = "SIZE|unlimited")]
+        max_rate: Option<Limit<ByteSize>>,
+        /// Whether rebuilds slow down when guest latency rises
+        #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        pacing: Option<bool>,
+        /// Whether log lanes omit overwritten data
+        #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        coalescing: Option<bool>,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+#[derive(Clone)]
+pub struct Limit<T>(Option<T>);
+
+impl<T: FromStr> FromStr for Limit<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> Result<Self, T::Err> {
+        (text != UNLIMITED).then(|| text.parse()).transpose().map(Self)
+    }
+}
+
+impl<T: Display> Display for Limit<T> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.0 {
+            Some(value) => value.fmt(formatter),
+            None => formatter.write_str(UNLIMITED),
+        }
+    }
+}
+
+impl RebuildCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let Self::Limits { source_slots, target_slots, max_rate, pacing, coalescing, format } = self;
+        let current = client.api.get_rebuild_limits().await?;
+        let limits = RebuildLimits {
+            source_slots: source_slots.map_or(current.source_slots, |limit| limit.0),
+            target_slots: target_slots.map_or(current.target_slots, |limit| limit.0),
+            max_bytes_per_second: max_rate.map_or(current.max_bytes_per_second, |limit| limit.0.map(|size| size.0)),
+            is_pacing_enabled: pacing.unwrap_or(current.is_pacing_enabled),
+            is_coalescing_enabled: coalescing.unwrap_or(current.is_coalescing_enabled),
+        };
+        if limits != current {
+            client.api.set_rebuild_limits(limits).await?;
+        }
+        format.print_value(&limits, format_limits)
+    }
+}
+
+fn format_limits(limits: &RebuildLimits) -> String {
+    let format_switch = |is_enabled| if is_enabled { "on" } else { "off" };
+    format!(
+        "Source slots:\t{}\nTarget slots:\t{}\nMaximum rate:\t{}\nPacing:\t{}\nCoalescing:\t{}",
+        Limit(limits.source_slots),
+        Limit(limits.target_slots),
+        Limit(limits.max_bytes_per_second.map(|rate| format!("{}/s", ByteSize(rate)))),
+        format_switch(limits.is_pacing_enabled),
+        format_switch(limits.is_coalescing_enabled)
+    )
+}

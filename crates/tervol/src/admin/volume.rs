@@ -1,0 +1,120 @@
+//! `tervol volume`
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use tervol_controller::api::VerifyResult;
+use tervol_protocol::REPLICA_COUNT;
+
+use super::Client;
+use super::status::{format_volume, format_volume_table};
+use crate::output::{Format, create_progress_bar, create_spinner, format_bytes, print_line, set_progress};
+
+const VERIFY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum VolumeCommand {
+    /// Create a volume and wait until it is usable
+    Create {
+        name: String,
+        /// A multiple of 4 KiB, such as 1GiB
+        #[arg(long)]
+        size: ByteSize,
+    },
+    /// List all volumes
+    List(Format),
+    /// Delete a volume that is not attached, and all its data
+    Delete { name: String },
+    /// Print the NBD URI; connecting to it attaches the volume
+    Uri {
+        name: String,
+        /// A gateway of the client configuration [default: the first]
+        #[arg(long, value_name = "NAME")]
+        gateway: Option<String>,
+    },
+    /// Show a volume's health, replicas and rebuilds
+    Show {
+        name: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Hand the primary role over to an in-sync replica
+    SetPrimary { name: String, server: String },
+    /// Read all replicas from disk and compare them at one LSN, online
+    Verify {
+        name: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Release the attachment of a gateway that is gone, so that another one can attach
+    Detach { name: String },
+}
+
+impl VolumeCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let api = &client.api;
+        match self {
+            Self::Create { name, size } => {
+                let spinner = create_spinner(format!("Creating {name}"));
+                api.create_volume(&name, size.0).await?;
+                drop(spinner);
+                print_line(format_args!("Created {name} ({})", format_bytes(size.0)))
+            }
+            Self::List(format) => {
+                format.print_value(&api.list_volumes().await?, |volumes| format_volume_table(volumes))
+            }
+            Self::Delete { name } => {
+                api.delete_volume(&name).await?;
+                print_line(format_args!("Deleted {name}"))
+            }
+            Self::Uri { name, gateway } => {
+                print_line(client.format_volume_uri(&api.get_volume(&name).await?.name, gateway.as_deref())?)
+            }
+            Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),
+            Self::SetPrimary { name, server } => {
+                let spinner = create_spinner(format!("Handing {name} over to {server}"));
+                api.set_primary(&name, &server).await?;
+                drop(spinner);
+                print_line(format_args!("{server} is the primary of {name}"))
+            }
+            Self::Verify { name, format } => verify_volume(client, &name, format).await,
+            Self::Detach { name } => {
+                api.force_detach(&name).await?;
+                print_line(format_args!("Detached {name}"))
+            }
+        }
+    }
+}
+
+/// Fails unless the replicas are identical.
+pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Result<()> {
+    let bar = create_progress_bar(format!("Verifying {name}"));
+    let mut status = client.api.start_verification(name).await?;
+    let outcome = loop {
+        if let Some(outcome) = status.outcome {
+            break outcome;
+        }
+        set_progress(&bar, status.completed_bytes, status.total_bytes);
+        tokio::time::sleep(VERIFY_POLL_INTERVAL).await;
+        status = client.api.get_verification(status.verify_id).await?;
+    };
+    drop(bar);
+    let failure = match &outcome {
+        VerifyResult::Identical { servers, lsn, digest } => {
+            if servers.len() < REPLICA_COUNT {
+                eprintln!("warning: only {} of {REPLICA_COUNT} replicas are in sync and were compared", servers.len());
+            }
+            let servers = servers.join(", ");
+            return format.print_value(&outcome, |_| format!("{servers} are identical at LSN {lsn}, digest {digest}"));
+        }
+        VerifyResult::Different { server, byte_range, lsn } => {
+            format!("the replica on {server} is damaged or differs in byte_range={byte_range:?} at lsn={lsn}")
+        }
+        VerifyResult::Interrupted => "a replica failed or the in-sync set changed; run the command again".into(),
+    };
+    if format.json {
+        format.print_value(&outcome, |_| String::new())?;
+    }
+    bail!("verification of volume {name:?} failed: {failure}")
+}

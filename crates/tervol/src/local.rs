@@ -1,0 +1,63 @@
+//! `tervol cluster`: a cluster of separate processes on one machine, each with its own loopback IP.
+
+mod addresses;
+mod cluster;
+mod files;
+mod process;
+mod readiness;
+mod state;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+
+pub use self::cluster::LocalCluster;
+pub use self::process::Lifetime;
+pub use self::state::Settings;
+use crate::output::{create_spinner, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Start 3 controllers, the servers and the gateways, or those of them that are not running
+    Up {
+        #[arg(long)]
+        directory: PathBuf,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Start one stopped node, also on an empty or missing data directory
+    StartNode {
+        #[arg(long)]
+        directory: PathBuf,
+        name: String,
+    },
+    /// Stop all nodes and keep their data
+    Down {
+        #[arg(long)]
+        directory: PathBuf,
+    },
+}
+
+impl ClusterCommand {
+    pub async fn execute(self) -> Result<()> {
+        match self {
+            Self::Up { directory, settings } => {
+                let mut cluster = LocalCluster::configure(&directory, settings)?;
+                let spinner = create_spinner(format!("Starting {} nodes", cluster.state.nodes.len()));
+                cluster.start_all_nodes(Lifetime::Detached).await?;
+                drop(spinner);
+                let config_path = cluster.state.directory.join(files::CLIENT_CONFIG_FILE);
+                print_line(format_args!("The cluster is ready. To use it:\nexport TERVOL_CONFIG={config_path:?}"))
+            }
+            Self::StartNode { directory, name } => {
+                // Fails unless `directory` contains a cluster, which `configure` would create.
+                drop(LocalCluster::open(&directory)?);
+                LocalCluster::configure(&directory, Settings::default())?.start_node(&name).await
+            }
+            Self::Down { directory } => LocalCluster::open(&directory)?.stop_all_nodes().await,
+        }
+    }
+}

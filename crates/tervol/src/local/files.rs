@@ -1,0 +1,135 @@
+//! Generates the credentials and configuration files of a local cluster.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use serde::Serialize;
+use tervol_transport::{CertificateAuthority, Identity, Role};
+
+use super::addresses::{API_PORT, METRICS_PORT, NODE_PORT, create_private_directory, get_socket_directory};
+use super::state::{ClusterState, NodeState};
+use crate::admin::ClientConfig;
+use crate::node::{ControllerConfig, GatewayConfig, ServerConfig};
+
+pub const CLIENT_CONFIG_FILE: &str = "client.toml";
+
+/// Creates what is missing. Existing node configurations, which may have been edited, are kept unless `is_stale`.
+pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
+    for name in ["config", "credentials", "data", "logs"] {
+        create_private_directory(&state.directory.join(name))?;
+    }
+    create_private_directory(&get_socket_directory(&state.directory))?;
+    let authority_path = state.directory.join("credentials/authority.pem");
+    if !authority_path.exists() {
+        CertificateAuthority::generate()?.save(&authority_path)?;
+    }
+    let authority = CertificateAuthority::load(&authority_path)?;
+    let issue_credentials = |name: &str, role, hosts: &[String]| -> Result<PathBuf> {
+        let relative_path = PathBuf::from(format!("credentials/{name}.pem"));
+        let path = state.directory.join(&relative_path);
+        if !path.exists() {
+            authority.issue_credentials(&Identity::new(name, role), hosts)?.save(&path)?;
+        }
+        Ok(relative_path)
+    };
+
+    for node in &state.nodes {
+        fs::create_dir_all(&node.data_directory)?;
+        let credentials = Path::new("..").join(issue_credentials(&node.name, node.role, &[node.ip.to_string()])?);
+        if is_stale || !node.config_file.exists() {
+            write_node_config(state, node, credentials)?;
+        }
+    }
+    for (file_name, role) in [(CLIENT_CONFIG_FILE, Role::Admin), ("client-read-only.toml", Role::ReadOnly)] {
+        let config = ClientConfig {
+            credentials: issue_credentials(&role.to_string(), role, &[])?,
+            controllers: list_controller_addresses(state, API_PORT),
+            gateways: state
+                .iter_nodes(Role::Gateway)
+                .map(|node| (node.name.clone(), get_socket_path(state, node)))
+                .collect(),
+        };
+        write_config(&state.directory.join(file_name), &config)?;
+    }
+    Ok(())
+}
+
+pub fn get_socket_path(state: &ClusterState, gateway: &NodeState) -> PathBuf {
+    get_socket_directory(&state.directory).join(format!("{}.sock", gateway.name))
+}
+
+fn list_controller_addresses(state: &ClusterState, port: u16) -> Vec<String> {
+    state.iter_nodes(Role::Controller).map(|node| node.format_address(port)).collect()
+}
+
+fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBuf) -> Result<()> {
+    let data_directory = Path::new("../data").join(&node.name);
+    let listen_address = node.format_address(NODE_PORT);
+    let metrics_address = Some(node.format_address(METRICS_PORT));
+    let controllers = list_controller_addresses(state, NODE_PORT);
+    let failure_timeout = state.settings.failure_timeout;
+    match node.role {
+        Role::Controller => {
+            let members = state.iter_nodes(Role::Controller);
+            let config = ControllerConfig {
+                credentials,
+                data_directory,
+                listen_address,
+                api_listen_address: node.format_address(API_PORT),
+                metrics_address,
+                failure_timeout,
+                replacement_delay: state.settings.replacement_delay,
+                members: members.map(|member| (member.name.clone(), member.format_address(API_PORT))).collect(),
+            };
+            write_config(&node.config_file, &config)
+        }
+        Role::Server => {
+            let config = ServerConfig {
+                credentials,
+                data_directory,
+                listen_address,
+                advertised_address: None,
+                metrics_address,
+                controllers,
+                host: Some(node.name.clone()),
+                rack: None,
+                failure_timeout,
+                wal_size: state.settings.wal_bytes.map(ByteSize),
+            };
+            write_config(&node.config_file, &config)
+        }
+        _ => {
+            let config = GatewayConfig {
+                credentials,
+                socket_path: get_socket_path(state, node),
+                source_ip: Some(node.ip.into()),
+                metrics_address,
+                controllers,
+                failure_timeout,
+                force_attach: false,
+            };
+            write_config(&node.config_file, &config)
+        }
+    }
+}
+
+fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
+    replace_file(path, &toml::to_string(config)?)
+}
+
+/// Atomic, because other commands and scripts read these files at any time.
+pub fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let write_file = || -> Result<()> {
+        if fs::read(path).is_ok_and(|existing| existing == text.as_bytes()) {
+            return Ok(());
+        }
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().context("the path has no parent")?)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(path).map(drop)?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}

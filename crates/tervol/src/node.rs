@@ -1,0 +1,186 @@
+//! `tervol controller`, `tervol server` and `tervol gateway`: from a configuration file to a running node.
+
+mod config;
+
+use std::io::IsTerminal;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tervol_controller::ControllerOptions;
+use tervol_gateway::GatewayOptions;
+use tervol_protocol::{BootId, DiskId};
+use tervol_server::ServerOptions;
+use tervol_storage::StoreOptions;
+use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Role};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+pub use self::config::*;
+use crate::config_file::load_config;
+
+const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
+const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
+
+pub async fn run_controller(config_path: &Path) -> Result<()> {
+    let (config, directory) = load_config::<ControllerConfig>(config_path)?;
+    let credentials = initialize_node(&directory.join(config.credentials), Role::Controller)?;
+    let runtime_config = tervol_controller::runtime::RuntimeConfig {
+        options: ControllerOptions {
+            failure_timeout: resolve_failure_timeout(config.failure_timeout)?,
+            replacement_delay: config.replacement_delay.unwrap_or(DEFAULT_REPLACEMENT_DELAY),
+        },
+        credentials,
+        data_directory: directory.join(config.data_directory),
+        listen_address: resolve_address(&config.listen_address)?,
+        api_listen_address: resolve_address(&config.api_listen_address)?,
+        metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
+        members: config.members,
+    };
+    validate_controllers(runtime_config.members.values().cloned().collect())?;
+    Ok(tervol_controller::runtime::run(runtime_config, watch_termination()?).await?)
+}
+
+pub async fn run_server(config_path: &Path) -> Result<()> {
+    let (config, directory) = load_config::<ServerConfig>(config_path)?;
+    let credentials = initialize_node(&directory.join(config.credentials), Role::Server)?;
+    let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
+    let listen_address = resolve_address(&config.listen_address)?;
+    ensure!(
+        config.advertised_address.is_some() || !listen_address.ip().is_unspecified(),
+        "advertised_address is required, because other nodes cannot dial listen_address={listen_address}"
+    );
+    let host = config.host.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into());
+    let mut store = StoreOptions::default();
+    store.wal_bytes = config.wal_size.map_or(Ok(store.wal_bytes), validate_wal_size)?;
+    let options = ServerOptions {
+        name: credentials.get_identity().name.clone(),
+        address: validate_address(config.advertised_address.unwrap_or(config.listen_address))?,
+        rack: config.rack.unwrap_or_else(|| host.clone()),
+        host,
+        boot_id: BootId(rand::random()),
+        new_disk_id: DiskId(rand::random()),
+        failure_timeout,
+        store,
+        limits: Default::default(),
+        scrub: Default::default(),
+    };
+    let network = Network::start(NetworkOptions {
+        credentials,
+        listen_address: Some(listen_address),
+        source_ip: None,
+        controller_addresses: validate_controllers(config.controllers)?,
+        failure_timeout,
+    });
+    let network = network.await?;
+    let metrics = start_metrics(config.metrics_address, "tervol_server").await?;
+    let data_directory = directory.join(config.data_directory);
+    let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
+    Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
+}
+
+pub async fn run_gateway(config_path: &Path) -> Result<()> {
+    let (config, directory) = load_config::<GatewayConfig>(config_path)?;
+    let credentials = initialize_node(&directory.join(config.credentials), Role::Gateway)?;
+    let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
+    let name = credentials.get_identity().name.clone();
+    let runtime_config = tervol_gateway::runtime::RuntimeConfig {
+        options: GatewayOptions { name, boot_id: BootId(rand::random()), failure_timeout },
+        socket_path: directory.join(config.socket_path),
+        is_attach_forced: config.force_attach,
+    };
+    let network = Network::start(NetworkOptions {
+        credentials,
+        listen_address: None,
+        source_ip: config.source_ip,
+        controller_addresses: validate_controllers(config.controllers)?,
+        failure_timeout,
+    });
+    let network = network.await?;
+    let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?;
+    let (counter_sender, counters) = tokio::sync::watch::channel(Default::default());
+    tokio::task::spawn_local(async move {
+        loop {
+            metrics.receive_scrape().await.send_counters(&*counters.borrow());
+        }
+    });
+    Ok(tervol_gateway::runtime::run(runtime_config, network, counter_sender, watch_termination()?).await?)
+}
+
+/// Handles SIGTERM, SIGINT and SIGHUP from now on. The returned future completes on the first of them.
+pub fn watch_termination() -> Result<impl Future<Output = ()>> {
+    let kinds = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
+    let mut signals = kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>()?;
+    Ok(async move { _ = futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await })
+}
+
+/// Sets up logging and the descriptor limit, and loads the credentials.
+fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Credentials> {
+    let filter = EnvFilter::try_from_env("TERVOL_LOG").unwrap_or_else(|_| "warn,tervol=info,openraft=error".into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
+    // Reporting a failed log write, as on a full disk, would panic.
+    logger.log_internal_errors(false).with_writer(std::io::stderr).init();
+
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, ?maximum, "cannot raise the file descriptor limit");
+    }
+
+    let credentials = Credentials::load(credentials_path)?;
+    let identity = credentials.get_identity();
+    ensure!(
+        identity.role == expected_role,
+        "{} belongs to {identity}, not to a {expected_role}",
+        credentials_path.display()
+    );
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting {identity}");
+    Ok(credentials)
+}
+
+async fn start_metrics(address: Option<String>, prefix: &'static str) -> Result<MetricsEndpoint> {
+    Ok(MetricsEndpoint::start(address.as_deref().map(resolve_address).transpose()?, prefix).await?)
+}
+
+fn resolve_address(address: &str) -> Result<SocketAddr> {
+    let mut addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve address={address:?}"))?;
+    addresses.next().with_context(|| format!("address={address:?} resolves to no IP"))
+}
+
+/// Checks only the syntax, because a host name is resolved at every dial.
+fn validate_address(address: String) -> Result<String> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    ensure!(is_valid, "address={address:?} is not of the form host:port");
+    Ok(address)
+}
+
+pub fn validate_controllers(addresses: Vec<String>) -> Result<Vec<String>> {
+    ensure!(!addresses.is_empty(), "controllers must list at least one address");
+    addresses.into_iter().map(validate_address).collect()
+}
+
+fn resolve_failure_timeout(configured: Option<Duration>) -> Result<Duration> {
+    let failure_timeout = configured.unwrap_or(DEFAULT_FAILURE_TIMEOUT);
+    ensure!(
+        FAILURE_TIMEOUTS.contains(&failure_timeout),
+        "failure_timeout={failure_timeout:?} is outside {FAILURE_TIMEOUTS:?}"
+    );
+    Ok(failure_timeout)
+}
+
+pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
+    resolve_failure_timeout(Some(humantime::parse_duration(text)?))
+}
+
+/// Rounds down to whole MiB.
+fn validate_wal_size(wal_size: ByteSize) -> Result<u64> {
+    ensure!(wal_size >= MIN_WAL_SIZE, "wal_size={wal_size} is less than the minimum of {MIN_WAL_SIZE}");
+    Ok(wal_size.0 - wal_size.0 % bytesize::MIB)
+}
+
+pub fn parse_wal_size(text: &str) -> Result<u64> {
+    validate_wal_size(text.parse().map_err(|error| anyhow!("{error}"))?)
+}

@@ -1,0 +1,65 @@
+//! Configuration files of the three node types. A node's name comes from its credentials.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ControllerConfig {
+    pub credentials: PathBuf,
+    pub data_directory: PathBuf,
+    /// For servers and gateways.
+    pub listen_address: String,
+    /// For clients and the other controllers.
+    pub api_listen_address: String,
+    pub metrics_address: Option<String>,
+    #[serde(default, with = "humantime_serde")]
+    pub failure_timeout: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub replacement_delay: Option<Duration>,
+    /// The API address of every controller, including this one, by name.
+    pub members: BTreeMap<String, String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    pub credentials: PathBuf,
+    pub data_directory: PathBuf,
+    pub listen_address: String,
+    /// What other nodes dial. Defaults to `listen_address`.
+    pub advertised_address: Option<String>,
+    pub metrics_address: Option<String>,
+    /// The `listen_address` of every controller.
+    pub controllers: Vec<String>,
+    /// Failure domains. `host` defaults to the machine's host name, and `rack` to `host`.
+    pub host: Option<String>,
+    pub rack: Option<String>,
+    #[serde(default, with = "humantime_serde")]
+    pub failure_timeout: Option<Duration>,
+    /// Applies when the data directory is formatted.
+    pub wal_size: Option<ByteSize>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub credentials: PathBuf,
+    pub socket_path: PathBuf,
+    pub source_ip: Option<std::net::IpAddr>,
+    pub metrics_address: Option<String>,
+    /// The `listen_address` of every controller.
+    pub controllers: Vec<String>,
+    #[serde(default, with = "humantime_serde")]
+    pub failure_timeout: Option<Duration>,
+    /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
+    #[serde(default)]
+    pub force_attach: bool,
+}

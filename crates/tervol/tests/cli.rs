@@ -1,0 +1,204 @@
+//! Runs the binary as a user would.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tervol_nbd::client::NbdClient;
+
+/// Runs commands in a temporary directory, with the cluster in `cluster_directory`. Stops the cluster on drop.
+struct Workspace {
+    root: TempDir,
+    cluster_directory: PathBuf,
+}
+
+impl Workspace {
+    fn new(cluster_name: &str) -> Self {
+        let root = TempDir::new().unwrap();
+        Self { cluster_directory: root.path().join(cluster_name), root }
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tervol"));
+        command.args(arguments.split(' ')).current_dir(self.root.path()).env("TMPDIR", self.root.path());
+        if arguments.starts_with("cluster") {
+            command.arg("--directory").arg(&self.cluster_directory);
+        }
+        command.env("TERVOL_CONFIG", self.cluster_directory.join("client.toml"));
+        command
+    }
+
+    #[track_caller]
+    fn run_command(&self, arguments: &str) -> String {
+        let output = self.create_command(arguments).output().unwrap();
+        assert!(output.status.success(), "tervol {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    #[track_caller]
+    fn read_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, arguments: &str, expected: &str) {
+        let output = self.create_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected), "tervol {arguments}: {message}");
+    }
+
+    fn list_nodes(&self) -> Vec<Value> {
+        let state: Value =
+            serde_json::from_slice(&fs::read(self.cluster_directory.join("cluster.json")).unwrap()).unwrap();
+        state["nodes"].as_array().unwrap().clone()
+    }
+
+    fn get_node(&self, name: &str) -> Value {
+        self.list_nodes().into_iter().find(|node| node["name"] == name).unwrap()
+    }
+
+    fn signal_node(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_raw(self.get_node(name)["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Counts the processes whose arguments name a path in this workspace.
+    fn count_processes(&self) -> usize {
+        let root = self.root.path().to_str().unwrap();
+        let read_arguments = |entry: fs::DirEntry| fs::read_to_string(entry.path().join("cmdline")).ok();
+        fs::read_dir("/proc").unwrap().flatten().filter_map(read_arguments).filter(|text| text.contains(root)).count()
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        let _ = self.create_command("cluster down").output();
+    }
+}
+
+#[test]
+fn manage_volume_in_directory_with_long_path() {
+    let workspace = Workspace::new(&"long name ".repeat(15));
+    workspace.run_command("cluster up --wal-size 16MiB");
+    workspace.run_command("volume create db --size 8MiB");
+    workspace.assert_failure("volume create db --size 8MiB", "already exists");
+    workspace.assert_failure("volume create odd --size 1000", "size_bytes=1000");
+    workspace.assert_failure("volume uri missing", "\"missing\" does not exist");
+    assert_eq!(workspace.read_json("volume list")[0]["size_bytes"], 8 << 20);
+    assert_eq!(workspace.read_json("status")["online_server_count"], 4);
+    assert_eq!(workspace.read_json("events --volume db")[0]["kind"], "volume_created");
+    workspace.run_command("rebuild limits --max-rate 50MB --source-slots unlimited");
+    let limits = workspace.read_json("rebuild limits");
+    assert_eq!((&limits["max_bytes_per_second"], &limits["source_slots"]), (&50_000_000.into(), &Value::Null));
+    let read_only_config = workspace.cluster_directory.join("client-read-only.toml");
+    let refusal = workspace.create_command("volume delete db --config").arg(read_only_config).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("role does not permit"), "{refusal:?}");
+
+    let mut expected = vec![0; 8 << 20];
+    expected[512..20_992].fill(0xA5);
+    let mut client = NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
+    client.write_at(512, &expected[512..20_992]).unwrap();
+    workspace.assert_failure("volume delete db", "is attached");
+    let volume = workspace.read_json("volume show db");
+    let mut servers = volume["replicas"].as_array().unwrap().iter().map(|replica| &replica["server"]);
+    let backup = servers.find(|&server| *server != volume["primary"]).unwrap().as_str().unwrap();
+    workspace.run_command(&format!("volume set-primary db {backup}"));
+    assert_eq!(workspace.read_json("volume show db")["primary"], backup);
+    assert_eq!(workspace.read_json("volume verify db")["result"], "identical");
+    drop(client);
+
+    workspace.run_command("cluster down");
+    let mut export = workspace.create_command("replica export --volume db --output db.raw --data-directory");
+    assert!(export.arg(workspace.get_node(backup)["data_directory"].as_str().unwrap()).status().unwrap().success());
+    assert!(fs::read(workspace.root.path().join("db.raw")).unwrap() == expected);
+
+    workspace.run_command("cluster up");
+    let mut client = NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
+    assert!(client.read_at(0, 8 << 20).unwrap() == expected);
+    workspace.run_command("volume detach db");
+    workspace.run_command("volume delete db");
+    assert_eq!(workspace.run_command("volume list --json"), "[]");
+}
+
+#[test]
+fn restart_and_stop_only_own_processes() {
+    let workspace = Workspace::new("cluster");
+    workspace.assert_failure("cluster start-node server-1", "No such file");
+    workspace.run_command("cluster up --servers 3 --gateways 2 --wal-size 16MiB");
+    assert_eq!(workspace.count_processes(), 8);
+    let nodes = workspace.list_nodes();
+    workspace.run_command("cluster up");
+    assert_eq!(workspace.list_nodes(), nodes);
+    workspace.assert_failure("cluster up --servers 2", "cannot remove nodes");
+    workspace.assert_failure("cluster start-node server-9", "server-9");
+
+    let original = workspace.get_node("server-1");
+    workspace.signal_node("server-1", Signal::KILL);
+    let data_directory = Path::new(original["data_directory"].as_str().unwrap());
+    fs::rename(data_directory, workspace.root.path().join("removed")).unwrap();
+    workspace.run_command("cluster start-node server-1");
+    assert_ne!(workspace.get_node("server-1")["pid"], original["pid"]);
+    workspace.run_command("cluster up --servers 4");
+    assert_eq!(workspace.read_json("server list").as_array().unwrap().len(), 4);
+
+    // An unrelated process now has the recorded PID of a dead node.
+    let mut unrelated = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    workspace.signal_node("server-2", Signal::KILL);
+    let state_path = workspace.cluster_directory.join("cluster.json");
+    let [old, new] =
+        [workspace.get_node("server-2")["pid"].clone(), unrelated.id().into()].map(|pid| format!("\"pid\": {pid},"));
+    fs::write(&state_path, fs::read_to_string(&state_path).unwrap().replace(&old, &new)).unwrap();
+    workspace.signal_node("server-3", Signal::STOP);
+    workspace.run_command("cluster down");
+    assert_eq!(workspace.count_processes(), 0);
+    assert!(workspace.list_nodes().iter().all(|node| node["pid"].is_null()));
+    assert!(unrelated.wait().unwrap().success(), "`cat` must end through its closed stdin, not through a signal");
+}
+
+#[test]
+fn name_the_cause_of_invalid_node_configuration() {
+    let workspace = Workspace::new("unused");
+    workspace.run_command("credentials create-authority --output authority.pem");
+    workspace.assert_failure("credentials create-authority --output authority.pem", "File exists");
+    for role in ["server", "gateway"] {
+        workspace
+            .run_command(&format!("credentials issue a --role {role} --authority authority.pem --output {role}.pem"));
+    }
+    let valid =
+        "credentials = 'server.pem'\ndata_directory = 'data'\nlisten_address = '127.0.0.1:0'\ncontrollers = []\n";
+    for (text, expected) in [
+        (format!("{valid}wal_sise = 1"), "unknown field `wal_sise`"),
+        (format!("{valid}wal_size = '1MiB'"), "wal_size=1.0 MiB"),
+        (format!("{valid}failure_timeout = '0s'"), "failure_timeout=0ns"),
+        (valid.replace("server.pem", "gateway.pem"), "not to a server"),
+        (valid.replace("server.pem", "missing.pem"), "missing.pem"),
+        (valid.replace("127.0.0.1", "0.0.0.0"), "advertised_address is required"),
+        (valid.replace("[]", "['localhost']"), "host:port"),
+        (valid.into(), "at least one address"),
+    ] {
+        fs::write(workspace.root.path().join("server.toml"), text).unwrap();
+        workspace.assert_failure("server --config server.toml", expected);
+    }
+}
+
+#[test]
+fn complete_demo_and_clean_up() {
+    let workspace = Workspace::new("unused");
+    let output = workspace.run_command("demo");
+    assert!(output.contains("All 65536 blocks") && output.contains("are identical"), "{output}");
+    assert_eq!((workspace.count_processes(), workspace.root.path().read_dir().unwrap().count()), (0, 0));
+}
+
+#[test]
+fn clean_up_interrupted_demo() {
+    let workspace = Workspace::new("unused");
+    let mut demo = workspace.create_command("demo").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Creating")));
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(1));
+    assert_eq!((workspace.count_processes(), workspace.root.path().read_dir().unwrap().count()), (0, 0));
+}
