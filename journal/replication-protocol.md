@@ -65,7 +65,7 @@ separately, which is why the current one includes sessions.
 ## What the model check showed
 
 `docs/model-check.md` has the bounds and state counts. The model was written from the protocol and then compared with
-the replication and controller code by reading. Neither step found a way to lose a write or to return a stale read.
+the replication and controller code by reading. The search found no way to lose a write or to return a stale read.
 
 - **Wrong guess about P1.** The first property required two durable copies at the instant of the acknowledgment. It
   passed until the model, like the code, let a rebuild start before the epoch-start record commits. Then: B and C
@@ -78,9 +78,13 @@ the replication and controller code by reading. Neither step found a way to lose
   last elected epoch. A winner that never receives that config before the next election holds everything and still
   fails the test, so with both backups dead the volume would stay down. Comparing the winner's boot ID is enough, and
   the model checks that more permissive rule.
+- **The model assumes that a deleted replica stays deleted.** The first server kept no revision for a replica that it had
+  deleted, so a delayed config from the volume's creation could recreate it empty, complete and unsealed, and a paused
+  first primary could commit with it. This came from reading the code, not from the search.
 - **A duplicate `MatchLog` is dangerous.** It carries the primary's last LSN at the time it was sent. A backup that
   obeyed it twice would truncate acknowledged records, so `matched_epoch` is durable and a backup matches once per epoch.
-- **Committing an earlier epoch's record by counting copies** fails only with four epochs, so one configuration has four.
+- **Committing an earlier epoch's record by counting copies** shows no violation with three epochs and fails with four, so
+  one configuration in the test suite has four.
 - **State count.** The model has no message queue: it stores what was sent and lets any of it arrive at any time. A
   primary's view of its followers is then no state at all, because a commit may use any acknowledgment ever sent.
   Separate flush steps at followers multiplied one configuration by 2.7 (0.98 to 2.64 million states), so only that one
