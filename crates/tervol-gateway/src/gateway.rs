@@ -193,6 +193,11 @@ impl GatewayCore {
         self.outputs.events.pop_front()
     }
 
+    /// Returns `None` unless the client is attached.
+    pub fn find_generation(&self, client_id: ClientId) -> Option<AttachmentGeneration> {
+        Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].get_generation())
+    }
+
     pub fn get_counters(&self) -> Counters {
         self.outputs.counters
     }

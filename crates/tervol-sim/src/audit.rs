@@ -78,7 +78,8 @@ impl Audit {
         let last = self.find_last_position(replica_id)?;
         self.store.apply_through(replica_id, last.lsn);
         let image = self.read_image(replica_id)?;
-        let expected = ledger.compute_image(last);
+        let replica = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id);
+        let expected = ledger.compute_image(last, replica.map_or(&[], |replica| &replica.unapplied));
         let expected = expected.map_err(|position| Difference::Silent(format!("no record exists at {position:?}")))?;
         match image.keys().chain(expected.keys()).find(|block| image.get(block) != expected.get(block)) {
             None => Ok(last),

@@ -130,7 +130,6 @@ impl SimulationConfig {
                 total_delta_limit: replica_delta_limit * choose(random, &[1, 4]),
                 index_rewrite_bytes: choose(random, &[8, 32, 1024]) << 10,
                 checkpoint_interval: Duration::from_millis(choose(random, &[200, 2000, 30_000])),
-                ..StoreOptions::new_tiny()
             },
             replication_limits: ReplicationLimits {
                 volume_retention_bytes,
@@ -144,7 +143,6 @@ impl SimulationConfig {
                 max_bytes_per_second: choose(random, &[None, None, Some(256 << 10), Some(4 << 20)]),
                 is_pacing_enabled: random.random_bool(0.8),
                 is_coalescing_enabled: random.random_bool(0.8),
-                ..RebuildLimits::default()
             },
             scrub: ScrubOptions {
                 bytes_per_second: 8 << 20,

@@ -47,7 +47,7 @@ pub(crate) struct GuestOperation {
 #[derive(Clone, Copy)]
 pub(crate) struct Response {
     pub result: Result<(), IoError>,
-    /// The attachment under which the gateway last sent anything.
+    /// The attachment of the operation's client.
     generation: AttachmentGeneration,
     tick: u64,
 }

@@ -50,11 +50,13 @@ impl Ledger {
     }
 
     /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
-    pub fn compute_image(&self, last: Position) -> Result<Image, Position> {
+    /// `tail` may add records that a checkpoint saved before they reached the WAL.
+    pub fn compute_image(&self, last: Position, tail: &[Arc<Record>]) -> Result<Image, Position> {
         let mut image = Image::new();
         for lsn in (1..=last.lsn.0).map(Lsn) {
             let position = self.find_position(last, lsn);
-            match &self.records.get(&position).ok_or(position)?.body {
+            let record = self.records.get(&position).or_else(|| tail.iter().find(|record| record.position == position));
+            match &record.ok_or(position)?.body {
                 RecordBody::Write { first_block, payload } => {
                     let blocks = payload.data.chunks(BLOCK_SIZE).map(|block| (lsn, payload.data.slice_ref(block)));
                     image.extend((*first_block..).zip(blocks));

@@ -8,15 +8,15 @@ use std::time::Duration;
 use rand::Rng;
 use tervol_controller::{Command, VolumeChange};
 use tervol_protocol::{
-    BLOCK_BYTES, ConfigVersion, ControlRequest, GuestReplyBody, Message, OperationOutput, Position, PrimaryMessage,
-    Proof, Record, ReplicaId, ReplicaLocation, VerifyOutcome, VolumeConfig, VolumeId,
+    BLOCK_BYTES, ConfigVersion, ControlRequest, GuestReplyBody, Lsn, Message, OperationOutput, Position,
+    PrimaryMessage, Proof, Record, ReplicaId, ReplicaLocation, VerifyOutcome, VolumeConfig, VolumeId,
 };
 
 use super::Simulation;
 use crate::audit::{Audit, Difference};
 use crate::config::MAX_WRITE_BLOCKS;
 use crate::ledger::Ledger;
-use crate::{Address, Envelope, Violation};
+use crate::{Envelope, Violation};
 
 #[derive(Default)]
 pub(super) struct Checker {
@@ -24,6 +24,8 @@ pub(super) struct Checker {
     volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
+    /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
+    proven_lsns: BTreeMap<ReplicaId, Lsn>,
     /// The last config version at which a primary proposed to be the only member.
     pub sole_member_proposals: BTreeMap<VolumeId, ConfigVersion>,
     pub is_no_space_allowed: bool,
@@ -72,24 +74,21 @@ impl Simulation {
 
     /// Sees every message at the instant at which it is sent.
     pub(super) fn observe_message(&mut self, envelope: &Envelope) {
-        match (&envelope.message, envelope.source) {
-            (Message::GuestRequest(request), Address::Gateway(gateway)) => {
-                self.gateways[gateway].generations.insert(request.volume_id, request.stream_id.generation);
-            }
-            (Message::GuestReply(reply), _) => {
+        match &envelope.message {
+            Message::GuestReply(reply) => {
                 if let GuestReplyBody::Completed { result: Ok(OperationOutput::Saved(position)), .. } = reply.body
                     && let Err(violation) = self.check_acknowledgment(reply.volume_id, position)
                 {
                     self.report_violation(violation);
                 }
             }
-            (Message::Primary(fenced), _) => {
+            Message::Primary(fenced) => {
                 if let PrimaryMessage::StartRebuild(_) = fenced.body {
                     let request_count = self.random.random_range(0..60);
                     self.start_burst(request_count);
                 }
             }
-            (Message::ControlRequest(request), _) => match &**request {
+            Message::ControlRequest(request) => match &**request {
                 ControlRequest::ProposeMembers(proposal) if proposal.members.len() == 1 => {
                     let version = self.checker.sole_member_proposals.entry(proposal.volume_id).or_default();
                     *version = proposal.config_version.max(*version);
@@ -153,7 +152,10 @@ impl Simulation {
                     return Err(Violation::ReplicaDiffers { occasion: "at an acknowledgment", replica_id, difference });
                 }
                 // An injected fault may have destroyed the copy after its holder acknowledged it.
-                _ => is_damaged && (has_flushed(&location) || is_superseded),
+                _ => {
+                    let is_proven = self.checker.proven_lsns.get(&replica_id) >= Some(&position.lsn);
+                    is_damaged && (has_flushed(&location) || is_proven || is_superseded)
+                }
             };
             holders.extend(is_holder.then_some(replica_id));
         }
@@ -193,6 +195,7 @@ impl Simulation {
                     config.members.iter().filter(|member| previous.find_member(member.location.replica_id).is_none())
                 {
                     let proof = proposal.proof.expect("a promotion has a proof");
+                    self.checker.proven_lsns.insert(proof.replica_id, proof.target_lsn);
                     if let Err(difference) = self.check_promotion(volume_id, &member.location, proof) {
                         let (replica_id, difference) = (proof.replica_id, difference.to_string());
                         self.report_violation(Violation::ReplicaDiffers {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tervol_gateway::{ClientId, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput, IoRequest};
-use tervol_protocol::{AttachmentGeneration, BootId, NodeId, Timestamp, VolumeId};
+use tervol_protocol::{AttachmentGeneration, BootId, NodeId, Timestamp};
 
 use super::{Input, Simulation, advance_node, get_volume_name};
 use crate::content::{find_cell, generate_content, get_cell_bytes};
@@ -36,8 +36,7 @@ pub(super) struct Gateway {
     boot_id: BootId,
     clients: BTreeMap<ClientId, ClientState>,
     pending_operations: BTreeSet<OperationId>,
-    /// The attachment under which the gateway last sent a request.
-    pub generations: BTreeMap<VolumeId, AttachmentGeneration>,
+    generations: BTreeMap<ClientId, AttachmentGeneration>,
 }
 
 impl Simulation {
@@ -200,8 +199,7 @@ impl Simulation {
     }
 
     fn get_generation(&self, client: Client) -> AttachmentGeneration {
-        let volume_id = self.get_volume_config(client.volume).volume_id;
-        self.gateways[client.gateway].generations.get(&volume_id).copied().unwrap_or_default()
+        self.gateways[client.gateway].generations.get(&client.id).copied().unwrap_or_default()
     }
 
     /// A guest may see an error only if a fault that the documentation names for it was injected.
@@ -236,12 +234,13 @@ impl Simulation {
         inputs: VecDeque<Input>,
     ) -> Option<Timestamp> {
         let (deadline, outputs) = advance_node(self.gateways[gateway].core.as_mut()?, now, &self.node_ids, inputs);
-        // Events come first: they belong to the attachment before any that `outputs` opens.
         while let Some(event) = self.gateways[gateway].core.as_mut()?.poll_event() {
             match event {
                 GuestEvent::Attached { client_id, result } => {
                     trace!(self, "GUEST gateway-{gateway} attach result: {result:?}");
                     let state = if result.is_ok() { ClientState::Attached } else { ClientState::Closed };
+                    let generation = self.gateways[gateway].core.as_ref()?.find_generation(client_id);
+                    self.gateways[gateway].generations.extend(generation.map(|generation| (client_id, generation)));
                     self.gateways[gateway].clients.entry(client_id).and_modify(|client| *client = state);
                 }
                 GuestEvent::Completed { tag, result, .. } => {

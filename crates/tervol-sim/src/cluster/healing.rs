@@ -129,9 +129,19 @@ impl Simulation {
         is_repaired
     }
 
-    /// Compares the server's members with the reference model, and returns the ends of their logs by volume.
+    /// Compares the server's members with the reference model, as they would be after a restart and after a power
+    /// loss. Returns the ends of their flushed logs by volume, or a violation and whether the server would detect it.
     fn compare_members(&self, server: usize) -> Result<Vec<(usize, Position)>, (bool, Violation)> {
-        let mut audit = Audit::open_flushed(&self.servers[server].disk.content, &self.config.store);
+        let content = &self.servers[server].disk.content;
+        self.compare_audit(server, Audit::open(content.clone(), &self.config.store))?;
+        self.compare_audit(server, Audit::open_flushed(content, &self.config.store))
+    }
+
+    fn compare_audit(
+        &self,
+        server: usize,
+        mut audit: Result<Audit, Difference>,
+    ) -> Result<Vec<(usize, Position)>, (bool, Violation)> {
         let volumes = (0..self.config.volume_count).filter(|volume| self.list_members(*volume).contains(&server));
         let compare_volume = |volume| {
             let replica_id = self.find_replica_id(server, volume).expect("a member has a replica");
@@ -215,9 +225,14 @@ impl Simulation {
             self.restart_server(server, crate::CrashKind::Process);
             self.run_for(timeout)?;
             self.start_server(server);
-            self.poll_until((timeout * HEALING_TIMEOUTS, timeout * 2), "all damage is repaired", |simulation| {
-                simulation.are_volumes_healthy() && !matches!(simulation.compare_members(server), Err((true, _)))
-            })?;
+            let result =
+                self.poll_until((timeout * HEALING_TIMEOUTS, timeout * 2), "all damage is repaired", |simulation| {
+                    simulation.are_volumes_healthy() && !matches!(simulation.compare_members(server), Err((true, _)))
+                });
+            if let (Err(Violation::Timeout { .. }), Err((_, violation))) = (&result, self.compare_members(server)) {
+                return Err(violation);
+            }
+            result?;
             self.wait_until_stable()?;
         }
         Ok(())
