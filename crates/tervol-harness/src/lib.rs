@@ -24,12 +24,14 @@ pub mod bench;
 pub mod checker;
 pub mod cluster;
 pub mod export;
+pub mod faults;
 pub mod figures;
 pub mod load;
 pub mod network;
 pub mod process;
 pub mod report;
 pub mod sector;
+pub mod soak;
 pub mod status;
 pub mod volume;
 

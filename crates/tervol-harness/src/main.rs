@@ -5,6 +5,7 @@ use clap::Parser;
 use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
+use tervol_harness::soak::{self, SoakArguments};
 
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
 #[derive(Parser)]
@@ -15,6 +16,8 @@ enum Arguments {
     Load(ExternalArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
     Acceptance(AcceptanceArguments),
+    /// Inject seeded random faults under load, and check for lost writes, stale reads and differing replicas
+    Soak(SoakArguments),
 }
 
 fn main() -> Result<()> {
@@ -22,5 +25,6 @@ fn main() -> Result<()> {
         Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
+        Arguments::Soak(arguments) => soak::run_campaign(&arguments),
     }
 }

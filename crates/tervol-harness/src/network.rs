@@ -60,6 +60,13 @@ impl Network {
         Ok(network)
     }
 
+    /// Moves the calling thread into the namespace. Needs root.
+    pub fn enter_namespace(&self) -> Result<()> {
+        let namespace = std::fs::File::open(format!("/proc/{}/ns/net", self.keeper.id()))?;
+        rustix::thread::move_into_link_name_space(std::os::fd::AsFd::as_fd(&namespace), None)
+            .context("cannot enter the cluster's network namespace: this needs root")
+    }
+
     /// Returns a command that runs `program` inside the namespace.
     pub fn create_command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new("nsenter");

@@ -1,0 +1,106 @@
+//! What a cluster reveals about its reaction to a fault: events, counters, logs and resource usage.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+
+use super::FaultCluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    ElectionStarted,
+    PrimaryElected,
+    VoteLost,
+    Eviction,
+    Promotion,
+    ProposalRefused,
+    LearnerPlaced,
+    SessionStarted,
+    SessionEnded,
+    #[serde(other)]
+    Other,
+}
+
+/// An entry of `tervol events --json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Event {
+    pub sequence: u64,
+    pub unix_milliseconds: u64,
+    pub kind: EventKind,
+    pub server: Option<String>,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceUsage {
+    pub resident_bytes: u64,
+    pub descriptor_count: usize,
+    pub disk_bytes: u64,
+}
+
+impl FaultCluster {
+    /// Returns the events whose sequence number is greater than `after`.
+    pub fn list_events(&self, after: u64) -> Result<Vec<Event>> {
+        Ok(serde_json::from_str(&self.run_tervol(&["events", "--json", "--after", &after.to_string()])?)?)
+    }
+
+    fn get_status_field(&self, pointer: &str) -> Result<Option<serde_json::Value>> {
+        let status: serde_json::Value = serde_json::from_str(&self.run_tervol(&["status", "--json"])?)?;
+        Ok(status.pointer(pointer).cloned())
+    }
+
+    /// Returns the number of events since the cluster was created. `kind` is in snake case.
+    pub fn get_event_count(&self, kind: &str) -> Result<u64> {
+        Ok(self.get_status_field(&format!("/event_counts/{kind}"))?.and_then(|count| count.as_u64()).unwrap_or(0))
+    }
+
+    pub fn find_controller_leader(&self) -> Result<String> {
+        Ok(serde_json::from_value(self.get_status_field("/leader")?.context("the status has no leader")?)?)
+    }
+
+    /// Returns a metric of a running node. `counter` omits the `tervol_<role>_` prefix and a `_total` suffix.
+    pub fn get_counter(&self, name: &str, counter: &str) -> Result<u64> {
+        let metric = format!("tervol_{}_{counter}", self.get_node(name)?.role);
+        let metrics = self.fetch_metrics(name)?;
+        let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
+        let sample = samples.find(|(key, _)| key.trim_end_matches("_total") == metric);
+        Ok(sample.with_context(|| format!("node={name} has no metric={metric}"))?.1.parse()?)
+    }
+
+    /// Returns the sum of a counter over the running servers.
+    pub fn sum_counter(&self, counter: &str) -> Result<u64> {
+        let mut sum = 0;
+        for name in self.list_node_names("server")? {
+            if self.find_running_pid(&name)?.is_some() {
+                sum += self.get_counter(&name, counter)?;
+            }
+        }
+        Ok(sum)
+    }
+
+    pub fn read_log(&self, name: &str) -> Result<String> {
+        let bytes = fs::read(self.get_cluster_directory().join(format!("logs/{name}.log")))?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// Returns the space that the node's files occupy whose names contain `pattern`.
+    pub fn count_disk_bytes(&self, name: &str, pattern: &str) -> Result<u64> {
+        // A running node may remove a file after it was listed.
+        let metadata = self.list_files(name, pattern)?.into_iter().filter_map(|path| path.metadata().ok());
+        Ok(metadata.map(|metadata| metadata.blocks() * 512).sum())
+    }
+
+    pub fn measure_resources(&self, name: &str) -> Result<ResourceUsage> {
+        let pid = self.find_running_pid(name)?.with_context(|| format!("node={name} is not running"))?.as_raw_nonzero();
+        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let resident_kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+        Ok(ResourceUsage {
+            resident_bytes: resident_kib.context("the process has no RssAnon")?.trim().parse::<u64>()? << 10,
+            descriptor_count: fs::read_dir(format!("/proc/{pid}/fd"))?.count(),
+            disk_bytes: self.count_disk_bytes(name, "")?,
+        })
+    }
+}

@@ -1,0 +1,185 @@
+//! Bit flips and unreadable blocks are detected and repaired from a peer, and never returned or copied.
+
+use std::fs;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
+use tervol_harness::volume::{BLOCK_SIZE, Operation, Request};
+use tervol_harness::wait_until;
+use tervol_nbd::client::ClientError;
+
+use crate::scenario::*;
+
+const EIO: u32 = 5;
+const SCRUB_BYTES_PER_SECOND: f64 = (8 * MIB) as f64;
+/// In three regions that the load does not touch. The rest of the fill has pushed them out of the WAL.
+const DAMAGED_OFFSETS: [u64; 3] = [9 * MIB + 100, 12 * MIB + 5000, 14 * MIB + 4095];
+
+fn start_scenario(cluster: FaultOptions) -> Result<Scenario> {
+    Scenario::start(Setup { cluster, checked_bytes: 40 * MIB, loaded_bytes: Some(8 * MIB), ..Setup::default() })
+}
+
+/// Waits until the data file of `server` holds the right bytes again, without reading them through the cluster.
+fn wait_for_repair(scenario: &Scenario, server: &str, expected: &[Vec<u8>]) -> Result<()> {
+    wait_until(TIMEOUT, || Ok(ensure!(read_stored_blocks(scenario, server)? == expected, "{server} is still damaged")))?;
+    scenario.wait_for_counter(server, "repairs", DAMAGED_OFFSETS.len() as u64)
+}
+
+fn read_stored_blocks(scenario: &Scenario, server: &str) -> Result<Vec<Vec<u8>>> {
+    let data = fs::read(&scenario.list_files(server, ".data.")?[0])?;
+    let get_block = |offset: u64| data[(offset - offset % BLOCK_SIZE) as usize..][..BLOCK_SIZE as usize].to_vec();
+    Ok(DAMAGED_OFFSETS.map(get_block).into())
+}
+
+/// Returns the blocks as they were before.
+fn damage_blocks(scenario: &Scenario, server: &str) -> Result<Vec<Vec<u8>>> {
+    let expected = read_stored_blocks(scenario, server)?;
+    scenario.flip_bits(server, ".data.", &DAMAGED_OFFSETS)?;
+    Ok(expected)
+}
+
+#[test]
+fn repair_on_read_and_on_partial_write() -> Result<()> {
+    let scenario = start_scenario(FaultOptions::default())?;
+    let expected = damage_blocks(&scenario, &scenario.primary)?;
+    scenario.volume.read_back()?;
+    wait_for_repair(&scenario, &scenario.primary, &expected)?;
+
+    // A partial write must not build its block from the damaged copy.
+    damage_blocks(&scenario, &scenario.primary)?;
+    let create_write = |offset| Request { operation: Operation::Write, offset: offset - offset % BLOCK_SIZE + 2048, length: 512 };
+    scenario.volume.execute_requests(DAMAGED_OFFSETS.map(create_write))?;
+    scenario.wait_for_counter(&scenario.primary, "repairs", 2 * DAMAGED_OFFSETS.len() as u64)?;
+    assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
+    scenario.finish()
+}
+
+#[test]
+fn repair_backup_by_paced_scrub() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    // No guest reads a backup. Its first pass starts ten seconds after its server does.
+    let backup = &scenario.backups[0];
+    scenario.kill_node(backup)?;
+    let expected = damage_blocks(&scenario, backup)?;
+    scenario.start_node(backup)?;
+    let mut pass_start = None;
+    wait_until(TIMEOUT, || {
+        let (poll_time, region_count) = (Instant::now(), scenario.get_counter(backup, "scrubbed_regions")?);
+        pass_start = if region_count == 0 { Some(poll_time) } else { pass_start };
+        Ok(ensure!(region_count >= 40, "scrubbed_regions={region_count}"))
+    })?;
+    // A slow machine only lengthens the pass. The load's trims and the first read are not paced.
+    let pass_seconds = pass_start.expect("the first poll precedes the pass").elapsed().as_secs_f64();
+    assert!(pass_seconds >= (30 * MIB) as f64 / SCRUB_BYTES_PER_SECOND, "pass_seconds={pass_seconds}");
+    wait_for_repair(&scenario, backup, &expected)?;
+    assert!(scenario.read_log(backup)?.contains("scrub found blocks"));
+    scenario.finish()
+}
+
+#[test]
+fn return_eio_for_block_damaged_on_all_replicas() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    let offset = DAMAGED_OFFSETS[0] - DAMAGED_OFFSETS[0] % BLOCK_SIZE;
+    for server in scenario.list_node_names("server")? {
+        scenario.flip_bits(&server, ".data.", &[offset])?;
+    }
+    let result = scenario.volume.connect()?.read_at(offset, 4096);
+    assert!(matches!(result, Err(ClientError::RequestFailed { error_code: EIO })), "{:?}", result.map(drop));
+    scenario.volume.execute_requests([Request { operation: Operation::Write, offset, length: 4096 }])?;
+    scenario.finish()
+}
+
+#[test]
+fn serve_reads_when_primary_cannot_read_its_data() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
+    let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
+    scenario.get_disk(victim).inject_fault(DiskFault::FailReads { pattern: ".data." });
+    scenario.volume.read_back()?;
+    scenario.wait_for_failover(victim)?;
+    scenario.wait_for_health()?;
+    assert!(scenario.find_events(mark, EventKind::SessionStarted, Some(victim))?.len() <= 3);
+    scenario.get_disk(victim).clear_faults();
+    scenario.finish()
+}
+
+#[test]
+fn repair_rebuild_source_before_copying() -> Result<()> {
+    let scenario = start_scenario(FaultOptions::default())?;
+    let expected = damage_blocks(&scenario, &scenario.primary)?;
+    scenario.kill_node(&scenario.backups[1])?;
+    scenario.wait_for_replacement(&scenario.backups[1])?;
+    wait_for_repair(&scenario, &scenario.primary, &expected)?;
+    // The learner never received a damaged block.
+    assert_eq!(scenario.sum_counter("digest_mismatches")?, 0);
+    assert_eq!(scenario.get_counter(&scenario.spares[0], "damaged_reads")?, 0);
+    assert!(read_stored_blocks(&scenario, &scenario.spares[0])? == expected);
+    scenario.finish()
+}
+
+#[test]
+fn withhold_promotion_of_corrupted_learner() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
+    let learner = scenario.start_rebuild(4 * MIB)?;
+    scenario.wait_for_counter(&learner, "base_lane_bytes_received", 10 * MIB)?;
+    // Without the load's checkpoints, the next data write is a base chunk.
+    let mut scenario = scenario;
+    scenario.stop_load()?.check_no_errors()?;
+    let mark = scenario.mark_events()?;
+    scenario.get_disk(&learner).inject_fault(DiskFault::CorruptWrite { pattern: ".data." });
+    let mismatch = scenario.wait_for_event(mark, EventKind::SessionEnded, &learner)?;
+    assert!(mismatch.detail.contains("DigestMismatch"), "{mismatch:?}");
+    scenario.start_load()?;
+    assert!(scenario.wait_for_event(0, EventKind::Promotion, &learner)?.sequence > mismatch.sequence);
+    assert_eq!(scenario.sum_counter("digest_mismatches")?, 1);
+    scenario.finish()
+}
+
+/// The primary restarts with damage that costs it its vote until a rebuild has proven it.
+fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<()> {
+    let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
+    scenario.kill_node(victim)?;
+    scenario.flip_bits(victim, pattern, &[offset])?;
+    scenario.start_node(victim)?;
+    assert!(scenario.read_log(victim)?.contains("damaged"));
+    scenario.wait_for_event(mark, EventKind::Promotion, victim)?;
+    scenario.wait_for_health()?;
+    scenario.set_primary(victim)?;
+    scenario.finish()
+}
+
+#[test]
+fn rebuild_replica_with_damaged_wal() -> Result<()> {
+    // The fill is still in the WAL, because a checkpoint starts only when a quarter of it is used.
+    let cluster = FaultOptions { server_count: 3, wal_bytes: 128 * MIB, ..FaultOptions::default() };
+    let scenario = Scenario::start(Setup { cluster, checked_bytes: 8 * MIB, ..Setup::default() })?;
+    check_damaged_log(scenario, "wal", 4 * MIB + 100)
+}
+
+#[test]
+fn rebuild_replica_with_damaged_index() -> Result<()> {
+    check_damaged_log(start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?, ".index.", 30)
+}
+
+#[test]
+fn survive_damage_to_one_manifest_and_replace_server_with_both_damaged() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { replacement_delay: OBSERVATION_DURATION, ..FaultOptions::default() })?;
+    let victim = &scenario.backups[0];
+    // The second start succeeds only if the first has rewritten the damaged copy.
+    for file_name in ["manifest.0", "manifest.1"] {
+        scenario.kill_node(victim)?;
+        scenario.flip_bits(victim, file_name, &[30])?;
+        scenario.start_node(victim)?;
+        scenario.wait_for_progress()?;
+        scenario.wait_for_health()?;
+    }
+    assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
+
+    scenario.kill_node(victim)?;
+    scenario.flip_bits(victim, "manifest", &[30])?;
+    // The server may answer the start command's probe before it exits.
+    let _ = scenario.start_node(victim);
+    scenario.wait_for_replacement(victim)?;
+    assert!(scenario.read_log(victim)?.contains("no manifest copy is intact"));
+    scenario.finish()
+}

@@ -1,0 +1,23 @@
+//! Faults injected into real processes under checked NBD load. `docs/fault-tests.md` maps fault kinds to tests.
+//!
+//! Every test ends with `Scenario::finish`: no wrong read, no guest error, a volume that heals unaided, and replicas
+//! that are identical and correct when exported from their stopped servers.
+
+mod clock;
+mod controllers;
+mod corruption;
+mod deletion;
+mod disk_errors;
+mod disk_full;
+mod fencing;
+mod late_messages;
+mod messages;
+mod nbd_edges;
+mod old_disks;
+mod partitions;
+mod power_loss;
+mod rebuild_interruptions;
+mod rebuild_races;
+mod scenario;
+mod sparse;
+mod stalls;
