@@ -335,11 +335,11 @@ fn wait_for_exit(pid: Pid) -> Result<()> {
 }
 
 pub(crate) fn check_exit(pid: Pid) -> Result<()> {
-        // A zombie main thread can precede the exit of other threads, which still hold the files.
-        let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();
-        let has_exited = status.is_empty() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
-        ensure!(has_exited, "pid={pid:?} is still running");
-        Ok(())
+    // A zombie main thread can precede the exit of other threads, which still hold the files.
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();
+    let has_exited = status.is_empty() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    ensure!(has_exited, "pid={pid:?} is still running");
+    Ok(())
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -18,12 +18,20 @@ pub enum DiskFault {
     /// No read, write or flush completes. Writes reach the volatile cache.
     Hang,
     /// Becomes `Hang` at the next write to a selected file, which is thus left in flight.
-    HangAtWrite { pattern: &'static str },
-    FailReads { pattern: &'static str },
-    FailWrites { pattern: &'static str },
+    HangAtWrite {
+        pattern: &'static str,
+    },
+    FailReads {
+        pattern: &'static str,
+    },
+    FailWrites {
+        pattern: &'static str,
+    },
     FailFlushes,
     /// The next write to a selected file is stored with one bit flipped.
-    CorruptWrite { pattern: &'static str },
+    CorruptWrite {
+        pattern: &'static str,
+    },
 }
 
 /// Finishes a request, successfully or with the given error.

@@ -183,7 +183,9 @@ mod tests {
         let is_uniform = |bytes: &[u8]| bytes.iter().all(|byte| *byte == bytes[0]);
         assert!(durable.iter().all(|byte| *byte == 2));
         assert_eq!(BTreeSet::from_iter(unflushed.iter().copied()), [0, 1, 2].into());
-        assert!(unflushed.chunks(SECTOR_SIZE).all(is_uniform) && !unflushed.chunks(PAGE_BYTES as usize).all(is_uniform));
+        assert!(
+            unflushed.chunks(SECTOR_SIZE).all(is_uniform) && !unflushed.chunks(PAGE_BYTES as usize).all(is_uniform)
+        );
         Ok(())
     }
 }

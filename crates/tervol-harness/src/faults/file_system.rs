@@ -15,9 +15,8 @@ use super::disk_state::{DiskState, PAGE_BYTES};
 
 /// The kernel caches neither names, attributes nor data, so the backing directory can change under the mount.
 const CACHE_DURATION: Duration = Duration::ZERO;
-const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
-    .union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES)
-    .union(FopenFlags::FOPEN_NOFLUSH);
+const OPEN_FLAGS: FopenFlags =
+    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES).union(FopenFlags::FOPEN_NOFLUSH);
 
 /// Sends the error of `$result`, or else runs `$success`.
 macro_rules! send_reply {

@@ -84,7 +84,8 @@ pub(super) struct ActiveFaults<'a> {
 impl<'a> ActiveFaults<'a> {
     pub fn new(cluster: &'a FaultCluster, seed: u64) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (mut servers, mut controllers) = (cluster.list_node_names("server")?, cluster.list_node_names("controller")?);
+        let (mut servers, mut controllers) =
+            (cluster.list_node_names("server")?, cluster.list_node_names("controller")?);
         servers.shuffle(&mut random);
         // Servers with a replica come first, as does the controller leader.
         let statuses = cluster.list_volume_statuses()?;

@@ -4,18 +4,19 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tervol_harness::faults::{EventKind, FaultOptions};
 use tervol_harness::process::run_command;
-use tervol_harness::wait_until;
 
 use crate::scenario::*;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 fn find_libfaketime() -> Result<PathBuf> {
-    let directories = [format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64".into(), "/usr/lib".into()];
-    let mut paths = directories.into_iter().map(|directory| PathBuf::from(directory).join("faketime/libfaketimeMT.so.1"));
+    let directories =
+        [format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64".into(), "/usr/lib".into()];
+    let mut paths =
+        directories.into_iter().map(|directory| PathBuf::from(directory).join("faketime/libfaketimeMT.so.1"));
     paths.find(|path| path.exists()).context("libfaketime is not installed")
 }
 
@@ -67,7 +68,9 @@ fn jump_wall_clocks_in_both_directions() -> Result<()> {
         scenario.kill_node(&primary)?;
         scenario.wait_for_replacement(&primary)?;
         start_with_fake_clock(&scenario, &primary)?;
-        wait_until(TIMEOUT, || Ok(ensure!(scenario.list_files(&primary, "replica.")?.is_empty(), "files remain")))?;
+        wait_for_condition("the replica's files are removed", || {
+            Ok(scenario.list_files(&primary, "replica.")?.is_empty())
+        })?;
 
         let election = scenario.wait_for_event(mark, EventKind::ElectionStarted, &primary)?;
         let event_time = Duration::from_millis(election.unix_milliseconds);

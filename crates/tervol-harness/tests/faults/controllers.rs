@@ -13,7 +13,11 @@ use crate::scenario::*;
 type Step = fn(&Envelope, Epoch) -> bool;
 
 /// Drops each step's messages until one has been sent, then kills the leader. `inject_fault` starts the steps.
-fn kill_leader_at_each_step(scenario: &Scenario, steps: &[Step], inject_fault: impl FnOnce() -> Result<()>) -> Result<()> {
+fn kill_leader_at_each_step(
+    scenario: &Scenario,
+    steps: &[Step],
+    inject_fault: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let epoch = Epoch(scenario.get_status()?.epoch);
     let add_rule = |step: &Step| {
         let step = *step;

@@ -22,7 +22,7 @@ fn start_scenario(cluster: FaultOptions) -> Result<Scenario> {
 
 /// Waits until the data file of `server` holds the right bytes again, without reading them through the cluster.
 fn wait_for_repair(scenario: &Scenario, server: &str, expected: &[Vec<u8>]) -> Result<()> {
-    wait_until(TIMEOUT, || Ok(ensure!(read_stored_blocks(scenario, server)? == expected, "{server} is still damaged")))?;
+    wait_for_condition("the blocks are repaired", || Ok(read_stored_blocks(scenario, server)? == expected))?;
     scenario.wait_for_counter(server, "repairs", DAMAGED_OFFSETS.len() as u64)
 }
 
@@ -48,7 +48,8 @@ fn repair_on_read_and_on_partial_write() -> Result<()> {
 
     // A partial write must not build its block from the damaged copy.
     damage_blocks(&scenario, &scenario.primary)?;
-    let create_write = |offset| Request { operation: Operation::Write, offset: offset - offset % BLOCK_SIZE + 2048, length: 512 };
+    let create_write =
+        |offset| Request { operation: Operation::Write, offset: offset - offset % BLOCK_SIZE + 2048, length: 512 };
     scenario.volume.execute_requests(DAMAGED_OFFSETS.map(create_write))?;
     scenario.wait_for_counter(&scenario.primary, "repairs", 2 * DAMAGED_OFFSETS.len() as u64)?;
     assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
@@ -67,7 +68,8 @@ fn repair_backup_by_paced_scrub() -> Result<()> {
     wait_until(TIMEOUT, || {
         let (poll_time, region_count) = (Instant::now(), scenario.get_counter(backup, "scrubbed_regions")?);
         pass_start = if region_count == 0 { Some(poll_time) } else { pass_start };
-        Ok(ensure!(region_count >= 40, "scrubbed_regions={region_count}"))
+        ensure!(region_count >= 40, "scrubbed_regions={region_count}");
+        Ok(())
     })?;
     // A slow machine only lengthens the pass. The load's trims and the first read are not paced.
     let pass_seconds = pass_start.expect("the first poll precedes the pass").elapsed().as_secs_f64();

@@ -28,9 +28,11 @@ fn check_cleanup(scenario: Scenario) -> Result<()> {
     for server in scenario.list_node_names("server")? {
         wait_until(TIMEOUT, || {
             let paths = scenario.list_files(&server, "replica.")?;
-            let mut replica_ids: Vec<_> = paths.iter().map(|path| path.file_name()?.to_str()?.split('.').nth(1)).collect();
+            let mut replica_ids: Vec<_> =
+                paths.iter().map(|path| path.file_name()?.to_str()?.split('.').nth(1)).collect();
             replica_ids.dedup();
-            Ok(ensure!(replica_ids.len() == 1, "server={server} has the files {paths:?}"))
+            ensure!(replica_ids.len() == 1, "server={server} has the files {paths:?}");
+            Ok(())
         })?;
     }
     let volume: CheckedVolume = scenario.create_volume(DELETED_VOLUME, DELETED_BYTES)?;
@@ -46,11 +48,22 @@ fn delete_volume_during_rebuild() -> Result<()> {
     scenario.kill_node(learner)?;
     scenario.wipe_node(learner)?;
     scenario.start_node(learner)?;
-    scenario.wait_for_status(DELETED_VOLUME, TIMEOUT, |status| status.rebuilds.iter().any(|rebuild| rebuild.transferred_bytes > 0))?;
+    scenario.wait_for_status(DELETED_VOLUME, TIMEOUT, |status| {
+        status.rebuilds.iter().any(|rebuild| rebuild.transferred_bytes > 0)
+    })?;
     delete_volume(&scenario)?;
 
     // The other volume needs the only slot for its next session.
-    scenario.run_tervol(&["rebuild", "limits", "--target-slots", "1", "--source-slots", "1", "--max-rate", "unlimited"])?;
+    scenario.run_tervol(&[
+        "rebuild",
+        "limits",
+        "--target-slots",
+        "1",
+        "--source-slots",
+        "1",
+        "--max-rate",
+        "unlimited",
+    ])?;
     scenario.restart_node(learner)?;
     check_cleanup(scenario)
 }

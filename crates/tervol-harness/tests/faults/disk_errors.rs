@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
-use tervol_harness::wait_until;
 
 use crate::scenario::*;
 
@@ -19,7 +18,7 @@ fn check_failing_disk(fault: DiskFault) -> Result<()> {
     let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
     scenario.limit_rebuild_rate(Some(4 * MIB))?;
     scenario.get_disk(victim).inject_fault(fault);
-    wait_until(TIMEOUT, || Ok(ensure!(scenario.find_running_pid(victim)?.is_none(), "{victim} has not exited")))?;
+    wait_for_condition("the server exits", || Ok(scenario.find_running_pid(victim)?.is_none()))?;
     assert!(scenario.read_log(victim)?.contains("Input/output error"));
     scenario.wait_for_failover(victim)?;
     scenario.wait_for_progress()?;

@@ -36,7 +36,8 @@ fn check_resumption(mut scenario: Scenario) -> Result<()> {
     let offset = scenario.volume.size_bytes + 1023 * MIB;
     wait_until(TIMEOUT, || {
         let servers = scenario.run_tervol(&["server", "list", "--json"])?.replace(' ', "");
-        Ok(ensure!(!servers.contains("\"is_disk_full\":true"), "a disk is full: {servers}"))
+        ensure!(!servers.contains("\"is_disk_full\":true"), "a disk is full: {servers}");
+        Ok(())
     })?;
     wait_until(TIMEOUT, || scenario.write_extent(offset, generate_data(0, 4096)))?;
     for sample in scenario.stop_load()?.iter_samples() {
@@ -109,7 +110,9 @@ fn rebuild_elsewhere_when_target_is_full() -> Result<()> {
     let scenario = start_scenario(5)?;
     let learner = fill_rebuild_target(&scenario)?;
     scenario.wait_for_replacement(&learner)?;
-    wait_until(TIMEOUT, || Ok(ensure!(scenario.list_files(&learner, "replica.")?.is_empty(), "files remain")))?;
+    wait_for_condition("the replica's files are removed", || {
+        Ok(scenario.list_files(&learner, "replica.")?.is_empty())
+    })?;
     scenario.finish()
 }
 

@@ -22,7 +22,8 @@ fn refuse_reads_and_writes_of_resumed_primary() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
     let (proxy, old_primary) = (scenario.get_proxy(), &scenario.primary);
     let name = old_primary.clone();
-    let request_rule = proxy.drop_messages(move |envelope| envelope.destination == name && find_operation(envelope).is_some());
+    let request_rule =
+        proxy.drop_messages(move |envelope| envelope.destination == name && find_operation(envelope).is_some());
     // The old primary learns neither of the new epoch, nor that the stream has a gap.
     let name = old_primary.clone();
     let news_rule = proxy.drop_messages(move |envelope| {

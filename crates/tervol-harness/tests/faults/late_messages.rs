@@ -18,10 +18,7 @@ struct OldSession {
 }
 
 /// Runs a session to its end, calls `interrupt`, and leaves a new session with almost the whole volume to copy.
-fn restart_finished_rebuild(
-    scenario: &Scenario,
-    interrupt: impl FnOnce(&str) -> Result<()>,
-) -> Result<OldSession> {
+fn restart_finished_rebuild(scenario: &Scenario, interrupt: impl FnOnce(&str) -> Result<()>) -> Result<OldSession> {
     let (proxy, learner) = (scenario.get_proxy(), scenario.spares[0].clone());
     let (destination, source) = (learner.clone(), learner.clone());
     let lane_rule = proxy.record_messages(move |envelope| {

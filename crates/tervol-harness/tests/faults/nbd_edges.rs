@@ -51,7 +51,9 @@ impl RawClient {
     }
 
     fn send_option(&mut self, option: u32, data: &[u8]) -> Result<()> {
-        Ok(self.0.write_all(&[b"IHAVEOPT", &option.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat())?)
+        Ok(self
+            .0
+            .write_all(&[b"IHAVEOPT", &option.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat())?)
     }
 
     /// Returns the type of the one reply.
@@ -86,7 +88,8 @@ impl RawClient {
 }
 
 fn encode_request(command: u32, offset: u64, length: u32) -> Vec<u8> {
-    [&0x2560_9513_u32.to_be_bytes()[..], &command.to_be_bytes(), &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()].concat()
+    [&0x2560_9513_u32.to_be_bytes()[..], &command.to_be_bytes(), &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()]
+        .concat()
 }
 
 fn start_scenario() -> Result<Scenario> {
@@ -128,7 +131,9 @@ fn answer_edge_cases_as_the_protocol_specifies() -> Result<()> {
     // A 32-bit offset would alias the first write to the checked part. The trim ends inside two of the extents.
     scenario.write_extent(4 * GIB + 513, generate_data(1, 10_000))?;
     let (trim_offset, trim_length) = (4 * GIB + MIB + 100, 3 * GIB);
-    for (offset, trimmed_range) in [(trim_offset - 5000, 5000..10_000), (6 * GIB, 0..10_000), (trim_offset + trim_length - 5000, 0..5000)] {
+    for (offset, trimmed_range) in
+        [(trim_offset - 5000, 5000..10_000), (6 * GIB, 0..10_000), (trim_offset + trim_length - 5000, 0..5000)]
+    {
         let mut data = generate_data(offset, 10_000);
         scenario.write_extent(offset, data.clone())?;
         data[trimmed_range].fill(0);

@@ -11,7 +11,11 @@ use crate::scenario::*;
 const LOOP_OBSERVATION_DURATION: Duration = Duration::from_secs(8);
 
 /// Keeps the partition that `partition` creates, and allows `max_election_count` elections while it lasts.
-fn check_partition(scenario: &Scenario, max_election_count: usize, partition: impl FnOnce(&str) -> Result<()>) -> Result<()> {
+fn check_partition(
+    scenario: &Scenario,
+    max_election_count: usize,
+    partition: impl FnOnce(&str) -> Result<()>,
+) -> Result<()> {
     let (primary, mark) = (scenario.get_primary()?, scenario.mark_events()?);
     partition(&primary)?;
     thread::sleep(LOOP_OBSERVATION_DURATION);
@@ -24,11 +28,20 @@ fn check_partition(scenario: &Scenario, max_election_count: usize, partition: im
 }
 
 /// Cuts the primary off from the nodes that `select_peers` returns: in both directions, then in each one.
-fn check_each_direction(max_election_count: usize, select_peers: fn(&Scenario, &str) -> Result<Vec<String>>) -> Result<()> {
+fn check_each_direction(
+    max_election_count: usize,
+    select_peers: fn(&Scenario, &str) -> Result<Vec<String>>,
+) -> Result<()> {
     let scenario = Scenario::start(FaultOptions::default())?;
-    check_partition(&scenario, max_election_count, |primary| scenario.partition_nodes(&[primary], &select_peers(&scenario, primary)?))?;
-    check_partition(&scenario, max_election_count, |primary| scenario.partition_one_way(&[primary], &select_peers(&scenario, primary)?))?;
-    check_partition(&scenario, max_election_count, |primary| scenario.partition_one_way(&select_peers(&scenario, primary)?, &[primary]))?;
+    check_partition(&scenario, max_election_count, |primary| {
+        scenario.partition_nodes(&[primary], &select_peers(&scenario, primary)?)
+    })?;
+    check_partition(&scenario, max_election_count, |primary| {
+        scenario.partition_one_way(&[primary], &select_peers(&scenario, primary)?)
+    })?;
+    check_partition(&scenario, max_election_count, |primary| {
+        scenario.partition_one_way(&select_peers(&scenario, primary)?, &[primary])
+    })?;
     scenario.finish()
 }
 

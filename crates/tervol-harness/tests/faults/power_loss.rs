@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use tervol_harness::LoadOptions;
 use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
 use tervol_harness::report::Outcome;
-use tervol_harness::{LoadOptions, wait_until};
 
 use crate::scenario::*;
 
@@ -89,7 +89,8 @@ fn lose_power_during_rebuild_and_backup_for_good() -> Result<()> {
 
 #[test]
 fn recover_torn_wal_data_index_and_manifest() -> Result<()> {
-    let cluster = FaultOptions { server_count: 3, wal_bytes: 8 * MIB, has_faulty_disks: true, ..FaultOptions::default() };
+    let cluster =
+        FaultOptions { server_count: 3, wal_bytes: 8 * MIB, has_faulty_disks: true, ..FaultOptions::default() };
     let load = LoadOptions { requests_per_second: Some(800.0), ..Setup::default().load };
     let scenario = Scenario::start(Setup { cluster, load, ..Setup::default() })?;
     let servers = scenario.list_node_names("server")?;
@@ -102,7 +103,7 @@ fn recover_torn_wal_data_index_and_manifest() -> Result<()> {
             let seed = seeds.next().expect("48 power losses tear every kind of file twice");
             let disk = scenario.get_disk(&servers[seed as usize % servers.len()]);
             disk.inject_fault(DiskFault::HangAtWrite { pattern });
-            wait_until(TIMEOUT, || Ok(ensure!(disk.get_fault() == Some(DiskFault::Hang), "no write to {pattern}")))?;
+            wait_for_condition("the file is written", || Ok(disk.get_fault() == Some(DiskFault::Hang)))?;
             let lost_pages = scenario.cut_power(&servers, seed)?;
             loss_count += u32::from(lost_pages.iter().any(|(name, count)| name.contains(pattern) && *count > 0));
             lost_pages.into_iter().for_each(|(name, count)| *page_counts.entry(name).or_default() += count);

@@ -62,7 +62,7 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
         let victim = if interruption == Interruption::PrimaryCrash { &primary } else { learner };
         let pid = scenario.find_running_pid(victim)?.filter(|_| interruption != Interruption::LinkCut);
         trace.lock().unwrap().trigger = Some((RESUMED_VOLUME_BYTES / BLOCK_SIZE * percentage / 100, pid));
-        wait_until(TIMEOUT, || Ok(ensure!(trace.lock().unwrap().is_interrupted, "percentage={percentage} not reached")))?;
+        wait_for_condition("the base lane reaches the trigger", || Ok(trace.lock().unwrap().is_interrupted))?;
         duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
         match interruption {
             Interruption::PrimaryCrash => {

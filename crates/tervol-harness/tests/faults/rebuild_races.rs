@@ -96,7 +96,8 @@ fn deliver_base_chunks_after_their_blocks_changed() -> Result<()> {
     for operation in CHANGES {
         let rule = proxy.drop_messages(|envelope| find_base_chunk(envelope).is_some());
         let first_envelope = rule.wait_for_match(TIMEOUT)?;
-        let offset = find_base_chunk(&first_envelope).expect("the rule selects chunks").runs[0].first_block * BLOCK_SIZE;
+        let offset =
+            find_base_chunk(&first_envelope).expect("the rule selects chunks").runs[0].first_block * BLOCK_SIZE;
         scenario.volume.execute_requests([Request { operation, offset, length: 256 << 10 }])?;
         // The log lane delivers the change, and the learner applies it, before the older chunks arrive.
         scenario.wait_for_progress()?;

@@ -57,7 +57,8 @@ pub struct Setup {
 
 impl Default for Setup {
     fn default() -> Self {
-        let load = LoadOptions { requests_per_second: Some(400.0), drain_timeout: TIMEOUT, ..LoadOptions::create_mixed() };
+        let load =
+            LoadOptions { requests_per_second: Some(400.0), drain_timeout: TIMEOUT, ..LoadOptions::create_mixed() };
         Self { cluster: FaultOptions::default(), checked_bytes: 32 * MIB, extra_bytes: 0, loaded_bytes: None, load }
     }
 }
@@ -96,7 +97,13 @@ impl Scenario {
     pub fn start(setup: impl Into<Setup>) -> Result<Self> {
         let (setup, permit) = (setup.into(), ClusterPermit::acquire());
         let cluster = FaultCluster::start(&setup.cluster)?;
-        cluster.run_tervol(&["volume", "create", VOLUME, "--size", &(setup.checked_bytes + setup.extra_bytes).to_string()])?;
+        cluster.run_tervol(&[
+            "volume",
+            "create",
+            VOLUME,
+            "--size",
+            &(setup.checked_bytes + setup.extra_bytes).to_string(),
+        ])?;
         let uri = cluster.run_tervol(&["volume", "uri", VOLUME, "--gateway", GATEWAY])?;
         let volume = CheckedVolume::new(VOLUME, uri.trim(), setup.checked_bytes);
         volume.fill()?;
@@ -150,7 +157,10 @@ impl Scenario {
         let counts = self.get_load().get_success_counts();
         self.check_invariant(OBSERVATION_DURATION, &mut check)?;
         let later_counts = self.get_load().get_success_counts();
-        ensure!(later_counts == counts, "success counts went from {counts:?} to {later_counts:?}, expected I/O to wait");
+        ensure!(
+            later_counts == counts,
+            "success counts went from {counts:?} to {later_counts:?}, expected I/O to wait"
+        );
         Ok(())
     }
 
@@ -290,4 +300,8 @@ pub fn generate_data(seed: u64, length: u64) -> Vec<u8> {
     let mut data = vec![0; length as usize];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut data);
     data
+}
+
+pub fn wait_for_condition(description: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    wait_until(TIMEOUT, || condition()?.then_some(()).with_context(|| format!("expected that {description}")))
 }

@@ -40,7 +40,8 @@ fn rebuild_sparse_volume_of_16_tib() -> Result<()> {
 fn rebuild_mostly_trimmed_volume() -> Result<()> {
     const KEPT_BYTES: u64 = 16 << 10;
     let size_bytes = 256 * MIB;
-    let scenario = Scenario::start(Setup { checked_bytes: size_bytes, loaded_bytes: Some(LOADED_BYTES), ..Setup::default() })?;
+    let scenario =
+        Scenario::start(Setup { checked_bytes: size_bytes, loaded_bytes: Some(LOADED_BYTES), ..Setup::default() })?;
     // Every region keeps a little data.
     let trim_region = |offset| split_range(Operation::Trim, offset + KEPT_BYTES..offset + MIB);
     scenario.volume.execute_requests((LOADED_BYTES..size_bytes).step_by(MIB as usize).flat_map(trim_region))?;
