@@ -33,3 +33,16 @@ plain blocking TCP ping-pong of the same sizes.
 The 100 µs round trip is not transport work. With both threads pinned to one core (one run), plain TCP takes 18 µs and
 the transport 27 µs: the rest is the wake-up of an idle virtual CPU. `strace -c` shows the minimum of three system calls
 per message: `epoll_wait`, `recvfrom` and `sendto`. Only polling can remove the wake-ups.
+
+## A fixed bulk budget starves the log lane
+The first version gave bulk lanes 64 KiB per batch whenever foreground messages were waiting. A log lane must carry as
+much as the guest writes, so under a saturating guest it could never catch up. The budget now follows the foreground
+bytes of the batch, between 64 and 512 KiB. The benchmark's last phase, alternating, on a heavily loaded machine:
+
+| Budget | Foreground / log lane, MB/s | | |
+|---|---|---|---|
+| Fixed | 977 / 529 | 225 / 146 | 1,034 / 472 |
+| Proportional | 535 / 718 | 326 / 331 | 540 / 643 |
+
+A saturated thread now gives up to half of its time to bulk lanes; rebuild pacing decides whether they use it. The
+budget at depth 1 is unchanged.

@@ -12,11 +12,12 @@ const PHASE_DURATION: Duration = Duration::from_secs(2);
 /// A lane, the payload bytes of each message, and the number of messages in flight.
 type Stream = (Lane, usize, usize);
 
-const PHASES: [&[Stream]; 4] = [
+const PHASES: [&[Stream]; 5] = [
     &[(Lane::Foreground, 4 << 10, 1)],
     &[(Lane::Foreground, 4 << 10, 128)],
     &[(Lane::Base, 1 << 20, 8)],
     &[(Lane::Foreground, 4 << 10, 1), (Lane::Base, 1 << 20, 8)],
+    &[(Lane::Foreground, 4 << 10, 1024), (Lane::Log, 1 << 20, 8)],
 ];
 
 fn build_message(stream_index: usize, payload: Payload) -> Message {

@@ -26,7 +26,7 @@ use crate::{Credentials, Role};
 
 /// Limit per foreground connection, direction and batch.
 const FOREGROUND_BATCH_BYTES: usize = 512 << 10;
-/// Limit for all bulk connections together, per direction and batch.
+/// Budget of all bulk connections together, per direction and batch.
 const BULK_BATCH_BYTES: usize = 256 << 10;
 /// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
 const CONTENDED_BULK_BATCH_BYTES: usize = 64 << 10;
@@ -97,6 +97,8 @@ pub struct Network {
     _listener_task: JoinSet<()>,
     leader_check: Interval,
     must_yield: bool,
+    /// Transferred since the bulk lanes were last served.
+    foreground_bytes: usize,
     read_buffer: Vec<u8>,
     received_frames: Vec<Frame>,
     woken_links: Vec<usize>,
@@ -148,6 +150,7 @@ impl Network {
             _listener_task: listener_task,
             leader_check,
             must_yield: false,
+            foreground_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_frames: Vec::new(),
             woken_links: Vec::new(),
@@ -201,7 +204,7 @@ impl Network {
     pub fn flush(&mut self) {
         for _ in 0..self.foreground.writers.len() {
             let index = self.foreground.writers.pop_front().expect("the loop is bounded by the length");
-            self.write_link(index, FOREGROUND_BATCH_BYTES);
+            self.foreground_bytes += self.write_link(index, FOREGROUND_BATCH_BYTES);
         }
     }
 
@@ -235,10 +238,13 @@ impl Network {
         self.flush();
         for _ in 0..self.foreground.readers.len() {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
-            self.read_link(index, FOREGROUND_BATCH_BYTES, events);
+            self.foreground_bytes += self.read_link(index, FOREGROUND_BATCH_BYTES, events);
         }
         let is_contended = events.len() > initial_event_count;
-        self.serve_bulk_links(if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES }, events);
+        let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };
+        // A log lane carries as much as the guest writes, so its budget grows with the foreground batch.
+        let bulk_bytes = std::mem::take(&mut self.foreground_bytes).clamp(min_bulk_bytes, FOREGROUND_BATCH_BYTES);
+        self.serve_bulk_links(bulk_bytes, events);
 
         let has_backlog =
             [&self.foreground, &self.bulk].iter().any(|links| !links.readers.is_empty() || !links.writers.is_empty());
@@ -330,7 +336,7 @@ impl Network {
             let Some(&index) = self.link_indexes.get(&(peer, lane)) else { continue };
             let link = &mut self.links[index];
             if link.get_connection().is_some_and(|old| old.peer_incarnation != established.hello.incarnation) {
-                link.close(&"another process has taken the peer's identity");
+                link.close(&"superseded by a restarted peer or a new controller leader");
             }
             // The disconnect must precede the messages of the new connection.
             if link.take_disconnect() {

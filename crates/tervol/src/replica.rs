@@ -35,7 +35,7 @@ impl ReplicaCommand {
             eprintln!("warning: this replica was rolled back or damaged, so it may lack acknowledged writes");
         }
         print_line(format_args!(
-            "Exported {} of data in a {} image at epoch {}, LSN {}",
+            "Exported {} of data, {} in total, at epoch {}, LSN {}",
             format_bytes(summary.data_bytes),
             format_bytes(summary.size_bytes),
             summary.position.epoch,
