@@ -1,15 +1,15 @@
 //! Measures one store on a real disk: `store_benchmark PARENT_DIRECTORY [SECONDS_PER_WORKLOAD] [NAME_FILTER]`.
 //!
-//! The loop busy-polls, so that open-loop arrivals are exact. Latency is from the intended start to durability.
+//! Latency is from the intended start of a write to its durability.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Waker};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -66,7 +66,16 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut rng, mut data) = (SmallRng::seed_from_u64(1), vec![0; REGION_BYTES as usize]);
     rng.fill_bytes(&mut data);
     let region_payload = Payload::new(data.into());
-    let (mut run, mut context, mut lsn) = (pin!(store.run()), Context::from_waker(Waker::noop()), Lsn(0));
+    let (mut run, mut lsn) = (pin!(store.run()), Lsn(0));
+    // The timers of tokio have a resolution of 1 ms, which is too coarse for open-loop arrivals.
+    let timer = Arc::new(tokio::sync::Notify::new());
+    let timer_sender = timer.clone();
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(Duration::from_micros(50));
+            timer_sender.notify_one();
+        }
+    });
 
     for workload in WORKLOADS.iter().filter(|workload| workload.name.contains(&name_filter)) {
         let payload = Payload::new(region_payload.data.slice(..workload.block_count as usize * BLOCK_SIZE));
@@ -76,7 +85,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         while start_time.elapsed() < duration || !writes.is_empty() || !copies.is_empty() {
             let now = Instant::now();
             let is_running = now - start_time < duration;
-            let mut event_count = disk.deliver_completions(&queue);
+            disk.deliver_completions(&queue);
             loop {
                 let intended_time = match workload.arrivals {
                     Arrivals::Depth(depth) => (writes.len() < depth).then_some(now),
@@ -90,7 +99,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let record = Arc::new(Record { position: Position { epoch: Epoch(1), lsn }, body });
                 writes.push_back((store.append(GUEST, record), lsn, intended_time));
                 write_count += 1;
-                event_count += 1;
             }
             while workload.has_rebuild && is_running && copies.len() < REBUILD_DEPTH {
                 copy_count += 1;
@@ -98,17 +106,22 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 copies.push(copy_region(store.clone(), region, Lsn(copy_count), region_payload.clone()));
             }
             store.advance(Timestamp(now - origin));
-            if let std::task::Poll::Ready(error) = run.poll_unpin(&mut context) {
+            if let Poll::Ready(error) = futures::poll!(&mut run) {
                 return Err(error.into());
             }
-            let _ = copies.poll_next_unpin(&mut context);
+            let _ = futures::poll!(copies.next());
             disk.submit_requests(&queue);
+            let old_count = writes.len();
             while let Some((_, lsn, time)) = writes.pop_front_if(|(ticket, ..)| *ticket <= store.get_durable_ticket()) {
                 latencies.record(time.elapsed().as_micros() as u64)?;
                 store.apply_through(GUEST, lsn);
             }
-            if event_count > 0 {
-                step_times.record(now.elapsed().as_micros() as u64)?;
+            step_times.record(now.elapsed().as_micros() as u64)?;
+            if writes.len() == old_count {
+                tokio::select! {
+                    () = disk.wait_for_completions(&queue) => {}
+                    () = timer.notified() => {}
+                }
             }
         }
         let seconds = start_time.elapsed().as_secs_f64();

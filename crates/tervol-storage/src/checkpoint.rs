@@ -20,13 +20,13 @@ const CONCURRENT_REGION_COUNT: usize = 48;
 /// Merged versions bypass the WAL, so only this limit bounds their deltas until the next checkpoint.
 const MAX_UNLOGGED_DELTA_COUNT: usize = 1 << 18;
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
-/// A round that makes no progress admits its whole allowance over this time.
-const ROUND_ADMISSION_TIME: Duration = Duration::from_secs(8);
+/// A round that makes no progress admits half of its allowance within this time.
+const ROUND_ADMISSION_TIME: Duration = Duration::from_secs(4);
 
 /// The checkpoints of all replicas that pin the WAL.
 ///
 /// A round frees its space all at once, at its end. To spare writers a stall until then, the WAL admits them in
-/// proportion to the round's progress, half of the ring per round.
+/// proportion to the round's progress, about half of the ring per round. The first half of the ring is never paced.
 pub(crate) struct CheckpointRound {
     start_head: u64,
     start_time: Timestamp,
@@ -36,11 +36,15 @@ pub(crate) struct CheckpointRound {
 
 impl CheckpointRound {
     pub fn get_head_limit(&self, wal: &Wal, now: Timestamp) -> u64 {
-        let write_progress = (self.written_block_count + 1) as f64 / (self.block_count + 1) as f64;
-        let progress = write_progress.max((now - self.start_time).div_duration_f64(ROUND_ADMISSION_TIME));
+        let write_progress = (self.written_block_count as f64 / self.block_count.max(1) as f64).min(1.0);
+        // Time alone also admits writers, so that they keep moving during the final flush.
+        let decay = 1.0 / (1.0 + (now - self.start_time).div_duration_f64(ROUND_ADMISSION_TIME));
+        let progress = 1.0 - (1.0 - 0.9 * write_progress) * decay;
         let unit_bytes = wal.capacity_bytes / 16;
-        let paced_limit = self.start_head + unit_bytes + (progress * (7 * unit_bytes) as f64) as u64;
-        paced_limit.max(wal.tail + 9 * unit_bytes)
+        let end_limit =
+            (self.start_head + 8 * unit_bytes).clamp(wal.tail + 12 * unit_bytes, wal.tail + wal.capacity_bytes);
+        let start_limit = (self.start_head + unit_bytes / 2).clamp(wal.tail + 8 * unit_bytes, end_limit);
+        start_limit + (progress * (end_limit - start_limit) as f64) as u64
     }
 }
 

@@ -20,7 +20,7 @@ fn start_digests(driver: &Driver, watermark: Lsn) -> impl Future<Output = [Diges
 fn compute_reference_digests(records: &[Arc<Record>], watermark: Lsn) -> [Digest; 2] {
     let mut driver = Driver::new(0);
     create_complete_replica(&driver.store, REPLICA);
-    let ticket = records.iter().map(|record| driver.store.append(REPLICA, record.clone())).last();
+    let ticket = records.iter().map(|record| driver.store.append(REPLICA, record.clone())).max();
     driver.wait_for_ticket(ticket.unwrap_or_default());
     driver.store.apply_through(REPLICA, Lsn(records.len() as u64));
     driver.resolve_future(start_digests(&driver, watermark))
