@@ -50,6 +50,8 @@ pub fn check_failover(options: &FailoverOptions) -> Result<Figures> {
     let summary = writes.stop()?;
     ensure!(status.is_in_sync_on(&spare), "spare={spare} is not in sync in {status:?}");
 
+    // Frees disk space for the reference file.
+    cluster.wipe_node(&victim)?;
     if options.spare_link_rate.is_some() {
         cluster.unthrottle_node(&spare)?;
     }

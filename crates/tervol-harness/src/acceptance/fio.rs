@@ -60,7 +60,8 @@ impl Fio {
 
     fn create_random_write_command(&self, target: Target<'_>, write_count: u64) -> Command {
         let mut command = self.create_command(target, 1);
-        command.args(["--rw=randwrite", "--norandommap", "--serialize_overlap=1", "--do_verify=0"]);
+        // The gateway orders overlapping writes. fio's serialize_overlap would draw new data for each delayed write.
+        command.args(["--rw=randwrite", "--norandommap", "--do_verify=0"]);
         command.arg(format!("--io_size={}", write_count * BLOCK_SIZE));
         command
     }
