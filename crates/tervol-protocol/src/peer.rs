@@ -104,16 +104,8 @@ pub struct Acknowledgment {
 /// Repair copies only committed, stamped blocks under the merge rule, so it needs no session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
-    /// A complete replica answers once it has applied `minimum_lsn`. `blocks` lies within one region.
-    Request {
-        volume_id: VolumeId,
-        blocks: Range<u64>,
-        minimum_lsn: Lsn,
-    },
-    Reply {
-        volume_id: VolumeId,
-        blocks: Range<u64>,
-        minimum_lsn: Lsn,
-        versions: BlockVersions,
-    },
+    /// `blocks` lies within one region.
+    Request { volume_id: VolumeId, blocks: Range<u64> },
+    /// `current_lsn` is the LSN as of which `versions` are the newest. A learner or a suspect replica knows none.
+    Reply { volume_id: VolumeId, blocks: Range<u64>, current_lsn: Option<Lsn>, versions: BlockVersions },
 }

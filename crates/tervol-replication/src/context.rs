@@ -46,9 +46,14 @@ pub enum LogWrite {
 pub enum Job {
     ReadBlocks(Range<u64>),
     ReadAllocation(Range<u64>),
-    ReadVersions { blocks: Range<u64>, stamps: RangeInclusive<Lsn> },
+    ReadVersions {
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+    },
     ComputeDigest(DigestScope),
     MergeVersions(BlockVersions),
+    /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable.
+    RestoreVersions(BlockVersions),
     Checkpoint,
 }
 
@@ -72,7 +77,7 @@ pub enum JobTag {
     PrimaryDigest { epoch: Epoch, lsn: Lsn },
     FollowerDigest { session: Session, lsn: Lsn },
     LearnerCheckpoint { session: Session, is_complete: bool },
-    RepairRead { requester: ServerId, blocks: Range<u64>, minimum_lsn: Lsn },
+    RepairRead { requester: ServerId, blocks: Range<u64>, current_lsn: Option<Lsn> },
     RepairWrite,
 }
 

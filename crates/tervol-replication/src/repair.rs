@@ -1,5 +1,6 @@
 //! Replaces blocks that fail their checksums with a peer's copies.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tervol_protocol::{Lane, Lsn, Message, NodeId, RepairMessage, ServerId, Timestamp};
@@ -8,25 +9,39 @@ use crate::rebuild::versions;
 use crate::replica::LocalState;
 use crate::{Context, Job, JobOutput, JobTag};
 
-/// Further damage is dropped; the next read or scrub finds it again.
+/// Beyond this the oldest repair is dropped; the next read or scrub finds it again.
 const MAX_PENDING_REPAIRS: usize = 32;
 
 struct Repair {
     blocks: Range<u64>,
     /// The applied LSN when the damage was found. A peer behind it may hold an older version than the lost one.
     minimum_lsn: Lsn,
+    /// Blocks that the log has changed since. No reply may touch them: if their stamps are lost too, the merge rule
+    /// cannot protect them.
+    overwritten_blocks: BTreeSet<u64>,
     request_time: Option<Timestamp>,
 }
 
 #[derive(Default)]
 pub(crate) struct Repairer {
-    repairs: Vec<Repair>,
+    repairs: VecDeque<Repair>,
 }
 
 impl Repairer {
     pub fn start_repair(&mut self, local: &LocalState, blocks: Range<u64>) {
-        if self.repairs.len() < MAX_PENDING_REPAIRS && self.repairs.iter().all(|repair| repair.blocks != blocks) {
-            self.repairs.push(Repair { blocks, minimum_lsn: local.log.get_applied_lsn(), request_time: None });
+        if self.repairs.iter().all(|repair| repair.blocks != blocks) {
+            self.repairs.drain(..(self.repairs.len() + 1).saturating_sub(MAX_PENDING_REPAIRS));
+            let (minimum_lsn, overwritten_blocks) = (local.log.get_applied_lsn(), BTreeSet::new());
+            self.repairs.push_back(Repair { blocks, minimum_lsn, overwritten_blocks, request_time: None });
+        }
+    }
+
+    /// Must see every record before it is applied.
+    pub fn track_overwrites(&mut self, local: &LocalState) {
+        for Repair { blocks, overwritten_blocks, .. } in &mut self.repairs {
+            for record in local.log.iter_unapplied().filter(|record| record.overlaps_blocks(blocks)) {
+                overwritten_blocks.extend(blocks.clone().filter(|&block| record.overlaps_blocks(&(block..block + 1))));
+            }
         }
     }
 
@@ -41,8 +56,8 @@ impl Repairer {
             }
             repair.request_time = Some(now);
             for peer in local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id) {
-                let (volume_id, minimum_lsn) = (local.header.volume_id, repair.minimum_lsn);
-                let request = RepairMessage::Request { volume_id, blocks: repair.blocks.clone(), minimum_lsn };
+                let request =
+                    RepairMessage::Request { volume_id: local.header.volume_id, blocks: repair.blocks.clone() };
                 context.io.send_message(NodeId::Server(peer.server_id), Lane::Foreground, Message::Repair(request));
             }
         }
@@ -54,26 +69,31 @@ impl Repairer {
         context: &mut Context,
         source: ServerId,
         message: RepairMessage,
+        is_readable: bool,
     ) {
         if !local.config.iter_locations().any(|peer| peer.server_id == source) {
             return;
         }
         let applied_lsn = local.log.get_applied_lsn();
         match message {
-            RepairMessage::Request { blocks, minimum_lsn, .. } if applied_lsn >= minimum_lsn => {
-                let job = Job::ReadVersions { blocks: blocks.clone(), stamps: Lsn(0)..=applied_lsn };
-                context.io.start_job(JobTag::RepairRead { requester: source, blocks, minimum_lsn }, job);
+            // Even a learner answers: after the set has shrunk to one member, no one else has an intact copy.
+            RepairMessage::Request { blocks, .. } => {
+                let job = Job::ReadVersions { blocks: blocks.clone(), stamps: Lsn(0)..=Lsn(u64::MAX) };
+                let current_lsn = is_readable.then_some(applied_lsn);
+                context.io.start_job(JobTag::RepairRead { requester: source, blocks, current_lsn }, job);
             }
-            RepairMessage::Request { .. } => {}
-            RepairMessage::Reply { blocks, minimum_lsn, versions, .. } => {
-                let is_answered = |repair: &Repair| repair.blocks == blocks && repair.minimum_lsn == minimum_lsn;
-                if let Some(index) = self.repairs.iter().position(is_answered)
-                    && versions::is_valid(&versions)
-                {
-                    self.repairs.swap_remove(index);
-                    // A later version arrives through the log; merging it now would put the disk ahead of it.
-                    let versions = versions::retain_stamps_through(&versions, applied_lsn);
+            RepairMessage::Reply { blocks, current_lsn, versions, .. } => {
+                let index = self.repairs.iter().position(|repair| repair.blocks == blocks);
+                let Some(index) = index.filter(|_| is_readable && versions::is_valid(&versions)) else { return };
+                let repair = &self.repairs[index];
+                // A later version arrives through the log; merging it now would put the disk ahead of it.
+                let is_usable = |block, stamp| stamp <= applied_lsn && !repair.overwritten_blocks.contains(&block);
+                let versions = versions::filter_blocks(&versions, is_usable);
+                if current_lsn >= Some(repair.minimum_lsn) {
+                    self.repairs.remove(index);
                     context.io.start_job(JobTag::RepairWrite, Job::MergeVersions(versions));
+                } else {
+                    context.io.start_job(JobTag::RepairWrite, Job::RestoreVersions(versions));
                 }
             }
         }
@@ -81,8 +101,8 @@ impl Repairer {
 
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, output) {
-            (JobTag::RepairRead { requester, blocks, minimum_lsn }, JobOutput::Versions(versions)) => {
-                let reply = RepairMessage::Reply { volume_id: local.header.volume_id, blocks, minimum_lsn, versions };
+            (JobTag::RepairRead { requester, blocks, current_lsn }, JobOutput::Versions(versions)) => {
+                let reply = RepairMessage::Reply { volume_id: local.header.volume_id, blocks, current_lsn, versions };
                 context.io.send_message(NodeId::Server(requester), Lane::Foreground, Message::Repair(reply));
             }
             (JobTag::RepairWrite, JobOutput::Done) => context.server.counters.repairs += 1,

@@ -225,9 +225,8 @@ impl Replica {
     }
 
     pub fn handle_repair_message(&mut self, context: &mut Context, source: ServerId, message: RepairMessage) {
-        if self.is_readable() {
-            self.repairer.handle_message(&self.local, context, source, message);
-        }
+        let is_readable = self.is_readable();
+        self.repairer.handle_message(&self.local, context, source, message, is_readable);
     }
 
     pub fn handle_handover_request(&mut self, context: &mut Context, epoch: Epoch, target: ReplicaId) {
@@ -280,6 +279,7 @@ impl Replica {
     /// Performs the work that inputs and time have made due. Returns true if work waits for a shared resource or
     /// a short timer, in which case the owner calls again within about a millisecond.
     pub fn advance(&mut self, context: &mut Context) -> bool {
+        self.repairer.track_overwrites(&self.local);
         let is_waiting = match &mut self.role {
             Role::Primary(primary) => primary.advance(&mut self.local, context),
             Role::Follower(follower) => {

@@ -107,6 +107,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
             }
+            Job::RestoreVersions(versions) => {
+                self.spawn_job(tag, store.restore_versions(id, versions), |()| JobOutput::Done)
+            }
             Job::Checkpoint => {
                 self.spawn_job(tag, futures::FutureExt::map(store.checkpoint(id), Ok), |()| JobOutput::Done)
             }

@@ -94,6 +94,8 @@ impl LoadedStore {
                     engine.open_files.borrow_mut().remove(&file);
                     disk.execute(DiskOperation::Remove { file }).await?;
                 }
+                // A repair that only the cache holds would pass the scrub, and be undone by the next power loss.
+                Some(_) => drop(disk.execute(DiskOperation::Flush { file }).await?),
                 _ => {}
             }
         }

@@ -300,8 +300,26 @@ impl Store {
         id: ReplicaId,
         versions: BlockVersions,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.start_merge(id, versions, true)
+    }
+
+    /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged.
+    pub fn restore_versions(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.start_merge(id, versions, false)
+    }
+
+    fn start_merge(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+        replaces_lost: bool,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let replica = self.engine.find_replica(id).ok_or(ReadError::Deleted);
-        let receiver = replica.and_then(|replica| self.engine.start_merge(replica, versions));
+        let receiver = replica.and_then(|replica| self.engine.start_merge(replica, versions, replaces_lost));
         async move { receiver?.await.map_err(|_| ReadError::Deleted) }
     }
 

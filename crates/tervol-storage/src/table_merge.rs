@@ -13,7 +13,7 @@ use crate::engine::Engine;
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, Region, get_blocks};
 use crate::replica::{Reader, Replica};
 use crate::scheduler::IoClass;
-use crate::table::{TableCodec, TablePage};
+use crate::table::{BlockEntry, TableCodec, TablePage};
 use crate::view::{CachePolicy, View};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,7 +56,12 @@ impl Engine {
         let old_pages = view.load_pages(regions, IoClass::Bulk, CachePolicy::Peek).await;
         let mut new_pages: Vec<(Region, Arc<TablePage>)> = Vec::new();
         for (&region, old_page) in regions.iter().zip(old_pages) {
-            new_pages.push((region, view.resolve_page(region, old_page.as_deref()).into()));
+            let new_page = view.resolve_page(region, old_page.as_deref());
+            // Writing lost entries would make a transient read error permanent. The deltas wait for the repair.
+            if new_page.contains(&BlockEntry::LOST) {
+                continue;
+            }
+            new_pages.push((region, new_page.into()));
             replica.state.borrow_mut().pinned_pages.extend(old_page.map(|page| (region, page)));
         }
         drop(view);

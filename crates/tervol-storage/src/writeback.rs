@@ -69,6 +69,7 @@ impl Engine {
         self: &Rc<Self>,
         replica: Rc<Replica>,
         versions: BlockVersions,
+        replaces_lost: bool,
     ) -> Result<oneshot::Receiver<()>, ReadError> {
         validate_versions(&versions)?;
         let (sender, receiver) = oneshot::channel();
@@ -76,7 +77,7 @@ impl Engine {
         replica.state.borrow_mut().pending_merges.insert(sequence);
         let engine = self.clone();
         self.spawn_replica_task(&replica.clone(), async move {
-            engine.merge_versions(&replica, &versions).await;
+            engine.merge_versions(&replica, &versions, replaces_lost).await;
             replica.update_state(|state| state.pending_merges.remove(&sequence));
             if !replica.is_deleted() {
                 let _ = sender.send(());
@@ -85,7 +86,7 @@ impl Engine {
         Ok(receiver)
     }
 
-    async fn merge_versions(self: &Rc<Self>, replica: &Rc<Replica>, versions: &BlockVersions) {
+    async fn merge_versions(self: &Rc<Self>, replica: &Rc<Replica>, versions: &BlockVersions, replaces_lost: bool) {
         let payload = &versions.payload;
         let mut blocks = (0..payload.checksums.len()).map(|index| (payload.checksums[index], payload.get_block(index)));
         let pieces = versions.runs.iter().flat_map(|run| {
@@ -96,7 +97,10 @@ impl Engine {
             let region = pieces[0].0;
             // The view keeps versions that are applied meanwhile in the deltas, where `insert_version` sees them.
             let view = View::capture(self, replica, get_blocks(region), false);
-            let stored_entries = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            let mut stored_entries = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            for entry in stored_entries.iter_mut().filter(|entry| entry.kind == BlockKind::Lost && !replaces_lost) {
+                entry.stamp.0 = u64::MAX;
+            }
             for (_, range, run) in pieces {
                 self.merge_run(replica, range.clone(), run, &stored_entries[..], &mut blocks);
             }

@@ -40,16 +40,20 @@ pub(crate) fn split_front(versions: &mut BlockVersions, max_data_blocks: usize) 
     BlockVersions { runs, payload: Payload { data, checksums } }
 }
 
-pub(crate) fn retain_stamps_through(versions: &BlockVersions, lsn: Lsn) -> BlockVersions {
-    let (mut runs, mut data, mut checksums, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
+/// Returns the versions for whose block and stamp `predicate` holds, as runs of one block.
+pub(crate) fn filter_blocks(versions: &BlockVersions, predicate: impl Fn(u64, Lsn) -> bool) -> BlockVersions {
+    let (mut runs, mut data, mut checksums, mut index) = (Vec::new(), Vec::new(), Vec::new(), 0);
     for run in &versions.runs {
-        let end = start + count_data_blocks(run);
-        if run.stamp <= lsn {
-            runs.push(*run);
-            data.extend_from_slice(&versions.payload.data[start * BLOCK_SIZE..end * BLOCK_SIZE]);
-            checksums.extend_from_slice(&versions.payload.checksums[start..end]);
+        for block in (run.first_block..u64::MAX).take(run.block_count as usize) {
+            if predicate(block, run.stamp) {
+                runs.push(VersionRun { first_block: block, block_count: 1, ..*run });
+                if run.has_data {
+                    data.extend_from_slice(&versions.payload.get_block(index));
+                    checksums.push(versions.payload.checksums[index]);
+                }
+            }
+            index += usize::from(run.has_data);
         }
-        start = end;
     }
     BlockVersions { runs, payload: Payload { data: data.into(), checksums } }
 }
