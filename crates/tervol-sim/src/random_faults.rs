@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand::rngs::SmallRng;
+use tervol_controller::AdminRequest;
+use tervol_controller::api::CreateVolumeRequest;
 use tervol_storage::{DiskOperation, FileName};
 
+use crate::cluster::get_volume_name;
 use crate::config::choose;
 use crate::scheduler::{Scheduler, sample_duration};
 use crate::{
@@ -43,10 +46,13 @@ enum Fault {
     Verification,
     Takeover,
     Reattachment,
+    ForcedDetach,
+    VolumeCreation,
+    LastingFault,
 }
 
 /// Each fault with its weight when it is enabled.
-const FAULTS: [(Fault, u32); 25] = [
+const FAULTS: [(Fault, u32); 28] = [
     (Fault::Crash, 12),
     (Fault::PowerLoss, 12),
     (Fault::ClusterPowerLoss, 2),
@@ -72,6 +78,9 @@ const FAULTS: [(Fault, u32); 25] = [
     (Fault::Verification, 4),
     (Fault::Takeover, 4),
     (Fault::Reattachment, 2),
+    (Fault::ForcedDetach, 1),
+    (Fault::VolumeCreation, 3),
+    (Fault::LastingFault, 2),
 ];
 
 /// The steps at which faults are aimed, and whose messages are delayed.
@@ -123,6 +132,7 @@ enum Action {
     ResumeDisk(usize),
     FreeSpace(usize),
     StopStaleLeader,
+    DeleteVolume(String),
 }
 
 pub(crate) struct FaultInjector<'a> {
@@ -273,6 +283,9 @@ impl<'a> FaultInjector<'a> {
             Action::ReleaseMessages(rule) => self.simulation.release_messages(rule),
             Action::ResumeDisk(server) => self.simulation.resume_disk(server),
             Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
+            Action::DeleteVolume(name) => {
+                drop(self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }))
+            }
             Action::StopStaleLeader => self.simulation.stop_stale_leader(),
         }
         Ok(())
@@ -340,17 +353,15 @@ impl<'a> FaultInjector<'a> {
                     self.schedule_action(duration, Action::FreeSpace(server));
                 }
             }
-            Fault::WriteError => {
-                self.simulation.fail_next_write(server);
-                self.schedule_action(duration, Action::Start(Address::Server(server)));
-            }
+            Fault::WriteError => self.simulation.fail_next_write(server),
             Fault::ReadError | Fault::BitFlip | Fault::Wipe | Fault::Rollback | Fault::Destruction => {
                 if !self.damage_disk(fault, server, duration) {
                     return Ok(());
                 }
             }
             Fault::ShortRollback if self.damaged_server.is_none() => self.roll_back_undetectably(server)?,
-            Fault::ShortRollback => return Ok(()),
+            Fault::LastingFault if self.damaged_server.is_none() => self.check_progress_under_fault(target, &others)?,
+            Fault::ShortRollback | Fault::LastingFault => return Ok(()),
             Fault::Handover => {
                 let target = choose(&mut self.random, &self.simulation.list_members(volume));
                 self.simulation.request_handover(volume, target);
@@ -359,6 +370,16 @@ impl<'a> FaultInjector<'a> {
             Fault::Takeover => {
                 let gateway = self.sample_gateway();
                 self.simulation.migrate_guest(volume, gateway, self.random.random_bool(0.8));
+            }
+            Fault::ForcedDetach => {
+                drop(self.simulation.submit_admin_request(AdminRequest::ForceDetach { name: get_volume_name(volume) }))
+            }
+            Fault::VolumeCreation => {
+                let (name, size_bytes) =
+                    (format!("unused-{}", self.random.random_range(0..2)), self.simulation.get_config().volume_bytes);
+                let request = CreateVolumeRequest { name: name.clone(), size_bytes, idempotency_token: None };
+                self.simulation.submit_admin_request(AdminRequest::CreateVolume(request));
+                self.schedule_action(duration * 2, Action::DeleteVolume(name));
             }
             Fault::Reattachment => self.simulation.disconnect_guest(volume),
         }
@@ -440,6 +461,47 @@ impl<'a> FaultInjector<'a> {
         self.damaged_server = Some(server);
         self.schedule_action(duration, Action::Start(Address::Server(server)));
         true
+    }
+
+    /// One fault that never ends, in an otherwise healthy cluster, must not keep any guest from reading and writing.
+    fn check_progress_under_fault(&mut self, target: Address, others: &[Address]) -> Result<(), Violation> {
+        self.simulation.end_faults();
+        self.simulation.wait_until_stable()?;
+        self.simulation.stop_workload();
+        let (gateway, volume) = (self.sample_gateway(), self.sample_volume());
+        let client = self.simulation.attach_exclusively(gateway, volume)?;
+        self.simulation.wait_until_stable()?;
+        let link_fault = choose(&mut self.random, &[LinkFault::Drop, LinkFault::Stall]);
+        match (target, self.random.random_range(0..6)) {
+            (Address::Server(server), 0) => {
+                self.simulation.stall_disk(server, choose(&mut self.random, &STALL_PREDICATES))
+            }
+            (Address::Server(_) | Address::Controller, 1) => self.simulation.pause_node(target),
+            (Address::Server(_) | Address::Controller, 2) => {
+                let is_outgoing = self.random.random();
+                for &peer in others {
+                    let (source, destination) = if is_outgoing { (target, peer) } else { (peer, target) };
+                    self.simulation.cut_link(source, destination, link_fault);
+                }
+            }
+            _ => {
+                let peer = choose(&mut self.random, others);
+                let links = [(target, peer), (peer, target)];
+                let link_count = self.random.random_range(1..=2);
+                for &(source, destination) in links.choose_multiple(&mut self.random, link_count) {
+                    self.simulation.cut_link(source, destination, link_fault);
+                }
+            }
+        }
+        for _ in 0..6 {
+            self.simulation.write_bytes(client, 512..8192)?;
+            self.simulation.run_for(self.failure_timeout)?;
+            self.simulation.read_bytes(client, 0..8192)?;
+        }
+        self.simulation.end_faults();
+        self.simulation.release_client(client);
+        self.simulation.start_workload();
+        Ok(())
     }
 
     /// A rollback that the controllers' record does not reveal is survivable only while all other holders answer, so

@@ -175,6 +175,7 @@ impl Simulation {
         };
         trace!(self, "CONFIG {}", self.describe_config(&config));
         self.checker.volume_ids.extend(config.iter_locations().map(|location| (location.replica_id, volume_id)));
+        self.checker.ledgers.entry(volume_id).or_default();
         let Some(previous) = change.previous_config else { return };
         if config.members.len() == 1 && previous.members.len() > 1 {
             self.count_state("single_member_sets");

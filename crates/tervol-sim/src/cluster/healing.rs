@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tervol_protocol::{Position, REPLICA_COUNT};
+use tervol_protocol::{Position, REPLICA_COUNT, ReplicaLocation, VolumeConfig, VolumeId};
+use tervol_server::ReplicaSnapshot;
 
 use super::Simulation;
 use crate::audit::{Audit, Difference};
 use crate::content::{CELLS_PER_BLOCK, get_block_cells};
 use crate::history::OperationKind;
-use crate::{Address, Statistics, Violation};
+use crate::{Address, Client, Statistics, Violation};
 
 /// Covers the controller's longest backoff, several rebuilds and two scrub intervals.
 const HEALING_TIMEOUTS: u32 = 150;
@@ -19,25 +20,56 @@ const STABILITY_TIMEOUTS: u32 = 4;
 impl Simulation {
     /// Three voting members, no learner, and a primary that serves and reaches both backups.
     pub fn is_healthy(&self, volume: usize) -> bool {
-        let config = self.get_volume_config(volume);
-        let is_member_healthy = |server| {
-            self.is_registered(server)
-                && self.inspect_replica(server, volume).is_some_and(|replica| {
+        self.is_config_healthy(self.get_volume_config(volume))
+    }
+
+    fn is_config_healthy(&self, config: &VolumeConfig) -> bool {
+        let is_member_healthy = |location| {
+            self.is_registered(self.find_server(location))
+                && self.inspect_location(location).is_some_and(|replica| {
                     replica.coverage.is_complete
                         && !replica.header.is_suspect
                         && replica.header.sealed_epoch == config.epoch
                 })
         };
-        let find_report = || self.inspect_replica(self.find_primary(volume)?, volume)?.primary_report;
+        let find_report = || self.inspect_location(config.find_primary_location()?)?.primary_report;
         config.learners.is_empty()
             && config.members.len() == REPLICA_COUNT
-            && config.members.iter().all(|member| member.has_vote)
-            && self.list_members(volume).into_iter().all(is_member_healthy)
+            && config.members.iter().all(|member| member.has_vote && is_member_healthy(&member.location))
             && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
     }
 
+    /// Includes the volumes that were created during the run.
+    fn iter_configs(&self) -> impl Iterator<Item = &VolumeConfig> {
+        self.get_cluster_state().get_volumes().values().map(|record| &record.config)
+    }
+
+    fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
+        let replicas = self.servers[self.find_server(location)].core.as_ref()?.inspect_replicas();
+        replicas.into_iter().find(|replica| replica.replica_id == location.replica_id)
+    }
+
+    fn find_member_location<'a>(&self, config: &'a VolumeConfig, server: usize) -> Option<&'a ReplicaLocation> {
+        config.members.iter().map(|member| &member.location).find(|location| self.find_server(location) == server)
+    }
+
     fn are_volumes_healthy(&self) -> bool {
-        (0..self.config.volume_count).all(|volume| self.is_healthy(volume))
+        self.iter_configs().all(|config| self.is_config_healthy(config))
+    }
+
+    /// Returns whether each unhealthy volume has shrunk to one member whose disk has injected damage. No fault is
+    /// injected into a sole member, but damage can stay latent until its replica becomes one.
+    fn is_sole_member_damaged(&self) -> bool {
+        let is_damaged = |config: &VolumeConfig| {
+            let [member] = &config.members[..] else { return false };
+            let (server, ledger) =
+                (&self.servers[self.find_server(&member.location)], &self.checker.ledgers[&config.volume_id]);
+            let audit = Audit::open(server.disk.content.clone(), &self.config.store);
+            let result = audit.and_then(|mut audit| audit.compare_replica(member.location.replica_id, ledger));
+            server.is_corrupted && matches!(result, Err(Difference::Detected(_)))
+        };
+        let mut unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config)).peekable();
+        unhealthy.peek().is_some() && unhealthy.all(is_damaged)
     }
 
     /// Like `wait_until` for a costly predicate, which it evaluates once per `interval`.
@@ -67,9 +99,8 @@ impl Simulation {
     /// Waits until all volumes have been healthy, without a config change, for longer than failure detection takes.
     pub(crate) fn wait_until_stable(&mut self) -> Result<(), Violation> {
         let timeout = self.config.failure_timeout;
-        let list_versions = |simulation: &Self| -> Vec<_> {
-            simulation.get_cluster_state().get_volumes().values().map(|record| record.config.config_version).collect()
-        };
+        let list_versions =
+            |simulation: &Self| -> Vec<_> { simulation.iter_configs().map(|config| config.config_version).collect() };
         let (mut versions, mut start_time) = (list_versions(self), self.now);
         self.poll_until((timeout * HEALING_TIMEOUTS, timeout / 4), "all volumes stay healthy", |simulation| {
             if std::mem::replace(&mut versions, list_versions(simulation)) != versions
@@ -107,12 +138,11 @@ impl Simulation {
 
     /// Returns whether no volume would lose its only copy of anything if the server lost its disk now.
     pub(crate) fn is_disk_expendable(&self, server: usize) -> bool {
-        (0..self.config.volume_count).all(|volume| {
-            let config = self.get_volume_config(volume);
+        self.iter_configs().all(|config| {
             let is_shrinking =
                 self.checker.sole_member_proposals.get(&config.volume_id) == Some(&config.config_version);
             let has_other_voters = config.members.len() > 1 && config.members.iter().all(|member| member.has_vote);
-            !self.list_members(volume).contains(&server) || has_other_voters && !is_shrinking
+            self.find_member_location(config, server).is_none() || has_other_voters && !is_shrinking
         })
     }
 
@@ -131,7 +161,7 @@ impl Simulation {
 
     /// Compares the server's members with the reference model, as they would be after a restart and after a power
     /// loss. Returns the ends of their flushed logs by volume, or a violation and whether the server would detect it.
-    fn compare_members(&self, server: usize) -> Result<Vec<(usize, Position)>, (bool, Violation)> {
+    fn compare_members(&self, server: usize) -> Result<Vec<(VolumeId, Position)>, (bool, Violation)> {
         let content = &self.servers[server].disk.content;
         self.compare_audit(server, Audit::open(content.clone(), &self.config.store))?;
         self.compare_audit(server, Audit::open_flushed(content, &self.config.store))
@@ -141,16 +171,17 @@ impl Simulation {
         &self,
         server: usize,
         mut audit: Result<Audit, Difference>,
-    ) -> Result<Vec<(usize, Position)>, (bool, Violation)> {
-        let volumes = (0..self.config.volume_count).filter(|volume| self.list_members(*volume).contains(&server));
-        let compare_volume = |volume| {
-            let replica_id = self.find_replica_id(server, volume).expect("a member has a replica");
-            let ledger = &self.checker.ledgers[&self.get_volume_config(volume).volume_id];
+    ) -> Result<Vec<(VolumeId, Position)>, (bool, Violation)> {
+        let volumes = self
+            .iter_configs()
+            .filter_map(|config| Some((config.volume_id, self.find_member_location(config, server)?.replica_id)));
+        let compare_volume = |(volume_id, replica_id)| {
+            let ledger = &self.checker.ledgers[&volume_id];
             let result = match &mut audit {
                 Ok(audit) => audit.compare_replica(replica_id, ledger),
                 Err(error) => Err(Difference::Detected(error.to_string())),
             };
-            result.map(|last| (volume, last)).map_err(|difference| {
+            result.map(|last| (volume_id, last)).map_err(|difference| {
                 let is_detected = matches!(difference, Difference::Detected(_));
                 (
                     is_detected,
@@ -169,7 +200,13 @@ impl Simulation {
     pub fn finish(&mut self) -> Result<Statistics, Violation> {
         self.check_history()?;
         self.end_faults();
-        self.wait_until_stable()?;
+        match self.wait_until_stable() {
+            Err(Violation::Timeout { .. }) if self.is_sole_member_damaged() => {
+                self.count_state("runs_with_damaged_sole_member");
+                return self.check_history().map(|()| self.collect_statistics());
+            }
+            result => result?,
+        }
         self.stop_workload();
         let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
         self.poll_until(timeouts, "all guest requests complete", |simulation| !simulation.has_pending_operations())?;
@@ -182,12 +219,17 @@ impl Simulation {
         Ok(self.collect_statistics())
     }
 
+    /// Attaches `volume` once no earlier request can fence the new attachment. No fault may be active.
+    pub(crate) fn attach_exclusively(&mut self, gateway: usize, volume: usize) -> Result<Client, Violation> {
+        self.disconnect_guest(volume);
+        let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
+        self.poll_until(timeouts, "all guest requests complete", |simulation| !simulation.has_pending_operations())?;
+        self.run_for(self.config.failure_timeout)?;
+        self.attach_volume(gateway, volume, true)
+    }
+
     /// Reads every block that was ever written, and writes once more.
     fn read_back_volumes(&mut self) -> Result<(), Violation> {
-        for volume in 0..self.config.volume_count {
-            self.disconnect_guest(volume);
-        }
-        self.run_for(self.config.failure_timeout)?;
         for volume in 0..self.config.volume_count {
             let writes = self.history.iter_operations().map(|(_, operation)| operation);
             let writes =
@@ -195,12 +237,7 @@ impl Simulation {
             let blocks: BTreeSet<u64> = writes
                 .flat_map(|write| write.cells.start / CELLS_PER_BLOCK..write.cells.end.div_ceil(CELLS_PER_BLOCK))
                 .collect();
-            // A new process holds no attachment that an old request could have revoked.
-            if volume == 0 {
-                self.crash_gateway(0, crate::CrashKind::Process);
-                self.start_gateway(0);
-            }
-            let client = self.attach_volume(0, volume, true)?;
+            let client = self.attach_exclusively(0, volume)?;
             let mut submit_read =
                 |block| self.submit_operation(client, OperationKind::Read, get_block_cells(block..block + 1));
             let reads: Vec<_> = blocks.into_iter().map(&mut submit_read).collect();
@@ -223,8 +260,6 @@ impl Simulation {
                 continue;
             }
             self.restart_server(server, crate::CrashKind::Process);
-            self.run_for(timeout)?;
-            self.start_server(server);
             let result =
                 self.poll_until((timeout * HEALING_TIMEOUTS, timeout * 2), "all damage is repaired", |simulation| {
                     simulation.are_volumes_healthy() && !matches!(simulation.compare_members(server), Err((true, _)))
@@ -240,8 +275,8 @@ impl Simulation {
 
     fn are_files_reclaimed(&self) -> bool {
         self.servers.iter().enumerate().filter(|(_, server)| server.core.is_some()).all(|(index, server)| {
-            let assigned: Vec<_> =
-                (0..self.config.volume_count).filter_map(|volume| self.find_replica_id(index, volume)).collect();
+            let locations = self.iter_configs().filter_map(|config| self.find_member_location(config, index));
+            let assigned: Vec<_> = locations.map(|location| location.replica_id).collect();
             server
                 .disk
                 .content
@@ -255,22 +290,21 @@ impl Simulation {
     /// Every member, recovered alone from its flushed bytes, must equal the reference model at the primary's position.
     fn check_final_replicas(&mut self) -> Result<(), Violation> {
         let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
-        let find_position = |simulation: &Self, server, volume| {
-            let replica = simulation.inspect_replica(server, volume)?;
-            (replica.durable_lsn == replica.last_position.lsn).then_some(replica.last_position)
-        };
-        let find_common_position = |simulation: &Self, volume| {
-            let position = find_position(simulation, simulation.find_primary(volume)?, volume)?;
-            let mut members = simulation.list_members(volume).into_iter();
-            members.all(|server| find_position(simulation, server, volume) == Some(position)).then_some(position)
+        let find_common_position = |simulation: &Self, config: &VolumeConfig| {
+            let find_position = |location| {
+                let replica = simulation.inspect_location(location)?;
+                (replica.durable_lsn == replica.last_position.lsn).then_some(replica.last_position)
+            };
+            let position = find_position(config.find_primary_location()?)?;
+            config.members.iter().all(|member| find_position(&member.location) == Some(position)).then_some(position)
         };
         self.poll_until(timeouts, "all members have the same log", |simulation| {
-            (0..simulation.config.volume_count).all(|volume| find_common_position(simulation, volume).is_some())
+            simulation.iter_configs().all(|config| find_common_position(simulation, config).is_some())
         })?;
         for server in (0..self.servers.len()).filter(|server| self.servers[*server].core.is_some()) {
-            for (volume, last) in self.compare_members(server).map_err(|(_, violation)| violation)? {
-                let volume_id = self.get_volume_config(volume).volume_id;
-                let (ledger, expected) = (&self.checker.ledgers[&volume_id], find_common_position(self, volume));
+            for (volume_id, last) in self.compare_members(server).map_err(|(_, violation)| violation)? {
+                let ledger = &self.checker.ledgers[&volume_id];
+                let expected = find_common_position(self, &self.get_cluster_state().get_volumes()[&volume_id].config);
                 if !ledger.is_in_log(ledger.last_saved, last) || Some(last) != expected {
                     return Err(Violation::SavedWriteLost {
                         volume_id,

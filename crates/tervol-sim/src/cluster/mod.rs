@@ -50,6 +50,7 @@ enum Event {
     Disconnect { destination: Address, peer: Address },
     Wake(Address),
     DiskCompletion { server: usize, boot_count: u64, request_id: u64 },
+    Restart { server: usize, boot_count: u64 },
     Commit(Vec<Command>),
     LeaderElected { term: u64 },
     WorkloadStep { volume: usize },
@@ -304,6 +305,7 @@ impl Simulation {
             Event::DiskCompletion { server, boot_count, request_id } => {
                 self.complete_disk_request(server, boot_count, request_id)
             }
+            Event::Restart { server, boot_count } => self.restart_exited_server(server, boot_count),
             Event::Commit(commands) => self.commit_commands(commands),
             Event::LeaderElected { term } => self.start_leader(term),
             Event::WorkloadStep { volume } => self.step_workload(volume),

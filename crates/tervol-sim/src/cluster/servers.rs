@@ -276,7 +276,7 @@ impl Simulation {
         Some(deadline)
     }
 
-    /// Acts as the operator, who replaces a disk that the server refuses to open.
+    /// Acts as the supervisor, which restarts the server, and as the operator, who replaces a disk that cannot be opened.
     fn handle_exit(&mut self, server: usize) {
         let state = &self.servers[server];
         let Some(error) = state.core.as_ref().and_then(ServerCore::get_fatal_error) else { return };
@@ -291,6 +291,15 @@ impl Simulation {
             self.wipe_disk(server);
         } else {
             self.report_violation(Violation::UnexpectedExit { server, error: error.to_string() });
+        }
+        let delay = sample_duration(&mut self.random, self.config.failure_timeout / 4, self.config.failure_timeout * 4);
+        let boot_count = self.servers[server].boot_count;
+        self.scheduler.schedule_event(self.now + delay, Event::Restart { server, boot_count });
+    }
+
+    pub(super) fn restart_exited_server(&mut self, server: usize, boot_count: u64) {
+        if self.servers[server].boot_count == boot_count {
+            self.start_server(server);
         }
     }
 }
