@@ -287,3 +287,48 @@ fn refuse_an_unknown_format_version_and_an_invalid_wal_size() {
     let result = Driver::open_with_options(MemoryDisk::default(), 0, options);
     assert!(matches!(result, Err(StoreError::InvalidWalSize { wal_bytes: 5000, .. })));
 }
+
+#[test]
+fn include_a_merge_that_waits_for_the_table_in_a_later_checkpoint() {
+    let mut records = create_block_writes(40);
+    let mut driver = start_with_records(&records);
+    driver.run_for(SECOND);
+    driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::Read { .. }) { Fault::Hang } else { Fault::None };
+    records.push(create_write(41, 100..101));
+    let content = Content::from_records(&records);
+    drop(driver.store.merge_versions(REPLICA, content.read_versions(100..101, ALL_STAMPS)));
+    let checkpoint = driver.spawn_future(driver.store.checkpoint(REPLICA));
+    driver.run_for(SECOND);
+    assert!(checkpoint.borrow().is_none());
+
+    driver.select_fault = |_| Fault::None;
+    driver.wait_until(|_| checkpoint.borrow().is_some());
+    verify_content(&mut restart_driver(driver), REPLICA, &content);
+}
+
+#[test]
+fn scan_hundreds_of_regions_equally_from_deltas_and_from_the_table() {
+    let blocks: Vec<_> = (0..300).map(|index| index * 300).collect();
+    let records: Vec<_> = (1..).zip(&blocks).map(|(lsn, block)| create_write(lsn, *block..block + 1)).collect();
+    let digests = [0, usize::MAX].map(|limit| {
+        let options = StoreOptions { replica_delta_limit: limit, total_delta_limit: limit, ..StoreOptions::new_tiny() };
+        let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+        create_complete_replica(&driver.store, REPLICA);
+        records.iter().for_each(|record| commit_record(&mut driver, record));
+        driver.run_for(SECOND);
+        assert_eq!(driver.disk.list_pages(TABLE_FILE).len(), if limit == 0 { 300 } else { 0 });
+
+        let (mut next_block, mut data_blocks) = (0, Vec::new());
+        while next_block < 100_000 {
+            for run in driver.resolve_future(driver.store.read_allocation(REPLICA, next_block..100_000)).unwrap() {
+                data_blocks.extend((next_block..next_block + run.block_count).filter(|_| run.has_data));
+                next_block += run.block_count;
+            }
+        }
+        assert_eq!((next_block, &data_blocks), (100_000, &blocks));
+        let scopes = [DigestScope::Barrier, DigestScope::Content { regions: 3..333, watermark: Lsn(150) }];
+        scopes.map(|scope| driver.resolve_future(driver.store.compute_digest(REPLICA, scope)).unwrap())
+    });
+    assert_eq!(digests[0], digests[1]);
+}
