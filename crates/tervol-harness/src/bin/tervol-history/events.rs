@@ -1,0 +1,132 @@
+//! Replays the controllers' event log and checks elections, sessions and promotions.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Event {
+    sequence: u64,
+    volume: Option<String>,
+    kind: String,
+    server: Option<String>,
+    detail: String,
+    proof: Option<Proof>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Proof {
+    epoch: u64,
+    session_id: String,
+    base_lsn: u64,
+    target_lsn: u64,
+    digest: String,
+}
+
+impl Event {
+    fn get_field(&self, name: &str) -> Result<&str> {
+        let value = self.detail.split([' ', ':']).find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
+        value.with_context(|| format!("detail has no {name}"))
+    }
+
+    fn parse_field(&self, name: &str) -> Result<u64> {
+        Ok(self.get_field(name)?.parse()?)
+    }
+}
+
+#[derive(Default)]
+struct VolumeState {
+    elected_epoch: u64,
+    primary: Option<String>,
+    /// Servers whose replica is a learner, was evicted or lost its vote.
+    non_voters: BTreeSet<String>,
+    /// The current session ID by server.
+    sessions: BTreeMap<String, String>,
+    used_session_ids: BTreeSet<String>,
+    promoted_lsn: u64,
+    attachment_generation: u64,
+}
+
+impl VolumeState {
+    fn apply_event(&mut self, event: &Event) -> Result<()> {
+        let server = event.server.clone().unwrap_or_default();
+        match event.kind.as_str() {
+            "volume_created" => *self = Self::default(),
+            "election_started" => {
+                self.primary = None;
+                self.sessions.clear();
+            }
+            "primary_elected" => {
+                let (epoch, last_lsn) = (event.parse_field("epoch")?, event.parse_field("last_lsn")?);
+                ensure!(!self.non_voters.contains(&server), "the elected replica is not a voting member");
+                ensure!(epoch > self.elected_epoch, "elected_epoch={} already has a primary", self.elected_epoch);
+                ensure!(last_lsn >= self.promoted_lsn, "the primary lacks promoted_lsn={}", self.promoted_lsn);
+                (self.elected_epoch, self.primary) = (epoch, Some(server));
+            }
+            "vote_lost" | "learner_placed" => _ = self.non_voters.insert(server),
+            "eviction" => {
+                self.check_epoch(event.parse_field("epoch")?)?;
+                ensure!(self.primary.as_ref() != Some(&server), "the evicted replica is the primary");
+                self.non_voters.insert(server);
+            }
+            "session_started" => {
+                let session_id = event.get_field("session_id")?;
+                ensure!(self.non_voters.contains(&server), "the session's target is a voting member");
+                ensure!(self.used_session_ids.insert(session_id.into()), "session_id={session_id} is reused");
+                self.sessions.insert(server, session_id.into());
+            }
+            "session_ended" | "learner_removed" => {
+                ensure!(!event.detail.contains("DigestMismatch"), "the learner's content differed from the primary's");
+                self.sessions.remove(&server);
+            }
+            "promotion" => {
+                let proof = event.proof.as_ref().context("the promotion has no proof")?;
+                self.check_epoch(proof.epoch)?;
+                let session_id = self.sessions.remove(&server);
+                ensure!(session_id.as_ref() == Some(&proof.session_id), "the current session_id is {session_id:?}");
+                ensure!(proof.base_lsn < proof.target_lsn, "target_lsn does not exceed base_lsn");
+                ensure!(!proof.digest.trim_matches('0').is_empty(), "the proof has no digest");
+                self.non_voters.remove(&server);
+                self.promoted_lsn = self.promoted_lsn.max(proof.target_lsn);
+            }
+            "attached" => {
+                let (generation, previous) = (event.parse_field("generation")?, self.attachment_generation);
+                ensure!(generation > previous, "generation={generation} does not exceed previous={previous}");
+                self.attachment_generation = generation;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_epoch(&self, epoch: u64) -> Result<()> {
+        ensure!(self.primary.is_some() && epoch == self.elected_epoch, "epoch={epoch} is stale");
+        Ok(())
+    }
+}
+
+/// Checks the union of several listings, which must agree where they overlap. Returns the counts by kind.
+pub fn check_events(listed_events: Vec<Event>) -> Result<BTreeMap<String, u64>> {
+    let mut events = BTreeMap::new();
+    for event in listed_events {
+        match events.entry(event.sequence) {
+            Entry::Vacant(entry) => _ = entry.insert(event),
+            Entry::Occupied(entry) => ensure!(*entry.get() == event, "{:?} was rewritten as {event:?}", entry.get()),
+        }
+    }
+    ensure!(!events.is_empty(), "the event log is empty");
+    let (mut volumes, mut counts) = (BTreeMap::<_, VolumeState>::new(), BTreeMap::new());
+    for (expected_sequence, event) in (1..).zip(events.values()) {
+        ensure!(event.sequence == expected_sequence, "sequence={expected_sequence} is missing");
+        *counts.entry(event.kind.clone()).or_default() += 1;
+        if let Some(volume) = &event.volume {
+            volumes.entry(volume).or_default().apply_event(event).with_context(|| format!("{event:?}"))?;
+        }
+    }
+    Ok(counts)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,217 @@
+//! The history of one volume: a directory with one JSON Lines segment per recorder process.
+//!
+//! A request is logged before it is sent and its reply after it has arrived. A recorded interval therefore contains
+//! the real one, and a recorder that is killed leaves a valid history.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::content::Run;
+
+/// Nanoseconds of `CLOCK_MONOTONIC`, which all processes share during one boot.
+pub type Time = u64;
+
+const IDS_PER_SEGMENT: u64 = 1_000_000_000;
+
+pub fn get_time() -> Time {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Read,
+    Write,
+    Trim,
+    WriteZeroes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u64,
+    /// The first ID of the requests that were pipelined, in ID order, on one connection.
+    pub batch_id: u64,
+    pub kind: Kind,
+    pub first_sector: u64,
+    pub sector_count: u32,
+    /// Before the connection was opened.
+    pub connect_time: Time,
+    pub send_time: Time,
+}
+
+impl Request {
+    pub fn get_sectors(&self) -> Range<u64> {
+        self.first_sector..self.first_sector + u64::from(self.sector_count)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The runs are empty unless the request is a read.
+    Success(Vec<Run>),
+    Error(u32),
+    Disconnected,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    Start {
+        time: Time,
+        unix_milliseconds: u64,
+        volume: String,
+        gateway_count: usize,
+    },
+    Request(Request),
+    Reply {
+        id: u64,
+        time: Time,
+        outcome: Outcome,
+    },
+    /// The segment has read the whole volume.
+    ReadBack {
+        digest: String,
+    },
+}
+
+pub struct SegmentWriter {
+    file: File,
+    next_id: AtomicU64,
+}
+
+impl SegmentWriter {
+    pub fn create(directory: &Path, volume: &str, gateway_count: usize) -> Result<Self> {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create directory={}", directory.display()))?;
+        let index = list_segments(directory).count() as u64;
+        let file = File::options().append(true).create_new(true).open(get_segment_path(directory, index))?;
+        let writer = Self { file, next_id: AtomicU64::new(index * IDS_PER_SEGMENT + 1) };
+        let unix_milliseconds = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        writer.append_entry(&Entry::Start {
+            time: get_time(),
+            unix_milliseconds,
+            volume: volume.into(),
+            gateway_count,
+        })?;
+        Ok(writer)
+    }
+
+    pub fn allocate_ids(&self, count: u64) -> Range<u64> {
+        let first_id = self.next_id.fetch_add(count, Ordering::Relaxed);
+        first_id..first_id + count
+    }
+
+    pub fn append_entry(&self, entry: &Entry) -> Result<()> {
+        let line = serde_json::to_string(entry)? + "\n";
+        (&self.file).write_all(line.as_bytes()).context("cannot append to the history")
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Operation {
+    pub request: Request,
+    /// When the client learned `outcome`.
+    pub reply_time: Time,
+    pub outcome: Outcome,
+}
+
+impl Operation {
+    pub fn is_successful(&self) -> bool {
+        matches!(self.outcome, Outcome::Success(_))
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    pub volume: String,
+    /// Sorted by ID.
+    pub operations: Vec<Operation>,
+    pub has_takeovers: bool,
+    /// Present if the last segment is a complete read-back.
+    pub read_back_digest: Option<String>,
+}
+
+impl History {
+    pub fn load(directory: &Path) -> Result<Self> {
+        let (mut history, mut pending, mut latest_time) = (Self::default(), HashMap::<u64, Request>::new(), 0);
+        for path in list_segments(directory) {
+            let mut lines = BufReader::new(File::open(&path)?).lines().peekable();
+            while let Some(line) = lines.next() {
+                let entry = match serde_json::from_str(&line?) {
+                    Ok(entry) => entry,
+                    // The recorder was killed during its last append.
+                    Err(error) if error.is_eof() && lines.peek().is_none() => break,
+                    Err(error) => bail!("segment={} has an invalid entry: {error}", path.display()),
+                };
+                match entry {
+                    Entry::Start { time, volume, gateway_count, .. } => {
+                        ensure!(time >= latest_time, "segment={} starts before its predecessor ends", path.display());
+                        history.close_requests(&mut pending, time);
+                        history.has_takeovers |= gateway_count > 1;
+                        (history.volume, history.read_back_digest) = (volume, None);
+                    }
+                    Entry::Request(request) => {
+                        latest_time = latest_time.max(request.send_time);
+                        ensure!(pending.insert(request.id, request).is_none(), "id={} is reused", request.id);
+                    }
+                    Entry::Reply { id, time, outcome } => {
+                        latest_time = latest_time.max(time);
+                        let request = pending.remove(&id).with_context(|| format!("reply id={id} has no request"))?;
+                        history.operations.push(Operation { request, reply_time: time, outcome });
+                    }
+                    Entry::ReadBack { digest } => history.read_back_digest = Some(digest),
+                }
+            }
+        }
+        history.close_requests(&mut pending, latest_time);
+        ensure!(!history.operations.is_empty(), "directory={} contains no requests", directory.display());
+        history.operations.sort_by_key(|operation| operation.request.id);
+        Ok(history)
+    }
+
+    fn close_requests(&mut self, pending: &mut HashMap<u64, Request>, reply_time: Time) {
+        let close_request = |(_, request)| Operation { request, reply_time, outcome: Outcome::Disconnected };
+        self.operations.extend(pending.drain().map(close_request));
+    }
+}
+
+fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
+    directory.join(format!("segment-{index}.jsonl"))
+}
+
+fn list_segments(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    (0..).map(|index| get_segment_path(directory, index)).take_while(|path| path.exists())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn load_history_of_killed_recorder() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        for _ in 0..2 {
+            let writer = SegmentWriter::create(directory.path(), "db", 1)?;
+            let (id, send_time) = (writer.allocate_ids(1).start, get_time());
+            let (kind, connect_time) = (Kind::Write, send_time);
+            let request = Request { id, batch_id: id, kind, first_sector: 0, sector_count: 1, connect_time, send_time };
+            writer.append_entry(&Entry::Request(request))?;
+            (&writer.file).write_all(br#"{"reply":{"id":"#)?;
+        }
+        let [first, second] = <[Operation; 2]>::try_from(History::load(directory.path())?.operations).unwrap();
+        assert_eq!((first.outcome, second.outcome), (Outcome::Disconnected, Outcome::Disconnected));
+        assert!(first.request.id < second.request.id);
+        assert!((first.request.send_time..=second.request.connect_time).contains(&first.reply_time));
+        Ok(())
+    }
+}

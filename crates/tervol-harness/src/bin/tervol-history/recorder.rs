@@ -1,0 +1,165 @@
+//! Sends requests over NBD and logs them. It checks nothing.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use tervol_nbd::client::{ClientError, Command, NbdClient, ReplyReceiver, RequestSender};
+
+use crate::content::{Codec, SECTOR_SIZE};
+use crate::history::{Entry, Kind, Outcome, Request, SegmentWriter, Time, get_time};
+use crate::workload::{Extent, Workload};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const MAX_BATCH_LENGTH: usize = 3;
+const READ_BACK_SECTOR_COUNT: u64 = 2048;
+
+#[derive(clap::Args)]
+pub struct RecordOptions {
+    /// The history's directory. The volume must be all zeros when it is created
+    #[arg(long)]
+    history: PathBuf,
+    #[arg(long)]
+    volume: String,
+    /// A gateway's NBD socket. Several gateways need force_attach, and take the volume in turn
+    #[arg(long = "socket", required = true)]
+    sockets: Vec<String>,
+    #[arg(long, default_value = "7s")]
+    takeover_interval: humantime::Duration,
+    #[arg(long, default_value_t = 8)]
+    connections: usize,
+    /// Each connection's delay between batches of 1 to 3 pipelined requests
+    #[arg(long, default_value = "0ms")]
+    batch_delay: humantime::Duration,
+    /// Recording ends when this file exists and every request has its reply
+    #[arg(long)]
+    stop_file: PathBuf,
+}
+
+struct Connection {
+    sender: RequestSender,
+    receiver: ReplyReceiver,
+    connect_time: Time,
+    volume_sector_count: u64,
+}
+
+impl Connection {
+    fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
+        let connect_time = get_time();
+        let client = NbdClient::connect(&format!("nbd+unix:///{volume}?socket={socket}"))?;
+        let volume_sector_count = client.get_size_bytes() / SECTOR_SIZE as u64;
+        let (sender, receiver) = client.split();
+        Ok(Self { sender, receiver, connect_time, volume_sector_count })
+    }
+}
+
+struct Recorder {
+    codec: Codec,
+    writer: SegmentWriter,
+}
+
+impl Recorder {
+    fn create(history: &Path, volume: &str, gateway_count: usize) -> Result<Self> {
+        Ok(Self { codec: Codec::new(volume), writer: SegmentWriter::create(history, volume, gateway_count)? })
+    }
+
+    /// Returns the data of the reads in reply order, or `None` if a request failed.
+    fn execute_batch(&self, connection: &mut Connection, batch: &[(Kind, Extent)]) -> Result<Option<Vec<u8>>> {
+        let ids = self.writer.allocate_ids(batch.len() as u64);
+        let (mut pending, mut is_successful, mut read_data) = (Vec::new(), true, Vec::new());
+        for (id, &(kind, Extent { first_sector, sector_count })) in ids.clone().zip(batch) {
+            let (offset, length) = (first_sector * SECTOR_SIZE as u64, sector_count * SECTOR_SIZE as u32);
+            let command = match kind {
+                Kind::Read => Command::Read { offset, length },
+                Kind::Write => {
+                    Command::Write { offset, data: &self.codec.encode_write(id, first_sector, sector_count) }
+                }
+                Kind::Trim => Command::Trim { offset, length },
+                Kind::WriteZeroes => Command::WriteZeroes { offset, length },
+            };
+            let (batch_id, connect_time, send_time) = (ids.start, connection.connect_time, get_time());
+            let request = Request { id, batch_id, kind, first_sector, sector_count, connect_time, send_time };
+            self.writer.append_entry(&Entry::Request(request))?;
+            pending.push(request);
+            if connection.sender.send_request(id, command).is_err() {
+                break;
+            }
+        }
+        while !pending.is_empty() {
+            let result = connection.receiver.receive_reply();
+            let time = get_time();
+            let (request, outcome) = match result {
+                Ok(reply) => {
+                    let index = pending.iter().position(|request| request.id == reply.cookie);
+                    let request = pending.remove(index.with_context(|| format!("unknown cookie={}", reply.cookie))?);
+                    read_data.extend_from_slice(&reply.data);
+                    match reply.error_code {
+                        0 => (request, Outcome::Success(self.codec.decode_read(request.first_sector, &reply.data))),
+                        error_code => (request, Outcome::Error(error_code)),
+                    }
+                }
+                Err(ClientError::Io(_)) => (pending.remove(0), Outcome::Disconnected),
+                Err(error) => return Err(error.into()),
+            };
+            is_successful &= matches!(outcome, Outcome::Success(_));
+            self.writer.append_entry(&Entry::Reply { id: request.id, time, outcome })?;
+        }
+        Ok(is_successful.then_some(read_data))
+    }
+
+    fn run_connection(&self, options: &RecordOptions, workload: &Mutex<Workload>, start_time: Instant) -> Result<()> {
+        let mut rng = rand::rng();
+        let get_socket = || {
+            let interval_count = start_time.elapsed().div_duration_f64(*options.takeover_interval) as usize;
+            &options.sockets[interval_count % options.sockets.len()]
+        };
+        while !options.stop_file.exists() {
+            let socket = get_socket();
+            let Ok(mut connection) = Connection::open(&options.volume, socket) else {
+                thread::sleep(RECONNECT_DELAY);
+                continue;
+            };
+            while !options.stop_file.exists() && socket == get_socket() {
+                let batch: Vec<_> = {
+                    let mut workload = workload.lock().unwrap();
+                    let batch_length = rng.random_range(1..=MAX_BATCH_LENGTH);
+                    (0..batch_length)
+                        .map(|_| workload.choose_request(&mut rng, connection.volume_sector_count))
+                        .collect()
+                };
+                if self.execute_batch(&mut connection, &batch)?.is_none() {
+                    break;
+                }
+                thread::sleep(*options.batch_delay);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn record_load(options: &RecordOptions) -> Result<()> {
+    ensure!(!options.takeover_interval.is_zero(), "takeover_interval must be positive");
+    let recorder = Recorder::create(&options.history, &options.volume, options.sockets.len())?;
+    let (workload, start_time) = (Mutex::default(), Instant::now());
+    thread::scope(|scope| {
+        let spawn_worker = |_| scope.spawn(|| recorder.run_connection(options, &workload, start_time));
+        let workers: Vec<_> = (0..options.connections).map(spawn_worker).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("a connection's thread panicked"))
+    })
+}
+
+/// Appends a segment that reads the whole volume, and its BLAKE3 digest.
+pub fn record_read_back(history: &Path, volume: &str, socket: &str) -> Result<()> {
+    let recorder = Recorder::create(history, volume, 1)?;
+    let mut connection = Connection::open(volume, socket)?;
+    let mut hasher = blake3::Hasher::new();
+    for first_sector in (0..connection.volume_sector_count).step_by(READ_BACK_SECTOR_COUNT as usize) {
+        let sector_count = READ_BACK_SECTOR_COUNT.min(connection.volume_sector_count - first_sector) as u32;
+        let data = recorder.execute_batch(&mut connection, &[(Kind::Read, Extent { first_sector, sector_count })])?;
+        hasher.update(&data.with_context(|| format!("the read at first_sector={first_sector} failed"))?);
+    }
+    recorder.writer.append_entry(&Entry::ReadBack { digest: hasher.finalize().to_string() })
+}

@@ -1,0 +1,61 @@
+//! Chooses requests: mixed sizes, a heavy skew, and frequent returns to recently written ranges.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::history::Kind;
+
+/// Small enough that a lost write is read before it is overwritten.
+const RECENT_WRITE_CAPACITY: usize = 64;
+const KIND_WEIGHTS: [(Kind, u32); 4] = [(Kind::Read, 45), (Kind::Write, 50), (Kind::Trim, 4), (Kind::WriteZeroes, 1)];
+
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub first_sector: u64,
+    pub sector_count: u32,
+}
+
+#[derive(Default)]
+pub struct Workload {
+    recent_writes: VecDeque<Extent>,
+}
+
+impl Workload {
+    pub fn choose_request(&mut self, rng: &mut impl Rng, volume_sector_count: u64) -> (Kind, Extent) {
+        let kind = KIND_WEIGHTS.choose_weighted(rng, |(_, weight)| *weight).expect("the weights are positive").0;
+        let sector_count = choose_sector_count(rng).min(volume_sector_count);
+        let recent_write = self.recent_writes.get(rng.random_range(0..RECENT_WRITE_CAPACITY)).copied();
+        let first_sector = match (rng.random_range(0..100), self.recent_writes.back()) {
+            (0..50, _) if let (Kind::Read, Some(extent)) = (kind, recent_write) => return (kind, extent),
+            // Overlaps the latest write, which is probably in flight, or shares its 4 KiB block.
+            (50..65, Some(latest)) => latest.first_sector + rng.random_range(0..8),
+            (65..75, _) => rng.random_range(0..64),
+            _ => {
+                let sector = (rng.random::<f64>().powi(3) * volume_sector_count as f64) as u64;
+                if sector_count.is_multiple_of(8) { sector - sector % 8 } else { sector }
+            }
+        };
+        let first_sector = first_sector.min(volume_sector_count - sector_count);
+        let extent = Extent { first_sector, sector_count: sector_count as u32 };
+        if kind != Kind::Read {
+            if self.recent_writes.len() == RECENT_WRITE_CAPACITY {
+                self.recent_writes.pop_front();
+            }
+            self.recent_writes.push_back(extent);
+        }
+        (kind, extent)
+    }
+}
+
+/// Returns 512 bytes to 3 MiB. The gateway splits requests above 1 MiB.
+fn choose_sector_count(rng: &mut impl Rng) -> u64 {
+    match rng.random_range(0..1000) {
+        0..250 => 1,
+        250..400 => rng.random_range(2..24),
+        400..900 => 8,
+        900..997 => rng.random_range(16..256),
+        _ => rng.random_range(1024..=6144),
+    }
+}
