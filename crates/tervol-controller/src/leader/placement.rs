@@ -7,6 +7,8 @@ use crate::ClusterState;
 
 /// Volumes are thin, so a server need not have room for all of one.
 const MIN_FREE_BYTES: u64 = 64 << 20;
+/// The search stops after this many servers in another rack that have room, so its cost is independent of the fleet.
+const SAMPLE_SIZE: usize = 32;
 
 pub(super) struct PlacementRequest<'a> {
     pub size_bytes: u64,
@@ -18,6 +20,10 @@ pub(super) struct PlacementRequest<'a> {
     pub seed: u64,
 }
 
+fn mix_bits(value: u64) -> u64 {
+    value.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
 /// Returns the best server, or why each server was rejected.
 pub(super) fn choose_server(
     state: &ClusterState,
@@ -27,7 +33,11 @@ pub(super) fn choose_server(
     let peers: Vec<_> = request.retained_servers.iter().map(|id| &state.get_servers()[id].registration).collect();
     let (mut occupied_count, mut offline_count, mut full_count, mut same_host_count) = (0, 0, 0, 0);
     let mut best = None;
-    for ((server_id, record), server) in state.get_servers().iter().zip(servers.iter_observations()) {
+    let mut sample_count = 0;
+    // Server IDs are hashes, so consecutive ones are a random sample.
+    let first_id = ServerId(mix_bits(request.seed.wrapping_add(mix_bits(request.occupied_servers.len() as u64))));
+    for (server_id, record) in state.get_servers().range(first_id..).chain(state.get_servers().range(..first_id)) {
+        let server = servers.get_observation(*server_id);
         if request.occupied_servers.contains(server_id) {
             occupied_count += 1;
         } else if !server.is_online() {
@@ -44,11 +54,15 @@ pub(super) fn choose_server(
                 server.free_bytes < request.size_bytes,
                 record.load.learner_count + reserved_count,
                 (u128::from(provisioned_bytes) << 32) / u128::from(server.capacity_bytes.max(1)),
-                (server_id.0 ^ request.seed).wrapping_mul(0x9E37_79B9_7F4A_7C15),
+                mix_bits(server_id.0 ^ request.seed),
                 *server_id,
             );
             if best.is_none_or(|best| cost < best) {
                 best = Some(cost);
+            }
+            sample_count += usize::from(matches!(cost, (0, false, ..)));
+            if sample_count == SAMPLE_SIZE {
+                break;
             }
         }
     }

@@ -29,7 +29,7 @@ pub(super) struct Repair {
     failures: BTreeMap<ReplicaId, SessionFailures>,
     progress: Option<Box<SessionProgress>>,
     pub placement_error: Option<String>,
-    /// Placement scans all servers, so after a failure it is not repeated on every report.
+    /// A placement that fails scans all servers, so it is not repeated on every report.
     placement_retry_at: Timestamp,
 }
 

@@ -101,10 +101,11 @@ impl Leader {
         let sender_replica = record.find_replica(sender)?;
         let is_primary = record.is_primary(sender_replica);
         match request {
-            ControlRequest::SealReport(report)
-                if report.replica_id == sender_replica && state.is_report_valid(record, &report) =>
-            {
-                self.mark_dirty(report.volume_id).election.record_report(report);
+            // Answering an invalid report with the config that caused it could start a message loop.
+            ControlRequest::SealReport(report) if report.epoch == config.epoch && config.primary.is_none() => {
+                if report.replica_id == sender_replica && state.is_report_valid(record, &report) {
+                    self.mark_dirty(report.volume_id).election.record_report(report);
+                }
             }
             ControlRequest::SuspectPrimary { volume_id, epoch }
                 if epoch == config.epoch && config.primary.is_some() =>

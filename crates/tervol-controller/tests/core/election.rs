@@ -1,0 +1,137 @@
+use tervol_controller::Command;
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+/// Returns a fixture in the election of epoch 2, with no report yet.
+fn start_election() -> (Fixture, [ServerId; 3]) {
+    let (mut fixture, servers) = Fixture::with_volume(3);
+    fixture.is_seal_automatic = false;
+    fixture.suspect_primary(GATEWAY);
+    assert_eq!((fixture.get_config().epoch, fixture.find_primary()), (Epoch(2), None));
+    (fixture, servers)
+}
+
+#[test]
+fn elect_highest_position_of_quorum_without_waiting() {
+    let (mut fixture, [_, behind, ahead]) = start_election();
+    fixture.seal(ahead, 11, true);
+    assert_eq!(fixture.find_primary(), None);
+    fixture.seal(behind, 10, true);
+    assert_eq!(fixture.find_primary(), Some(ahead));
+}
+
+/// C4: the wiped backup may have held the only other copy of a saved write.
+#[test]
+fn count_member_without_vote_in_size_but_not_in_quorum() {
+    let (mut fixture, [primary, wiped, stale]) = start_election();
+    fixture.restart_server(wiped, |registration| registration.disk_id = DiskId(2));
+    fixture.seal(wiped, 0, true);
+    fixture.seal(stale, 9, true);
+    fixture.run_for(TIMEOUT * 20);
+    assert_eq!(fixture.find_primary(), None);
+    fixture.seal(primary, 10, true);
+    assert_eq!(fixture.find_primary(), Some(primary));
+}
+
+/// C2, twice in a row: the winner need not have learned of its first election.
+#[test]
+fn elect_last_primary_alone_unless_it_restarted() {
+    let (mut fixture, [primary, first_backup, second_backup]) = start_election();
+    fixture.kill_server(first_backup);
+    fixture.kill_server(second_backup);
+    for _ in 0..2 {
+        fixture.seal(primary, 10, true);
+        assert_eq!(fixture.find_primary(), Some(primary));
+        fixture.run_for(TIMEOUT);
+        fixture.suspect_primary(GATEWAY);
+    }
+    fixture.restart_server(primary, |_| {});
+    fixture.seal(primary, 10, false);
+    fixture.run_for(TIMEOUT * 20);
+    assert_eq!((fixture.get_config().epoch, fixture.find_primary()), (Epoch(4), None));
+}
+
+#[test]
+fn wait_grace_period_when_quorum_has_unconfirmed_report() {
+    for is_third_report_sent in [false, true] {
+        let (mut fixture, [primary, restarted, backup]) = start_election();
+        fixture.seal(restarted, 8, false);
+        fixture.seal(backup, 9, true);
+        fixture.run_for(TIMEOUT * 5 / 2);
+        assert_eq!(fixture.find_primary(), None);
+        if is_third_report_sent {
+            fixture.seal(primary, 10, false);
+        } else {
+            fixture.run_for(TIMEOUT / 2);
+        }
+        assert_eq!(fixture.find_primary(), Some(if is_third_report_sent { primary } else { backup }));
+    }
+}
+
+#[test]
+fn move_suspected_primary_even_if_it_reports_first() {
+    let (mut fixture, [primary, behind, ahead]) = start_election();
+    fixture.seal(primary, 12, true);
+    fixture.seal(behind, 10, true);
+    assert_eq!(fixture.find_primary(), None);
+    fixture.seal(ahead, 11, true);
+    assert_eq!(fixture.find_primary(), Some(ahead));
+}
+
+#[test]
+fn keep_suspected_primary_if_no_backup_is_known_to_be_current() {
+    let (mut fixture, [primary, behind, _]) = start_election();
+    fixture.seal(primary, 12, true);
+    fixture.seal(behind, 10, true);
+    fixture.run_for(TIMEOUT);
+    assert_eq!(fixture.find_primary(), Some(primary));
+}
+
+#[test]
+fn revalidate_reports_when_election_is_applied() {
+    let (mut fixture, [_, first_backup, second_backup]) = start_election();
+    let config = fixture.get_config();
+    let reports = vec![
+        fixture.build_seal_report(&config, first_backup, 9),
+        fixture.build_seal_report(&config, second_backup, 10),
+    ];
+    fixture.core.apply(fixture.now, &Command::Elect { winner: reports[0], reports: reports.clone() });
+    fixture.core.apply(fixture.now, &Command::Elect { winner: reports[0], reports: vec![reports[0]; 2] });
+    fixture.restart_server(first_backup, |_| {});
+    fixture.core.apply(fixture.now, &Command::Elect { winner: reports[1], reports });
+    assert_eq!(fixture.find_primary(), None);
+}
+
+#[test]
+fn ignore_report_sent_for_another_replica() {
+    let (mut fixture, [_, first_backup, second_backup]) = start_election();
+    fixture.seal(first_backup, 10, true);
+    fixture.send(
+        first_backup,
+        ControlRequest::SealReport(fixture.build_seal_report(&fixture.get_config(), second_backup, 10)),
+    );
+    assert_eq!(fixture.find_primary(), None);
+}
+
+#[test]
+fn complete_election_under_new_leader() {
+    let (mut fixture, [_, first_backup, second_backup]) = start_election();
+    fixture.seal(first_backup, 10, true);
+    fixture.replace_leader();
+    fixture.seal(second_backup, 9, true);
+    fixture.seal(first_backup, 10, true);
+    assert_eq!((fixture.get_config().epoch, fixture.find_primary()), (Epoch(2), Some(first_backup)));
+}
+
+#[test]
+fn wait_for_all_replicas_of_new_volume() {
+    let mut fixture = Fixture::new(3);
+    fixture.is_seal_automatic = false;
+    fixture.submit(build_creation("db", VOLUME_BYTES)).unwrap();
+    for server_id in fixture.servers.keys().copied().collect::<Vec<_>>() {
+        assert!(fixture.get_config().is_new && fixture.core.poll_admin_reply().is_none());
+        fixture.seal(server_id, 0, true);
+    }
+    assert!(!fixture.get_config().is_new && fixture.core.poll_admin_reply().unwrap().1.is_ok());
+}

@@ -1,0 +1,11 @@
+//! The controller's rules, tested on `ControllerCore` with simulated time and scripted servers.
+
+mod admin;
+mod election;
+mod failover;
+mod fixture;
+mod membership;
+mod registration;
+mod repair;
+mod replay;
+mod scale;

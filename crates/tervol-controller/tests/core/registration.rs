@@ -1,0 +1,98 @@
+use tervol_controller::api::{EventKind, Health};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+#[test]
+fn remove_vote_of_old_or_replaced_disk_only() {
+    type ChangeDisk = fn(&mut Registration);
+    let cases: [(ChangeDisk, bool); 4] = [
+        (|_| {}, true),
+        (|registration| registration.disk_id = DiskId(2), false),
+        (|registration| registration.boot_generation -= 1, false),
+        (|registration| registration.wal_position -= 1, false),
+    ];
+    for (index, (change_disk, expected_vote)) in cases.into_iter().enumerate() {
+        let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+        fixture.get_server(backup).registration.wal_position = 100;
+        fixture.run_for(TIMEOUT / 2);
+        let previous_version = fixture.get_config().config_version;
+        fixture.restart_server(backup, change_disk);
+        assert_eq!(fixture.has_vote(backup), expected_vote, "index={index}");
+        assert_eq!(fixture.get_config().config_version == previous_version, expected_vote);
+        assert_eq!(fixture.get_status().health, if expected_vote { Health::Healthy } else { Health::Degraded });
+    }
+}
+
+#[test]
+fn detect_rollback_under_a_later_leader() {
+    let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+    fixture.get_server(backup).registration.wal_position = 100;
+    fixture.run_for(TIMEOUT * 6);
+    fixture.replace_leader();
+    fixture.restart_server(backup, |registration| registration.wal_position = 99);
+    assert!(!fixture.has_vote(backup));
+}
+
+#[test]
+fn ignore_delayed_registration_of_earlier_boot() {
+    let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+    fixture.restart_server(backup, |_| {});
+    let delayed_heartbeat = fixture.build_heartbeat(backup);
+    let delayed_registration = fixture.log.iter().rev().find_map(|command| match command {
+        tervol_controller::Command::Register { registration, .. } => Some(registration.clone()),
+        _ => None,
+    });
+    fixture.restart_server(backup, |_| {});
+    for _ in 0..2 {
+        fixture.send(backup, ControlRequest::Heartbeat(delayed_heartbeat.clone()));
+        fixture.send(backup, ControlRequest::Register(delayed_registration.clone().unwrap()));
+        assert_eq!(fixture.core.get_state().get_servers()[&backup].registration.boot_id, BootId(3));
+        fixture.replace_leader();
+    }
+    assert!(fixture.has_vote(backup));
+}
+
+#[test]
+fn start_election_when_primary_restarts() {
+    let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
+    fixture.is_seal_automatic = false;
+    fixture.restart_server(primary, |registration| registration.address = "moved:1".into());
+    let config = fixture.get_config();
+    assert_eq!((config.epoch, config.primary), (Epoch(2), None));
+    assert_eq!(config.find_member(fixture.get_replica(primary)).unwrap().location.address, "moved:1");
+}
+
+#[test]
+fn ignore_surrender_from_other_server_or_before_promotion() {
+    let (mut fixture, [primary, backup, other]) = Fixture::with_volume(3);
+    let config = fixture.get_config();
+    let replica_id = fixture.get_replica(backup);
+    let surrender =
+        ControlRequest::SurrenderVote { volume_id: config.volume_id, replica_id, revision: config.revision };
+    fixture.send(other, surrender.clone());
+    assert!(fixture.has_vote(backup));
+    fixture.send(backup, surrender.clone());
+    assert!(!fixture.has_vote(backup));
+
+    fixture.propose_members(&[primary, other]);
+    fixture.propose_members(&[primary, other, backup]);
+    fixture.send(backup, surrender);
+    assert!(fixture.has_vote(backup));
+    assert_eq!((fixture.get_replica(backup), fixture.count_events(EventKind::VoteLost)), (replica_id, 1));
+}
+
+#[test]
+fn resend_assignments_on_fingerprint_mismatch() {
+    let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
+    let config = fixture.get_config();
+    for (config_fingerprint, expected_count) in [(config.compute_fingerprint(), 0), (0, 1)] {
+        fixture.sent.clear();
+        fixture.send(
+            primary,
+            ControlRequest::Heartbeat(Heartbeat { config_fingerprint, ..fixture.build_heartbeat(primary) }),
+        );
+        assert_eq!(fixture.sent.len(), expected_count);
+    }
+    assert!(matches!(&fixture.sent[0].1, ControlCommand::Assignments { configs, .. } if *configs == [config]));
+}

@@ -1,0 +1,180 @@
+use tervol_controller::AdminRequest;
+use tervol_controller::api::{EventKind, Health, RebuildLimits, ReplicaState};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+/// Returns a fixture in which the third server is dead and evicted.
+fn evict_dead_backup(server_count: usize) -> (Fixture, [ServerId; 3]) {
+    let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(server_count);
+    fixture.kill_server(dead);
+    fixture.propose_members(&[primary, backup]);
+    (fixture, [primary, backup, dead])
+}
+
+fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_bytes: u64) {
+    let (server_id, session) = fixture.find_session().unwrap();
+    let report = RebuildReport {
+        replica_id: fixture.get_replica(server_id),
+        session,
+        phase: RebuildPhase::Copying,
+        base_lsn: Lsn(5),
+        transferred_bytes: completed_bytes,
+        log_lane_bytes,
+        completed_bytes,
+        total_bytes: VOLUME_BYTES,
+        retained_log_bytes: 0,
+        peak_retained_log_bytes: 0,
+        is_guest_paced: false,
+    };
+    fixture.set_report(&[], vec![report]);
+    fixture.run_for(TIMEOUT / 2);
+}
+
+#[test]
+fn replace_dead_replica_after_delay_and_remove_it_when_healthy() {
+    let (mut fixture, [primary, backup, dead]) = evict_dead_backup(4);
+    fixture.run_for(REPLACEMENT_DELAY - TIMEOUT);
+    assert_eq!(fixture.find_session(), None);
+    fixture.run_for(TIMEOUT);
+    let (spare, _) = fixture.find_session().unwrap();
+    let states: Vec<_> = fixture.get_status().replicas.iter().map(|replica| replica.state).collect();
+    assert_eq!(states, [ReplicaState::InSync, ReplicaState::InSync, ReplicaState::Offline, ReplicaState::Rebuilding]);
+    fixture.propose_members(&[primary, backup, spare]);
+    assert!(fixture.get_config().iter_locations().all(|location| location.server_id != dead));
+    assert_eq!(fixture.get_status().health, Health::Healthy);
+}
+
+#[test]
+fn replace_at_once_when_one_voter_is_reachable() {
+    let (mut fixture, [_, first_backup, second_backup]) = Fixture::with_volume(5);
+    fixture.kill_server(first_backup);
+    fixture.kill_server(second_backup);
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    assert_eq!(fixture.get_config().learners, [], "the primary still reaches both");
+    fixture.set_report(&[first_backup, second_backup], Vec::new());
+    fixture.run_for(TIMEOUT / 2);
+    assert!(fixture.find_session().is_some());
+    assert_eq!((fixture.get_config().learners.len(), fixture.get_status().health), (1, Health::Unavailable));
+}
+
+#[test]
+fn switch_back_to_returning_replica_only_if_it_finishes_sooner() {
+    for (completed_bytes, is_switch_expected) in [(1 << 20, true), (VOLUME_BYTES - (1 << 20), false)] {
+        let (mut fixture, [.., dead]) = evict_dead_backup(4);
+        fixture.run_for(REPLACEMENT_DELAY);
+        report_progress(&mut fixture, 0, 0);
+        report_progress(&mut fixture, completed_bytes, 1 << 20);
+        fixture.restart_server(dead, |_| {});
+        assert_eq!(fixture.find_session().unwrap().0 == dead, is_switch_expected);
+        assert_eq!(fixture.get_config().learners.iter().filter(|learner| learner.session_id.is_some()).count(), 1);
+    }
+}
+
+#[test]
+fn replace_target_that_keeps_failing_but_not_one_that_progresses() {
+    for has_progress in [false, true] {
+        let (mut fixture, [primary, backup, learner]) = Fixture::with_volume(4);
+        fixture.propose_members(&[primary, backup]);
+        for _ in 0..30 {
+            if fixture.find_session().unwrap().0 == learner {
+                report_progress(&mut fixture, u64::from(has_progress), 0);
+                fixture.end_session(SessionEndReason::Interrupted);
+                assert!(fixture.find_session().is_none_or(|(server_id, _)| server_id != learner), "expected a backoff");
+                fixture.run_for(TIMEOUT * 5);
+            }
+        }
+        assert_eq!(fixture.find_session().unwrap().0 == learner, has_progress);
+    }
+}
+
+#[test]
+fn replace_full_target_and_skip_stalled_one() {
+    let (mut fixture, [primary, backup, learner]) = Fixture::with_volume(4);
+    fixture.get_server(learner).is_disk_stalled = true;
+    fixture.run_for(TIMEOUT);
+    fixture.propose_members(&[primary, backup]);
+    assert_eq!(fixture.find_session(), None);
+    fixture.get_server(learner).is_disk_stalled = false;
+    fixture.run_for(TIMEOUT);
+    fixture.end_session(SessionEndReason::LearnerDiskFull);
+    assert_ne!(fixture.find_session().unwrap().0, learner);
+    assert_eq!(fixture.count_events(EventKind::SessionStarted), 2);
+}
+
+#[test]
+fn explain_impossible_placement_and_retry() {
+    let (mut fixture, members) = evict_dead_backup(4);
+    let spare = *fixture.servers.keys().find(|server_id| !members.contains(server_id)).unwrap();
+    fixture.get_server(spare).is_disk_full = true;
+    fixture.run_for(REPLACEMENT_DELAY);
+    assert!(fixture.get_status().placement_error.unwrap().contains("1 are full"));
+    fixture.get_server(spare).is_disk_full = false;
+    fixture.run_for(TIMEOUT * 2);
+    assert_eq!((fixture.find_session().unwrap().0, fixture.get_status().placement_error), (spare, None));
+}
+
+#[test]
+fn report_rate_and_remaining_time() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, backup]);
+    (0..=8).for_each(|step| report_progress(&mut fixture, step * (32 << 20), 0));
+    let rebuild = &fixture.get_status().rebuilds[0];
+    assert_eq!((rebuild.bytes_per_second, rebuild.remaining_seconds, rebuild.base_lsn), (64 << 20, Some(12), Lsn(5)));
+}
+
+#[test]
+fn admit_fewest_survivors_first_within_slots() {
+    let mut fixture = Fixture::new(3);
+    let set_target_slots = |fixture: &mut Fixture, target_slots| {
+        let limits = RebuildLimits { source_slots: None, target_slots, ..RebuildLimits::default() };
+        fixture.execute(AdminRequest::SetRebuildLimits(limits)).unwrap();
+    };
+    set_target_slots(&mut fixture, Some(1));
+    let names = ["a", "b", "c", "d", "e", "f"];
+    names.into_iter().for_each(|name| drop(fixture.create_volume(name).unwrap()));
+    let [dead, stalled, _] = fixture.servers.keys().copied().collect::<Vec<_>>().try_into().unwrap();
+    fixture.kill_server(dead);
+    fixture.run_for(TIMEOUT * 6);
+    let configs = names.map(|name| fixture.core.get_state().find_volume(name).unwrap().config.clone());
+    for VolumeConfig { volume_id, epoch, config_version, members, .. } in configs.clone() {
+        let locations = members.iter().map(|member| &member.location);
+        let members =
+            locations.filter(|location| location.server_id != dead).map(|location| location.replica_id).collect();
+        let primary =
+            fixture.core.get_state().get_volumes()[&volume_id].config.find_primary_location().unwrap().server_id;
+        fixture.send(
+            primary,
+            ControlRequest::ProposeMembers(MembershipProposal {
+                volume_id,
+                epoch,
+                config_version,
+                members,
+                proof: None,
+            }),
+        );
+    }
+    let critical = configs.iter().rfind(|config| config.find_primary_location().unwrap().server_id != stalled).unwrap();
+    let replica_id = critical.iter_locations().find(|location| location.server_id == stalled).unwrap().replica_id;
+    let report = VolumeReport {
+        volume_id: critical.volume_id,
+        epoch: critical.epoch,
+        is_serving: false,
+        unreachable_members: vec![replica_id],
+        rebuilds: Vec::new(),
+    };
+    fixture.get_server(critical.find_primary_location().unwrap().server_id).reports = vec![report];
+    fixture.run_for(TIMEOUT);
+
+    fixture.restart_server(dead, |_| {});
+    let list_rebuilding = |fixture: &Fixture| -> Vec<_> {
+        let volumes = fixture.core.read_status(fixture.now).unwrap().list_volumes("", 10).volumes;
+        volumes.into_iter().filter(|volume| !volume.rebuilds.is_empty()).map(|volume| volume.name).collect()
+    };
+    assert_ne!(critical.name, "a");
+    assert_eq!(list_rebuilding(&fixture), [critical.name.as_str()]);
+    set_target_slots(&mut fixture, Some(3));
+    assert_eq!(list_rebuilding(&fixture).len(), 3);
+    set_target_slots(&mut fixture, None);
+    assert_eq!(list_rebuilding(&fixture), names);
+}
