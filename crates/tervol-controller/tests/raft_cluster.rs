@@ -140,6 +140,7 @@ async fn run_mock_server(name: &'static str, mut network: Network) {
                         rack: name.into(),
                         disk_id: DiskId(1),
                         boot_generation: 1,
+                        recent_boot_ids: Vec::new(),
                         wal_position: 0,
                         capacity_bytes,
                         free_bytes,

@@ -119,6 +119,8 @@ pub struct Registration {
     pub disk_id: DiskId,
     /// Incremented durably at every start.
     pub boot_generation: u64,
+    /// The boots that opened this disk, one per generation, from this one backward. Older ones are omitted.
+    pub recent_boot_ids: Vec<BootId>,
     /// The end of the WAL as recovered at this start. It never decreases on an intact disk.
     pub wal_position: u64,
     pub capacity_bytes: u64,

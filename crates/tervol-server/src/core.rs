@@ -43,7 +43,7 @@ pub struct ServerCore {
 impl ServerCore {
     pub fn new(options: ServerOptions, disk: DiskQueue) -> Self {
         let mut open_task = TaskSet::new();
-        open_task.spawn(Store::open(disk, options.store.clone(), options.new_disk_id));
+        open_task.spawn(Store::open(disk, options.store.clone(), options.new_disk_id, options.boot_id));
         Self { options, open_task, running: None, fatal_error: None }
     }
 
@@ -84,7 +84,7 @@ impl ServerCore {
 
 impl RunningServer {
     fn new(options: &ServerOptions, store: Store, recovery: Recovery, now: Timestamp) -> Self {
-        let Recovery { disk_id, boot_generation, wal_position, replicas } = recovery;
+        let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas } = recovery;
         tracing::info!(%disk_id, boot_generation, wal_position, replica_count = replicas.len(), "store opened");
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
         (server.now, server.responsive_since) = (now, now);
@@ -93,7 +93,7 @@ impl RunningServer {
         Self {
             set: ReplicaSet::new(server, Effects::new(store)),
             assignments: Assignments::new(ServerId::from_name(&options.name), replicas),
-            history: DiskHistory { disk_id, boot_generation, wal_position },
+            history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             store_task,
             next_tick_time: now,

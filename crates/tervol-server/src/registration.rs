@@ -1,6 +1,6 @@
 //! What a server tells the controller about itself.
 
-use tervol_protocol::{ControlRequest, DiskId, Heartbeat, Registration, VolumeReport};
+use tervol_protocol::{BootId, ControlRequest, DiskId, Heartbeat, Registration, VolumeReport};
 
 use crate::ServerOptions;
 use crate::replicas::ReplicaSet;
@@ -9,6 +9,7 @@ use crate::replicas::ReplicaSet;
 pub(crate) struct DiskHistory {
     pub disk_id: DiskId,
     pub boot_generation: u64,
+    pub recent_boot_ids: Vec<BootId>,
     pub wal_position: u64,
 }
 
@@ -23,6 +24,7 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
         rack: options.rack.clone(),
         disk_id: history.disk_id,
         boot_generation: history.boot_generation,
+        recent_boot_ids: history.recent_boot_ids.clone(),
         wal_position: history.wal_position,
         capacity_bytes: status.capacity_bytes,
         free_bytes: status.free_bytes,

@@ -1,6 +1,6 @@
 //! Recovers a copy of a disk, to see what its server would hold after a restart.
 
-use tervol_protocol::{BLOCK_SIZE, DiskId, Lsn, Position, ReplicaId, get_region_blocks};
+use tervol_protocol::{BLOCK_SIZE, BootId, DiskId, Lsn, Position, ReplicaId, get_region_blocks};
 use tervol_storage::{DiskQueue, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
@@ -32,7 +32,7 @@ impl Audit {
     pub fn open(mut disk: MemoryDisk, options: &StoreOptions) -> Result<Self, Difference> {
         let queue = DiskQueue::new();
         disk.set_capacity(CAPACITY_BYTES);
-        match disk.run_until(&queue, Store::open(queue.clone(), options.clone(), DiskId(0))) {
+        match disk.run_until(&queue, Store::open(queue.clone(), options.clone(), DiskId(0), BootId(0))) {
             Ok((store, recovery)) => Ok(Self { disk, queue, store, recovery }),
             Err(error) => Err(Difference::Detected(format!("recovery failed: {error}"))),
         }

@@ -59,7 +59,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let name_filter = arguments.next().unwrap_or_default();
 
     let (mut disk, queue, origin) = (FileDisk::open(directory.path())?, DiskQueue::new(), Instant::now());
-    let (store, _) = disk.run_until(&queue, Store::open(queue.clone(), StoreOptions::default(), DiskId(1))).await?;
+    let (store, _) =
+        disk.run_until(&queue, Store::open(queue.clone(), StoreOptions::default(), DiskId(1), BootId(1))).await?;
     for replica_id in [GUEST, LEARNER] {
         store.create_replica(replica_id, ReplicaHeader::default(), VolumeState::default(), Coverage::default());
     }

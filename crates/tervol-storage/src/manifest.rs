@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Coverage, DiskId, Position, ReplicaHeader, ReplicaId, VolumeState};
+use tervol_protocol::{BootId, Coverage, DiskId, Position, ReplicaHeader, ReplicaId, VolumeState};
 
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::engine::Engine;
@@ -23,12 +23,15 @@ pub(crate) const ALLOWED_WAL_BYTES: RangeInclusive<u64> = 64 << 10..=8 << 30;
 /// Allocated beyond the content of each copy, so that a restart or a deletion can write it on a full disk.
 pub(crate) const SLACK_SIZE: usize = 16 << 10;
 const MAX_BODY_SIZE: usize = 256 << 20;
+const MAX_BOOT_ID_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// Increases with every write; the intact copy with the highest value is current.
     pub sequence: u64,
     pub disk_id: DiskId,
+    /// One per boot generation, newest first.
+    pub recent_boot_ids: Vec<BootId>,
     pub wal_bytes: u64,
     /// Replay starts here.
     pub wal_tail: u64,
@@ -74,11 +77,24 @@ pub(crate) struct ReplicaMetadata {
 impl Manifest {
     pub fn new(disk_id: DiskId, wal_bytes: u64) -> Self {
         let wal_segments = vec![WalSegment { boot_generation: 0, positions: 0..0, follows_damage: false }];
-        Self { sequence: 0, disk_id, wal_bytes, wal_tail: 0, wal_segments, replicas: BTreeMap::new() }
+        Self {
+            sequence: 0,
+            disk_id,
+            recent_boot_ids: Vec::new(),
+            wal_bytes,
+            wal_tail: 0,
+            wal_segments,
+            replicas: BTreeMap::new(),
+        }
     }
 
     pub fn get_last_segment(&self) -> &WalSegment {
         self.wal_segments.last().expect("a manifest has a WAL segment")
+    }
+
+    pub fn record_boot(&mut self, boot_id: BootId) {
+        self.recent_boot_ids.insert(0, boot_id);
+        self.recent_boot_ids.truncate(MAX_BOOT_ID_COUNT);
     }
 
     pub fn encode_next_version(&mut self) -> Bytes {

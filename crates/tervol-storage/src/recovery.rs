@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::channel::mpsc;
-use tervol_protocol::{DiskId, ReplicaId};
+use tervol_protocol::{BootId, DiskId, ReplicaId};
 
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::engine::{Engine, Task};
@@ -70,12 +70,13 @@ impl LoadedStore {
     }
 
     /// Makes the recovered state and the new boot generation durable. Allocates no space.
-    pub async fn start_boot(&self) -> Result<(), StoreError> {
+    pub async fn start_boot(&self, boot_id: BootId) -> Result<(), StoreError> {
         let (engine, disk) = (&self.engine, &self.engine.disk);
         // After a process crash, what was just read may be only in a volatile cache.
         disk.execute(DiskOperation::Flush { file: FileName::Wal }).await?;
         disk.execute(DiskOperation::Flush { file: COPIES[self.current_copy] }).await?;
         disk.create_file(COPIES[1 - self.current_copy]).await?;
+        engine.manifest.borrow_mut().record_boot(boot_id);
         let frame = engine.manifest.borrow_mut().encode_next_version();
         for copy in [1 - self.current_copy, self.current_copy] {
             disk.write_durably(COPIES[copy], 0, frame.clone()).await?;

@@ -11,8 +11,8 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{
-    AllocationRun, BLOCKS_PER_REGION, BlockVersions, Coverage, Digest, DigestScope, DiskId, END_REGION, Lsn, Payload,
-    Position, Record, ReplicaHeader, ReplicaId, Timestamp, VolumeState, get_region_blocks,
+    AllocationRun, BLOCKS_PER_REGION, BlockVersions, BootId, Coverage, Digest, DigestScope, DiskId, END_REGION, Lsn,
+    Payload, Position, Record, ReplicaHeader, ReplicaId, Timestamp, VolumeState, get_region_blocks,
 };
 
 use crate::engine::{Engine, Task};
@@ -42,6 +42,8 @@ pub struct Recovery {
     pub disk_id: DiskId,
     /// 1 at the first start.
     pub boot_generation: u64,
+    /// The last boots that opened the disk, from this one backward.
+    pub recent_boot_ids: Vec<BootId>,
     pub wal_position: u64,
     pub replicas: Vec<RecoveredReplica>,
 }
@@ -78,10 +80,11 @@ impl Store {
         disk: DiskQueue,
         options: StoreOptions,
         new_disk_id: DiskId,
+        boot_id: BootId,
     ) -> Result<(Self, Recovery), StoreError> {
         format_if_empty(&disk, options.wal_bytes, new_disk_id).await?;
         let loaded = LoadedStore::load(disk, options).await?;
-        loaded.start_boot().await?;
+        loaded.start_boot(boot_id).await?;
         Ok(Self::from_loaded(loaded))
     }
 
@@ -99,7 +102,8 @@ impl Store {
             });
         }
         let (boot_generation, wal_position) = (engine.wal.borrow().boot_generation, engine.wal.borrow().head);
-        let recovery = Recovery { disk_id: engine.disk_id, boot_generation, wal_position, replicas };
+        let recent_boot_ids = engine.manifest.borrow().recent_boot_ids.clone();
+        let recovery = Recovery { disk_id: engine.disk_id, boot_generation, recent_boot_ids, wal_position, replicas };
         (Self { engine, task_receiver: Rc::new(Cell::new(Some(task_receiver))) }, recovery)
     }
 

@@ -17,9 +17,16 @@ enum DiskState {
 }
 
 fn classify_disk(recorded: &Registration, observed_wal_position: u64, registration: &Registration) -> DiskState {
+    // After a rollback the recorded numbers are lower again, so a copy from the abandoned timeline exceeds them. Only
+    // its boot IDs show that it does not descend from the recorded boot.
+    let is_forked = || {
+        let index = (registration.boot_generation - recorded.boot_generation) as usize;
+        registration.recent_boot_ids.get(index).is_some_and(|boot_id| *boot_id != recorded.boot_id)
+    };
     if registration.disk_id != recorded.disk_id {
         DiskState::Replaced
     } else if registration.boot_generation <= recorded.boot_generation
+        || is_forked()
         || registration.wal_position < recorded.wal_position.max(observed_wal_position)
     {
         DiskState::RolledBack

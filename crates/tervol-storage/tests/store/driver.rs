@@ -8,7 +8,7 @@ use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tervol_protocol::{DiskId, Timestamp};
+use tervol_protocol::{BootId, DiskId, Timestamp};
 use tervol_storage::*;
 
 const MAX_STEP_COUNT: usize = 200_000;
@@ -47,7 +47,8 @@ impl Driver {
 
     pub fn open_with_options(mut disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
         let queue = DiskQueue::new();
-        let (store, recovery) = disk.run_until(&queue, Store::open(queue.clone(), options, DiskId(seed)))?;
+        let (store, recovery) =
+            disk.run_until(&queue, Store::open(queue.clone(), options, DiskId(seed), BootId(seed)))?;
         let mut driver = Self {
             store,
             recovery,
@@ -152,7 +153,7 @@ impl Driver {
 /// Cuts the power after `Store::open` has completed at most `request_count` requests.
 pub fn interrupt_open(disk: &mut MemoryDisk, request_count: usize, seed: u64) {
     let (queue, mut pool) = (DiskQueue::new(), LocalPool::new());
-    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(seed));
+    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(seed), BootId(seed));
     pool.spawner().spawn_local(async { drop(open.await.unwrap()) }).unwrap();
     for index in 0..=request_count {
         pool.run_until_stalled();

@@ -21,7 +21,7 @@ fn create_records() -> Vec<Arc<Record>> {
 /// Opens the store and drives it until `body` resolves.
 async fn run_store(mut disk: FileDisk, body: impl AsyncFnOnce(Store, Recovery)) {
     let (queue, start_time) = (DiskQueue::new(), Instant::now());
-    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1));
+    let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(1), BootId(1));
     let (store, recovery) = disk.run_until(&queue, open).await.unwrap();
     let advance_clock = async {
         while start_time.elapsed() < Duration::from_secs(120) {
