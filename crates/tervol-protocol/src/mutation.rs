@@ -18,20 +18,23 @@ pub enum Mutation {
     SkipDigestComparison,
 }
 
+#[cfg(all(feature = "mutations", not(debug_assertions)))]
+compile_error!("the `mutations` feature must not be enabled in a release build");
+
 #[cfg(feature = "mutations")]
 thread_local! {
-    static ENABLED_MUTATION: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+    static ENABLED_MASK: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
 }
 
-/// Selects the mutation for the calling thread.
+/// Enables exactly `mutations` on the calling thread.
 #[cfg(feature = "mutations")]
-pub fn set_mutation(mutation: Option<Mutation>) {
-    ENABLED_MUTATION.set(mutation);
+pub fn set_mutations(mutations: &[Mutation]) {
+    ENABLED_MASK.set(mutations.iter().fold(0, |mask, mutation| mask | 1 << *mutation as u32));
 }
 
 #[cfg(feature = "mutations")]
 pub fn is_enabled(mutation: Mutation) -> bool {
-    ENABLED_MUTATION.get() == Some(mutation)
+    ENABLED_MASK.get() & 1 << mutation as u32 != 0
 }
 
 #[cfg(not(feature = "mutations"))]
