@@ -57,6 +57,10 @@ dies, which degrades about 2,000 volumes.
 Placement first compared all servers; at 9,600 servers that run had not finished after three minutes. It now takes the best of 32
 suitable servers from a random start. Replicas per server, 50 on average, range from 46 to 55 and from 39 to 57.
 
+On a local cluster (dev profile, no guest load, load average near 70), three `kill -9` of a primary gave 9, 6 and 5 ms to the proposal of
+the new epoch, and 28, 28 and 222 ms to the proposal of its primary, by the event log's times. One more commit follows. The slow run
+was not traced.
+
 ## Wrong guess
 Answering every rejected request with the current config looked harmless. A rejected seal report was answered by the config that asks
 for a seal, and the test's scripted server looped until it ran out of memory. Invalid reports of the current election now get no reply.
