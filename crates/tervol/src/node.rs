@@ -18,16 +18,19 @@ use tervol_server::ServerOptions;
 use tervol_storage::StoreOptions;
 use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Role};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 pub use self::config::*;
 use crate::config_file::load_config;
 
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
+const LOG_QUEUE_CAPACITY: usize = 16_384;
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ControllerConfig>(config_path)?;
+    let _log_guard = start_logging();
     let credentials = initialize_node(&directory.join(config.credentials), Role::Controller)?;
     let runtime_config = tervol_controller::runtime::RuntimeConfig {
         options: ControllerOptions {
@@ -47,6 +50,7 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
 
 pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
+    let _log_guard = start_logging();
     let credentials = initialize_node(&directory.join(config.credentials), Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let listen_address = resolve_address(&config.listen_address)?;
@@ -85,6 +89,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
 
 pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<GatewayConfig>(config_path)?;
+    let _log_guard = start_logging();
     let credentials = initialize_node(&directory.join(config.credentials), Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
@@ -118,13 +123,19 @@ pub fn watch_termination() -> Result<impl Future<Output = ()>> {
     Ok(async move { _ = futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await })
 }
 
-/// Sets up logging and the descriptor limit, and loads the credentials.
-fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Credentials> {
+/// Writes the log from another thread and drops lines when its queue is full, so a stalled stderr cannot stall the
+/// node. Dropping the result flushes the queue.
+fn start_logging() -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(LOG_QUEUE_CAPACITY);
+    let (writer, guard) = queue.finish(std::io::stderr());
     let filter = EnvFilter::try_from_env("TERVOL_LOG").unwrap_or_else(|_| "warn,tervol=info,openraft=error".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
-    // Reporting a failed log write, as on a full disk, would panic.
-    logger.log_internal_errors(false).with_writer(std::io::stderr).init();
+    logger.with_writer(writer).init();
+    guard
+}
 
+/// Raises the descriptor limit and loads the credentials.
+fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Credentials> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, ?maximum, "cannot raise the file descriptor limit");
