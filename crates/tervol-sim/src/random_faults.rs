@@ -48,7 +48,7 @@ enum Fault {
     Reattachment,
     ForcedDetach,
     VolumeCreation,
-    LastingFault,
+    LastingFailure,
 }
 
 /// Each fault with its weight when it is enabled.
@@ -80,7 +80,7 @@ const FAULTS: [(Fault, u32); 28] = [
     (Fault::Reattachment, 2),
     (Fault::ForcedDetach, 1),
     (Fault::VolumeCreation, 3),
-    (Fault::LastingFault, 2),
+    (Fault::LastingFailure, 2),
 ];
 
 /// The steps at which faults are aimed, and whose messages are delayed.
@@ -283,9 +283,7 @@ impl<'a> FaultInjector<'a> {
             Action::ReleaseMessages(rule) => self.simulation.release_messages(rule),
             Action::ResumeDisk(server) => self.simulation.resume_disk(server),
             Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
-            Action::DeleteVolume(name) => {
-                drop(self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }))
-            }
+            Action::DeleteVolume(name) => _ = self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }),
             Action::StopStaleLeader => self.simulation.stop_stale_leader(),
         }
         Ok(())
@@ -360,8 +358,10 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             Fault::ShortRollback if self.damaged_server.is_none() => self.roll_back_undetectably(server)?,
-            Fault::LastingFault if self.damaged_server.is_none() => self.check_progress_under_fault(target, &others)?,
-            Fault::ShortRollback | Fault::LastingFault => return Ok(()),
+            Fault::LastingFailure if self.damaged_server.is_none() => {
+                self.check_progress_under_fault(target, &others)?
+            }
+            Fault::ShortRollback | Fault::LastingFailure => return Ok(()),
             Fault::Handover => {
                 let target = choose(&mut self.random, &self.simulation.list_members(volume));
                 self.simulation.request_handover(volume, target);
@@ -372,7 +372,7 @@ impl<'a> FaultInjector<'a> {
                 self.simulation.migrate_guest(volume, gateway, self.random.random_bool(0.8));
             }
             Fault::ForcedDetach => {
-                drop(self.simulation.submit_admin_request(AdminRequest::ForceDetach { name: get_volume_name(volume) }))
+                _ = self.simulation.submit_admin_request(AdminRequest::ForceDetach { name: get_volume_name(volume) })
             }
             Fault::VolumeCreation => {
                 let (name, size_bytes) =

@@ -36,6 +36,7 @@ pub struct Fixture {
 pub fn build_registration(index: usize, host: String, rack: String) -> Registration {
     let name = format!("server-{index}");
     Registration {
+        recent_boot_ids: Vec::new(),
         nonce: 0,
         boot_id: BootId(1),
         address: format!("{name}:7000"),
