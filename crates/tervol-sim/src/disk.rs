@@ -19,7 +19,10 @@ const UNWITNESSED_WRITE_COUNT: usize = 10;
 
 /// A copy of a server's data directory.
 #[derive(Clone)]
-pub struct DiskSnapshot(pub(crate) MemoryDisk);
+pub struct DiskSnapshot {
+    pub(crate) content: MemoryDisk,
+    pub(crate) is_corrupted: bool,
+}
 
 enum InFlight {
     Submitted(DiskRequest),
@@ -46,6 +49,8 @@ pub(crate) struct SimulatedDisk {
     pub read_error_count: u32,
     /// A write or flush of the current boot returned EIO.
     pub has_failed: bool,
+    /// Flipped bits in data files and tables, until their pages are replaced. A recovery may not read those pages.
+    pub flipped_offsets: Vec<(FileName, u64)>,
     wal_writes: VecDeque<WalWrite>,
     /// The first part of a batch that continues at the start of the ring.
     wrapped_part: Option<Bytes>,
@@ -64,6 +69,7 @@ impl SimulatedDisk {
             has_write_error: false,
             read_error_count: 0,
             has_failed: false,
+            flipped_offsets: Vec::new(),
             wal_writes: VecDeque::new(),
             wrapped_part: None,
             recent_wal_ranges: VecDeque::new(),
@@ -166,6 +172,14 @@ impl SimulatedDisk {
             }
             _ => {}
         }
+        let replaced_bytes = match &request.operation {
+            DiskOperation::Write { offset, data, .. } => *offset..offset + data.len() as u64,
+            DiskOperation::PunchHole { offset, length, .. } => *offset..offset + length,
+            DiskOperation::Remove { .. } => 0..u64::MAX,
+            _ => 0..0,
+        };
+        self.flipped_offsets
+            .retain(|(file, offset)| Some(*file) != request.operation.get_file() || !replaced_bytes.contains(offset));
         let completion = self.content.execute(request);
         if let Ok(DiskOutput::Done) = completion.result
             && let Some(write) = self.wal_writes.iter_mut().find(|write| write.request_id == id)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{Epoch, Primary, SealReport, VolumeConfig, VolumeId};
+use tervol_protocol::{Epoch, Learner, Member, Primary, SealReport, VolumeConfig, VolumeId};
 
 use super::{ClusterState, ElectionCause, Transaction, VolumeRecord};
 use crate::api::EventKind;
@@ -67,7 +67,14 @@ impl Transaction<'_> {
             return None;
         }
         record.config.primary = Some(Primary { replica_id: winner.replica_id, boot_id: winner.boot_id });
-        record.config.is_new = false;
+        // A member that missed the first election may never create its replica. As a member without a vote it would
+        // block elections after one more failure; no record exists yet, so it can simply leave the set.
+        if std::mem::take(&mut record.config.is_new) {
+            let is_absent = |member: &mut Member| !supporters.contains(&member.location.replica_id);
+            for Member { location, .. } in record.config.members.extract_if(.., is_absent) {
+                record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+            }
+        }
         record.last_elected = record.config.primary;
         let detail = format!("epoch={} last_lsn={} report_count={}", winner.epoch, winner.position.lsn, reports.len());
         self.log_replica_event(EventKind::PrimaryElected, &record, winner.replica_id, detail);

@@ -151,6 +151,7 @@ impl Simulation {
     pub(crate) fn poll_damage_repair(&mut self, server: usize) -> bool {
         let is_repaired = self.is_registered(server)
             && self.servers[server].disk.read_error_count == 0
+            && self.servers[server].disk.flipped_offsets.is_empty()
             && self.are_volumes_healthy()
             && self.compare_members(server).is_ok();
         if is_repaired {

@@ -127,28 +127,32 @@ impl Simulation {
     pub fn snapshot_disk(&self, server: usize) -> DiskSnapshot {
         let mut content = self.servers[server].disk.content.clone();
         content.discard_unflushed_changes();
-        DiskSnapshot(content)
+        DiskSnapshot { content, is_corrupted: self.servers[server].is_corrupted }
     }
 
     /// Kills the server and replaces its data directory.
     pub fn restore_disk(&mut self, server: usize, snapshot: &DiskSnapshot) {
         self.crash_server(server, CrashKind::Process);
-        trace!(self, "FAULT replace the disk of server-{server} with used_bytes={}", snapshot.0.get_used_bytes());
+        trace!(self, "FAULT replace the disk of server-{server} with used_bytes={}", snapshot.content.get_used_bytes());
         let state = &mut self.servers[server];
-        (state.disk.content, state.replacement_time) = (snapshot.0.clone(), Some(self.now));
+        (state.disk.content, state.replacement_time) = (snapshot.content.clone(), Some(self.now));
         state.disk.content.set_capacity(CAPACITY_BYTES);
+        state.disk.flipped_offsets.clear();
+        state.is_corrupted |= snapshot.is_corrupted;
     }
 
     /// Kills the server and empties its data directory.
     pub fn wipe_disk(&mut self, server: usize) {
-        self.restore_disk(server, &DiskSnapshot(MemoryDisk::new(CAPACITY_BYTES)));
+        self.restore_disk(server, &DiskSnapshot { content: MemoryDisk::new(CAPACITY_BYTES), is_corrupted: false });
     }
 
     /// Returns whether the controllers' committed record proves that `snapshot` is old, even after further restarts.
     pub(crate) fn is_rollback_detectable(&self, server: usize, snapshot: &DiskSnapshot) -> bool {
         const MARGIN_BYTES: u64 = 16 * PAGE_SIZE as u64;
         let name = Address::Server(server).to_string();
-        let Ok(Audit { recovery, .. }) = Audit::open(snapshot.0.clone(), &self.config.store) else { return false };
+        let Ok(Audit { recovery, .. }) = Audit::open(snapshot.content.clone(), &self.config.store) else {
+            return false;
+        };
         self.get_cluster_state().get_servers().values().map(|record| &record.registration).any(|recorded| {
             recorded.name == name
                 && recorded.disk_id == recovery.disk_id
@@ -217,6 +221,8 @@ impl Simulation {
         let offset = page_offset + self.random.random_range(0..length);
         if file != FileName::Wal || !disk.is_unwitnessed(offset) {
             disk.content.flip_bit(file, offset, self.random.random());
+            disk.flipped_offsets
+                .extend(matches!(file, FileName::Data { .. } | FileName::Table { .. }).then_some((file, offset)));
             self.servers[server].is_corrupted = true;
             trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
         }
