@@ -81,6 +81,8 @@ pub enum FollowerMessage {
         watermarks: Vec<Watermark>,
         is_suspect: bool,
     },
+    /// Sent before any disk I/O, so that the round trip measures only the network.
+    BaseChunkReceived { sequence: u64, has_guest_traffic: bool },
     /// The chunk is merged and written.
     BaseChunkWritten {
         sequence: u64,

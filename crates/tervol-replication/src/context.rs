@@ -118,6 +118,8 @@ pub struct ServerState {
     pub responsive_since: Timestamp,
     /// When each peer last sent any message.
     pub peer_receive_times: FxHashMap<ServerId, Timestamp>,
+    /// When this server last served a guest request, as a primary or as a backup.
+    pub(crate) guest_traffic_time: Option<Timestamp>,
     pub(crate) retained_bytes: u64,
     pub(crate) pacer: ServerPacer,
 }
@@ -135,6 +137,7 @@ impl ServerState {
             wal_backlog_bytes: 0,
             responsive_since: Timestamp::default(),
             peer_receive_times: FxHashMap::default(),
+            guest_traffic_time: None,
             retained_bytes: 0,
             pacer: ServerPacer::default(),
         }
@@ -142,6 +145,10 @@ impl ServerState {
 
     pub fn get_retained_bytes(&self) -> u64 {
         self.retained_bytes
+    }
+
+    pub(crate) fn has_guest_traffic(&self) -> bool {
+        self.guest_traffic_time.is_some_and(|time| self.now - time < self.failure_timeout)
     }
 
     /// The time since `start`, without the part before this process last became responsive.

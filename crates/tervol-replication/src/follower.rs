@@ -147,6 +147,8 @@ impl Follower {
             if record.position.lsn == local.log.get_last_lsn().next() {
                 if self.learner.is_some() {
                     context.server.counters.log_lane_bytes_received += record.get_size_bytes();
+                } else if matches!(record.body, RecordBody::Write { .. }) {
+                    context.server.guest_traffic_time = Some(context.server.now);
                 }
                 local.log.append(context, record);
             }

@@ -73,7 +73,7 @@ impl MessageKind {
             Message::Follower(fenced) => match fenced.body {
                 FollowerMessage::Acknowledge(_) => Self::Acknowledgment,
                 FollowerMessage::RebuildStarted { .. } => Self::RebuildStarted,
-                FollowerMessage::BaseChunkWritten { .. } => Self::BaseChunkWritten,
+                FollowerMessage::BaseChunkReceived { .. } | FollowerMessage::BaseChunkWritten { .. } => Self::BaseChunkWritten,
                 FollowerMessage::Digest { .. } => Self::Digest,
                 FollowerMessage::RebuildCompleted => Self::RebuildCompleted,
                 _ => Self::Other,

@@ -16,6 +16,8 @@ const APPEND_BYTES: u64 = 128 << 10;
 /// Limit on the credit that a follower's acknowledgments give the guest.
 const MAX_CREDIT_BYTES: i64 = 256 << 10;
 
+const MAX_ARRIVAL_CREDIT_BYTES: u64 = 16 << 10;
+
 pub(crate) struct Endpoint {
     pub volume_id: VolumeId,
     pub replica_id: ReplicaId,
@@ -67,6 +69,9 @@ pub(crate) struct Link {
     /// The lag beyond which the guest may write only what `credit_bytes` allows.
     pub lag_target_bytes: u64,
     credit_bytes: i64,
+    /// Bytes that were appended to the log through `seen_lsn`, less those sent.
+    arrival_credit_bytes: u64,
+    seen_lsn: Lsn,
     sent_appends: VecDeque<SentAppend>,
     in_flight_bytes: u64,
     sent_commit_lsn: Lsn,
@@ -98,6 +103,8 @@ impl Link {
             announcement: Announcement::default(),
             lag_target_bytes: u64::MAX,
             credit_bytes: 0,
+            arrival_credit_bytes: 0,
+            seen_lsn: Lsn(0),
             sent_appends: VecDeque::new(),
             in_flight_bytes: 0,
             sent_commit_lsn: Lsn(0),
@@ -204,11 +211,13 @@ impl Link {
     }
 
     /// Sends the records through `sendable_lsn` that fit the window, or else an empty append if one is needed.
+    /// Beyond `backlog_window_bytes` in flight, records leave only as fast as new ones arrive.
     pub fn send_records(
         &mut self,
         log: &Log,
         context: &mut Context,
         sendable_lsn: Lsn,
+        backlog_window_bytes: u64,
         mut reduce_record: impl FnMut(&Arc<Record>) -> Arc<Record>,
     ) {
         if self.state != LinkState::Streaming {
@@ -219,19 +228,26 @@ impl Link {
             self.progress_time = now;
         }
         let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
+        let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
+        self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;
         while self.sent_lsn < sendable_lsn && self.in_flight_bytes < window_bytes {
+            let allowed_bytes = backlog_window_bytes.saturating_sub(self.in_flight_bytes).max(self.arrival_credit_bytes);
+            if allowed_bytes == 0 {
+                break;
+            }
             let (mut records, mut byte_count) = (Vec::new(), 0);
             for record in log.iter_records(self.sent_lsn, sendable_lsn) {
                 let record = reduce_record(record);
                 context.server.counters.omitted_records += u64::from(record.body == RecordBody::Omitted);
                 byte_count += record.get_size_bytes();
                 records.push(record);
-                if byte_count >= APPEND_BYTES {
+                if byte_count >= allowed_bytes.min(APPEND_BYTES) {
                     break;
                 }
             }
             self.send_append(log, context, records);
             self.in_flight_bytes += byte_count;
+            self.arrival_credit_bytes = self.arrival_credit_bytes.saturating_sub(byte_count);
             self.sent_appends.push_back(SentAppend { last_lsn: self.sent_lsn, byte_count, send_time: now });
         }
         // Backups can apply later, so the commit LSN normally waits for the next append. A digest cannot wait.

@@ -331,7 +331,7 @@ impl Primary {
                     rebuild.send_log(local, context, link, retention_bytes);
                 }
                 None if link.state == LinkState::Streaming => {
-                    link.send_records(log, context, log.get_last_lsn(), Clone::clone)
+                    link.send_records(log, context, log.get_last_lsn(), u64::MAX, Clone::clone)
                 }
                 None if is_heartbeat => {
                     let message = PrimaryMessage::MatchLog { history: log.get_history(), last_lsn: log.get_last_lsn() };

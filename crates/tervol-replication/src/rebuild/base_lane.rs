@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tervol_protocol::{
-    BlockVersions, END_REGION, Lane, Lsn, PrimaryMessage, Session, Timestamp, Watermark, get_region_blocks,
+    BLOCK_BYTES, BlockVersions, END_REGION, Lane, Lsn, PrimaryMessage, Session, Timestamp, Watermark, get_region_blocks,
 };
 
-use super::pacing::{BaseWindow, MAX_WINDOW_BYTES};
+use super::pacing::{MAX_WINDOW_BYTES, NetworkWindow};
 use super::versions;
 use super::watermarks::find_watermark;
 use crate::primary::link::Endpoint;
@@ -14,11 +14,14 @@ use crate::{Context, Job, JobTag, ServerState};
 
 const MAX_BUFFERED_REGIONS: usize = 4;
 const MAX_CHUNKS_IN_FLIGHT: usize = 256;
+/// Bounds what waits for the learner's disk.
+const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
 
 struct SentChunk {
     region: u64,
     byte_count: u64,
     send_time: Timestamp,
+    is_received: bool,
 }
 
 pub(crate) struct BaseLane {
@@ -29,15 +32,15 @@ pub(crate) struct BaseLane {
     buffers: VecDeque<(u64, Option<BlockVersions>)>,
     sent_chunks: BTreeMap<u64, SentChunk>,
     chunk_count: u64,
-    in_flight_bytes: u64,
-    window: BaseWindow,
+    unreceived_bytes: u64,
+    pub window: NetworkWindow,
     pub sent_bytes: u64,
     pub acknowledged_bytes: u64,
     pub sent_region_count: u64,
 }
 
 impl BaseLane {
-    pub fn new(base_lsn: Lsn, watermarks: Vec<Watermark>) -> Self {
+    pub fn new(now: Timestamp, base_lsn: Lsn, watermarks: Vec<Watermark>) -> Self {
         Self {
             base_lsn,
             watermarks,
@@ -45,8 +48,8 @@ impl BaseLane {
             buffers: VecDeque::new(),
             sent_chunks: BTreeMap::new(),
             chunk_count: 0,
-            in_flight_bytes: 0,
-            window: BaseWindow::default(),
+            unreceived_bytes: 0,
+            window: NetworkWindow::new(now),
             sent_bytes: 0,
             acknowledged_bytes: 0,
             sent_region_count: 0,
@@ -93,17 +96,21 @@ impl BaseLane {
         let Some((region, Some(unsent))) = self.buffers.front_mut() else { return false };
         if !unsent.runs.is_empty() {
             let window_bytes = if is_overdue { MAX_WINDOW_BYTES } else { self.window.get_window_bytes(server) };
-            if self.in_flight_bytes >= window_bytes || self.sent_chunks.len() >= MAX_CHUNKS_IN_FLIGHT {
+            let chunk_bytes = self.window.get_chunk_bytes(server);
+            if self.unreceived_bytes + chunk_bytes > window_bytes
+                || self.sent_bytes - self.acknowledged_bytes >= MAX_UNWRITTEN_BYTES
+                || self.sent_chunks.len() >= MAX_CHUNKS_IN_FLIGHT
+            {
                 return false;
             }
-            let versions = versions::split_front(unsent, self.window.get_chunk_blocks(server));
+            let versions = versions::split_front(unsent, (chunk_bytes / BLOCK_BYTES) as usize);
             let byte_count = versions::get_size_bytes(&versions);
             server.pacer.record_send(server.now, byte_count, server.settings.max_bytes_per_second);
             server.counters.base_lane_bytes_sent += byte_count;
-            self.in_flight_bytes += byte_count;
+            self.unreceived_bytes += byte_count;
             self.sent_bytes += byte_count;
             self.chunk_count += 1;
-            self.sent_chunks.insert(self.chunk_count, SentChunk { region: *region, byte_count, send_time: server.now });
+            self.sent_chunks.insert(self.chunk_count, SentChunk { region: *region, byte_count, send_time: server.now, is_received: false });
             endpoint.send(context, Lane::Base, PrimaryMessage::BaseChunk { sequence: self.chunk_count, versions });
         }
         if unsent.runs.is_empty() {
@@ -113,11 +120,19 @@ impl BaseLane {
         true
     }
 
-    pub fn handle_acknowledgment(&mut self, server: &ServerState, sequence: u64) {
+    pub fn handle_receipt(&mut self, server: &ServerState, sequence: u64, has_guest_traffic: bool) {
+        let Some(chunk) = self.sent_chunks.get_mut(&sequence).filter(|chunk| !chunk.is_received) else { return };
+        chunk.is_received = true;
+        let is_window_full = 2 * self.unreceived_bytes >= self.window.get_window_bytes(server);
+        self.unreceived_bytes -= chunk.byte_count;
+        let has_guest = has_guest_traffic || server.has_guest_traffic();
+        self.window.handle_receipt(server.now, chunk.send_time, chunk.byte_count, has_guest, is_window_full);
+    }
+
+    pub fn handle_written_chunk(&mut self, sequence: u64) {
         if let Some(chunk) = self.sent_chunks.remove(&sequence) {
-            self.in_flight_bytes -= chunk.byte_count;
+            self.unreceived_bytes -= if chunk.is_received { 0 } else { chunk.byte_count };
             self.acknowledged_bytes += chunk.byte_count;
-            self.window.handle_acknowledgment(chunk.byte_count, server.now - chunk.send_time);
         }
     }
 }

@@ -90,6 +90,8 @@ impl Learner {
             }
             (Phase::Copying, PrimaryMessage::BaseChunk { sequence, versions }) if versions::is_valid(&versions) => {
                 context.server.counters.base_lane_bytes_received += versions::get_size_bytes(&versions);
+                let has_guest_traffic = context.server.has_guest_traffic();
+                self.upstream.send(local, context, FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic });
                 let tag = JobTag::BaseWrite { session: self.upstream.session, sequence };
                 context.io.start_job(tag, Job::MergeVersions(versions));
             }

@@ -66,7 +66,7 @@ impl Coalescer {
 
     /// Returns the last LSN to send now; the records after it, at most `max_delay_bytes`, wait for overwrites.
     pub fn get_sendable_lsn(&mut self, log: &Log, server: &ServerState, sent_lsn: Lsn, max_delay_bytes: u64) -> Lsn {
-        if self.lsn_samples.back().is_none_or(|sample| server.now - sample.0 >= server.failure_timeout / 50) {
+        if self.lsn_samples.back().is_none_or(|sample| server.now - sample.0 >= server.failure_timeout / 1000) {
             self.lsn_samples.push_back((server.now, log.get_last_lsn()));
         }
         let max_delay = MAX_DELAY_TIMEOUTS * server.failure_timeout;

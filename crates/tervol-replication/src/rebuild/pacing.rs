@@ -1,4 +1,7 @@
-//! How fast base lanes send. No link speed is configured; the signals are round-trip times.
+//! How fast the lanes of a rebuild send. No link speed is configured; the signal is the round-trip time.
+//!
+//! A chunk crosses the same queues as the guest traffic of both servers, so its queueing delay is what it adds to
+//! their latency. See `journal/rebuild-pacing.md`.
 
 use std::time::Duration;
 
@@ -6,38 +9,67 @@ use tervol_protocol::{BLOCK_BYTES, Timestamp};
 
 use crate::ServerState;
 
-const MIN_WINDOW_BYTES: f64 = (32 << 10) as f64;
-pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_CHUNK_BYTES: u64 = 16 << 10;
 const MAX_CHUNK_BYTES: u64 = 512 << 10;
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(4);
+pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// The least queueing delay to aim for. With a guest on either server, it is otherwise half the unloaded round trip.
+const MIN_TARGET_DELAY: Duration = Duration::from_micros(200);
+const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
+/// The unloaded round trip is measured again at this interval, with this many chunks sent one at a time.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_CHUNK_COUNT: u32 = 16;
 
-/// Bytes in flight on one base lane, steered so that chunks wait only briefly in the network and at the disk.
-pub(crate) struct BaseWindow {
+/// The bytes that a base lane may have in the network.
+pub(crate) struct NetworkWindow {
     window_bytes: f64,
-    min_round_trip: Duration,
+    unloaded_round_trip: Duration,
+    probe_start_time: Timestamp,
+    remaining_probe_count: u32,
+    /// The least of the last samples, so that one late wake-up of a thread does not count as a queue.
+    recent_round_trips: [Duration; 2],
 }
 
-impl Default for BaseWindow {
-    fn default() -> Self {
-        Self { window_bytes: MIN_WINDOW_BYTES, min_round_trip: Duration::MAX }
+impl NetworkWindow {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            window_bytes: MIN_CHUNK_BYTES as f64,
+            unloaded_round_trip: Duration::MAX,
+            probe_start_time: now,
+            remaining_probe_count: PROBE_CHUNK_COUNT,
+            recent_round_trips: [Duration::MAX; 2],
+        }
     }
-}
 
-impl BaseWindow {
     pub fn get_window_bytes(&self, server: &ServerState) -> u64 {
-        if server.settings.is_pacing_enabled { self.window_bytes as u64 } else { MAX_WINDOW_BYTES }
+        match server.settings.is_pacing_enabled {
+            false => MAX_WINDOW_BYTES,
+            true if self.remaining_probe_count > 0 => MIN_CHUNK_BYTES,
+            true => self.window_bytes as u64,
+        }
     }
 
-    pub fn get_chunk_blocks(&self, server: &ServerState) -> usize {
-        ((self.get_window_bytes(server) / 4).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) / BLOCK_BYTES) as usize
+    pub fn get_chunk_bytes(&self, server: &ServerState) -> u64 {
+        (self.get_window_bytes(server) / 4).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
     }
 
-    pub fn handle_acknowledgment(&mut self, chunk_bytes: u64, round_trip: Duration) {
-        self.min_round_trip = self.min_round_trip.min(round_trip);
-        let error = 1.0 - (round_trip - self.min_round_trip).div_duration_f64(TARGET_QUEUE_DELAY);
-        let change_bytes = error.max(-1.0) * chunk_bytes as f64 / 4.0;
-        self.window_bytes = (self.window_bytes + change_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES as f64);
+    /// `is_window_full` is false if something else limited the lane, so that the sample is no reason to grow.
+    pub fn handle_receipt(&mut self, now: Timestamp, send_time: Timestamp, chunk_bytes: u64, has_guest: bool, is_window_full: bool) {
+        let round_trip = now - send_time;
+        self.unloaded_round_trip = self.unloaded_round_trip.min(round_trip);
+        self.recent_round_trips = [round_trip, self.recent_round_trips[0]];
+        if self.remaining_probe_count > 0 {
+            self.remaining_probe_count -= u32::from(send_time >= self.probe_start_time);
+            return;
+        }
+        let target_delay = (self.unloaded_round_trip / 2).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
+        let delay = round_trip.min(self.recent_round_trips[1]).saturating_sub(self.unloaded_round_trip);
+        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-2.0, f64::from(u8::from(is_window_full)));
+        self.window_bytes += error * chunk_bytes as f64 / 8.0;
+        self.window_bytes = self.window_bytes.clamp(MIN_CHUNK_BYTES as f64, MAX_WINDOW_BYTES as f64);
+        if now - self.probe_start_time > PROBE_INTERVAL {
+            (self.probe_start_time, self.remaining_probe_count) = (now, PROBE_CHUNK_COUNT);
+            self.unloaded_round_trip = Duration::MAX;
+        }
     }
 }
 

@@ -33,6 +33,8 @@ pub(crate) struct Rebuild {
     base_lsn: Lsn,
     pub prover: Prover,
     coalescer: Coalescer,
+    /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
+    is_guest_limited: bool,
     transferred_bytes: u64,
     copied_region_count: u64,
     peak_retained_bytes: u64,
@@ -54,6 +56,7 @@ impl Rebuild {
             base_lsn: Lsn(0),
             prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
             coalescer: Coalescer::default(),
+            is_guest_limited: false,
             transferred_bytes: 0,
             copied_region_count: 0,
             peak_retained_bytes: 0,
@@ -118,9 +121,10 @@ impl Rebuild {
         !matches!(self.phase, Phase::Starting(_) | Phase::Ended(_)) && !self.is_copying()
     }
 
-    /// The lag beyond which the guest is paced. It is small at the end, so that the learner catches up.
+    /// The lag beyond which the guest is paced. If the guest outruns the lane, it is small at the end, so that the
+    /// learner catches up.
     pub fn get_lag_target(&self, retention_bytes: u64, window_bytes: u64) -> u64 {
-        if self.is_copying() { retention_bytes / 2 } else { window_bytes.min(retention_bytes / 2) }
+        if self.is_copying() || !self.is_guest_limited { retention_bytes / 2 } else { window_bytes.min(retention_bytes / 2) }
     }
 
     pub fn handle_message(&mut self, context: &mut Context, link: &mut Link, message: FollowerMessage) {
@@ -129,7 +133,7 @@ impl Rebuild {
                 if !is_suspect {
                     self.prover.watermarks = watermarks.clone();
                 }
-                self.phase = Phase::Copying(Box::new(BaseLane::new(self.base_lsn, watermarks)));
+                self.phase = Phase::Copying(Box::new(BaseLane::new(context.server.now, self.base_lsn, watermarks)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
@@ -137,7 +141,10 @@ impl Rebuild {
                 link.detach();
             }
             (Phase::Copying(lane), FollowerMessage::BaseChunkWritten { sequence }) => {
-                lane.handle_acknowledgment(context.server, sequence);
+                lane.handle_written_chunk(sequence);
+            }
+            (Phase::Copying(lane), FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic }) => {
+                lane.handle_receipt(context.server, sequence, has_guest_traffic);
             }
             (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => self.phase = Phase::Proven(*proof),
             // Once proven, the learner may already be a backup, which answers a repeated request this way.
@@ -254,13 +261,20 @@ impl Rebuild {
     /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted
     /// record and its overwrite precede the barrier.
     pub fn send_log(&mut self, local: &LocalState, context: &mut Context, link: &mut Link, retention_bytes: u64) {
+        self.is_guest_limited |= link.get_lag_bytes(&local.log) > retention_bytes / 2;
+        self.is_guest_limited &= link.acknowledged_lsn < local.log.get_commit_lsn();
         let mut sendable_lsn = local.log.get_last_lsn();
         if self.is_copying() && context.server.settings.is_coalescing_enabled {
             self.coalescer.scan_committed_records(&local.log, link.sent_lsn);
             let max_delay_bytes = (retention_bytes / 3).min(self.prover.total_region_count * REGION_BYTES / 16);
             sendable_lsn = self.coalescer.get_sendable_lsn(&local.log, context.server, link.sent_lsn, max_delay_bytes);
         }
-        link.send_records(&local.log, context, sendable_lsn, |record| self.coalescer.reduce_record(record));
+        // A backlog drains through the network window, unless it has grown so long that the guest is paced.
+        let backlog_window_bytes = match &self.phase {
+            Phase::Copying(lane) if !self.is_guest_limited => 2 * lane.window.get_window_bytes(context.server),
+            _ => u64::MAX,
+        };
+        link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| self.coalescer.reduce_record(record));
     }
 
     pub fn get_report(&self, local: &LocalState, link: &Link, is_guest_paced: bool) -> Option<RebuildReport> {
