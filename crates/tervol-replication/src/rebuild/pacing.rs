@@ -12,6 +12,9 @@ use crate::ServerState;
 const MIN_CHUNK_BYTES: u64 = 16 << 10;
 const MAX_CHUNK_BYTES: u64 = 512 << 10;
 pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// Below one chunk, the window means one chunk at a time with a pause after each, which leaves the link some slack.
+const MIN_WINDOW_BYTES: f64 = MIN_CHUNK_BYTES as f64 / 2.5;
+const MAX_PAUSE: Duration = Duration::from_millis(5);
 /// The least queueing delay to aim for. With a guest on either server, it is otherwise half the unloaded round trip.
 const MIN_TARGET_DELAY: Duration = Duration::from_micros(200);
 const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
@@ -25,8 +28,9 @@ pub(crate) struct NetworkWindow {
     unloaded_round_trip: Duration,
     probe_start_time: Timestamp,
     remaining_probe_count: u32,
-    /// The least of the last samples, so that one late wake-up of a thread does not count as a queue.
-    recent_round_trips: [Duration; 2],
+    /// The lesser of two samples is used, so that one late wake-up of a thread does not count as a queue.
+    previous_round_trip: Duration,
+    pause_end_time: Timestamp,
 }
 
 impl NetworkWindow {
@@ -36,7 +40,8 @@ impl NetworkWindow {
             unloaded_round_trip: Duration::MAX,
             probe_start_time: now,
             remaining_probe_count: PROBE_CHUNK_COUNT,
-            recent_round_trips: [Duration::MAX; 2],
+            previous_round_trip: Duration::MAX,
+            pause_end_time: now,
         }
     }
 
@@ -44,8 +49,12 @@ impl NetworkWindow {
         match server.settings.is_pacing_enabled {
             false => MAX_WINDOW_BYTES,
             true if self.remaining_probe_count > 0 => MIN_CHUNK_BYTES,
-            true => self.window_bytes as u64,
+            true => MIN_CHUNK_BYTES.max(self.window_bytes as u64),
         }
+    }
+
+    pub fn is_paused(&self, server: &ServerState) -> bool {
+        server.settings.is_pacing_enabled && server.now < self.pause_end_time
     }
 
     pub fn get_chunk_bytes(&self, server: &ServerState) -> u64 {
@@ -56,16 +65,18 @@ impl NetworkWindow {
     pub fn handle_receipt(&mut self, now: Timestamp, send_time: Timestamp, chunk_bytes: u64, has_guest: bool, is_window_full: bool) {
         let round_trip = now - send_time;
         self.unloaded_round_trip = self.unloaded_round_trip.min(round_trip);
-        self.recent_round_trips = [round_trip, self.recent_round_trips[0]];
+        let filtered_round_trip = round_trip.min(std::mem::replace(&mut self.previous_round_trip, round_trip));
+        let pause_ratio = (MIN_CHUNK_BYTES as f64 / self.window_bytes - 1.0).max(0.0);
+        self.pause_end_time = now + round_trip.mul_f64(pause_ratio).min(MAX_PAUSE);
         if self.remaining_probe_count > 0 {
             self.remaining_probe_count -= u32::from(send_time >= self.probe_start_time);
             return;
         }
         let target_delay = (self.unloaded_round_trip / 2).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
-        let delay = round_trip.min(self.recent_round_trips[1]).saturating_sub(self.unloaded_round_trip);
+        let delay = filtered_round_trip.saturating_sub(self.unloaded_round_trip);
         let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-2.0, f64::from(u8::from(is_window_full)));
-        self.window_bytes += error * chunk_bytes as f64 / 8.0;
-        self.window_bytes = self.window_bytes.clamp(MIN_CHUNK_BYTES as f64, MAX_WINDOW_BYTES as f64);
+        self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;
+        self.window_bytes = self.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES as f64);
         if now - self.probe_start_time > PROBE_INTERVAL {
             (self.probe_start_time, self.remaining_probe_count) = (now, PROBE_CHUNK_COUNT);
             self.unloaded_round_trip = Duration::MAX;

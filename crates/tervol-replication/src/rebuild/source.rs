@@ -198,7 +198,7 @@ impl Rebuild {
             let overdue_bytes = total_bytes / 2 + lane.sent_region_count * REGION_BYTES * 9 / 2;
             let is_overdue =
                 link.acknowledged_bytes + lane.sent_bytes > overdue_bytes.min(20 * lane.sent_bytes + REGION_BYTES);
-            is_waiting = !context.server.pacer.is_ready(context.server.now);
+            is_waiting = !context.server.pacer.is_ready(context.server.now) || !is_overdue && lane.window.is_paused(context.server);
             let is_yielding = !is_overdue && link.is_congested(context.server);
             if is_waiting || is_yielding || !lane.send_chunk(context, &link.endpoint, is_overdue) {
                 break;
