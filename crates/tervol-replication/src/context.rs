@@ -147,7 +147,7 @@ impl ServerState {
         self.retained_bytes
     }
 
-    pub(crate) fn has_guest_traffic(&self) -> bool {
+    pub fn has_guest_traffic(&self) -> bool {
         self.guest_traffic_time.is_some_and(|time| self.now - time < self.failure_timeout)
     }
 

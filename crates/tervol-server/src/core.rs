@@ -117,6 +117,8 @@ impl RunningServer {
 
     fn advance(&mut self, now: Timestamp) -> Result<Timestamp, StoreError> {
         let timeout = self.set.server.failure_timeout;
+        self.set.effects.store.set_time(now);
+        self.set.effects.store.set_pacing(self.set.server.settings.is_pacing_enabled && self.set.server.has_guest_traffic());
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         (self.set.server.is_disk_full, self.set.server.wal_backlog_bytes) = (status.is_disk_full, status.backlog_bytes);
@@ -150,7 +152,7 @@ impl RunningServer {
             || self.set.effects.jobs.is_runnable()
             || self.set.has_scheduled() && !is_disk_stalled;
         let wait_time = self.set.has_waiting().then_some(now + (timeout / 1000).max(Duration::from_millis(1)));
-        let deadlines = [is_runnable.then_some(now), wait_time, scrub_time];
+        let deadlines = [is_runnable.then_some(now), wait_time, scrub_time, self.set.effects.store.get_deadline()];
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_time, Timestamp::min))
     }
 }

@@ -17,6 +17,8 @@ use crate::geometry::Region;
 use crate::manifest::{Manifest, ManifestWriter};
 use crate::replica::Replica;
 use crate::scheduler::{IoClass, Scheduler};
+use crate::pacer::BulkPacer;
+use crate::scheduler::Permit;
 use crate::signal::Signal;
 use crate::table::TablePage;
 use crate::wal::Wal;
@@ -37,6 +39,12 @@ pub(crate) struct Engine {
     pub options: StoreOptions,
     pub disk_id: DiskId,
     pub scheduler: Scheduler,
+    pub pacer: RefCell<BulkPacer>,
+    /// Whether bulk I/O yields to WAL latency.
+    pub is_pacing_enabled: Cell<bool>,
+    /// The earliest start time that a paced transfer waits for.
+    pub pacer_deadline: Cell<Option<Timestamp>>,
+    pacer_signal: Signal,
     pub wal: RefCell<Wal>,
     pub manifest: RefCell<Manifest>,
     pub manifest_writer: ManifestWriter,
@@ -72,6 +80,10 @@ impl Engine {
             options,
             disk_id: manifest.disk_id,
             scheduler: Scheduler::new(),
+            pacer: RefCell::default(),
+            is_pacing_enabled: Cell::new(false),
+            pacer_deadline: Cell::default(),
+            pacer_signal: Signal::default(),
             wal: Wal::new(&manifest).into(),
             manifest: manifest.into(),
             manifest_writer: ManifestWriter::default(),
@@ -124,6 +136,11 @@ impl Engine {
             self.last_foreground_time.set(now);
         }
         self.scheduler.update_capacities(self.is_foreground_idle(), self.wal.borrow().is_filling());
+        self.pacer.borrow_mut().advance(now);
+        if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
+            self.pacer_deadline.set(None);
+            self.pacer_signal.notify_all();
+        }
         if now - self.last_tick_time.get() >= TICK_INTERVAL {
             self.last_tick_time.set(now);
             self.tick.notify_all();
@@ -180,6 +197,23 @@ impl Engine {
         self.blocked_write_count.update(|count| count - usize::from(is_blocked));
     }
 
+    async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
+        let permit = self.scheduler.acquire_permit(class, transfer_bytes).await;
+        if class == IoClass::Bulk {
+            let is_paced = self.is_pacing_enabled.get() && !self.is_foreground_idle();
+            let start_time = self.pacer.borrow_mut().reserve_transfer(self.get_time(), transfer_bytes, is_paced);
+            let poll_start = || {
+                let is_due = self.get_time() >= start_time;
+                if !is_due {
+                    self.pacer_deadline.update(|deadline| Some(deadline.map_or(start_time, |time| time.min(start_time))));
+                }
+                is_due
+            };
+            self.pacer_signal.wait_until(poll_start).await;
+        }
+        permit
+    }
+
     /// Writes to the WAL or the manifest.
     pub async fn write_durably(&self, file: FileName, offset: u64, data: Bytes) {
         self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
@@ -206,7 +240,7 @@ impl Engine {
             self.retry_until_space(Some(replica), open_file).await;
         }
         let write_data = || async {
-            let _permit = self.scheduler.acquire_permit(class, length).await;
+            let _permit = self.acquire_permit(class, length).await;
             self.has_written.set(true);
             let operation = DiskOperation::Write { file, offset, data: build_data(), is_durable: false };
             self.disk.execute(operation).await.map(drop)
@@ -223,7 +257,7 @@ impl Engine {
 
     /// Returns `None` if the range is unreadable, which callers treat as damage.
     pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<BytesMut> {
-        let _permit = self.scheduler.acquire_permit(class, length).await;
+        let _permit = self.acquire_permit(class, length).await;
         let result = self.disk.read(file, offset, length).await;
         result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
     }

@@ -15,6 +15,7 @@ mod geometry;
 mod index_log;
 mod manifest;
 mod options;
+mod pacer;
 mod read;
 mod reclaim;
 mod recovery;

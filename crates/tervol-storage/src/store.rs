@@ -140,6 +140,21 @@ impl Store {
         self.engine.start_checkpoint_round();
     }
 
+    /// Sets the clock, so that the completions that are processed next are timed correctly.
+    pub fn set_time(&self, now: Timestamp) {
+        self.engine.advance_clock(now);
+    }
+
+    /// While enabled, bulk I/O slows down when it delays WAL writes.
+    pub fn set_pacing(&self, is_enabled: bool) {
+        self.engine.is_pacing_enabled.set(is_enabled);
+    }
+
+    /// Returns when paced I/O next needs a call of [`Self::advance`].
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.engine.pacer_deadline.get()
+    }
+
     pub fn get_durable_ticket(&self) -> WalTicket {
         self.engine.wal.borrow().durable_ticket
     }

@@ -241,7 +241,9 @@ impl Engine {
         let (end_position, capacity_bytes) = (position + frame.len() as u64, self.wal.borrow().capacity_bytes);
         let offset = position % capacity_bytes;
         let wrapped_part = frame.split_off(frame.len().min((capacity_bytes - offset) as usize));
+        let start_time = self.get_time();
         self.write_durably(FileName::Wal, offset, frame).await;
+        self.pacer.borrow_mut().record_wal_write(self.get_time() - start_time);
         if !wrapped_part.is_empty() {
             self.write_durably(FileName::Wal, 0, wrapped_part).await;
         }
