@@ -1,19 +1,16 @@
-//! Seeded fuzzing of the sans-I/O parsers: no input causes a panic or unbounded buffering, and the result does not
-//! depend on how the input is fragmented.
+//! Seeded inputs for the checks in `fuzz_target`, and for the reply queue.
 
 use std::io::IoSlice;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::BufMut;
 use rand::prelude::*;
 
-use crate::handshake::{Handshake, Step};
+use crate::fuzz_target::{SIZE_BYTES, check_handshake, check_requests};
 use crate::reply::ReplyQueue;
-use crate::request::{Request, RequestParser};
-use crate::wire::Negotiated;
-use crate::{Command, CommandOutput, MAX_PAYLOAD_BYTES, ProtocolError};
+use crate::request::Request;
+use crate::{Command, CommandOutput};
 
 const SEED_COUNT: u64 = 3000;
-const SIZE_BYTES: u64 = 1 << 40;
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
     let mut data = vec![0; length];
@@ -54,40 +51,15 @@ fn generate_options(rng: &mut StdRng) -> Vec<u8> {
     input
 }
 
-fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option<Negotiated>, ProtocolError>) {
-    let mut handshake = Handshake::new();
-    let mut buffer = BytesMut::new();
-    for fragment in input.chunks(fragment_bytes) {
-        buffer.put_slice(fragment);
-        loop {
-            match handshake.parse_step(&mut buffer) {
-                Ok(None) => break,
-                Ok(Some(Step::Continue)) => {}
-                Ok(Some(Step::List)) => handshake.answer_list(Ok(vec!["db".to_owned()])),
-                Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES),
-                Ok(Some(Step::Open(query))) => {
-                    let negotiated = handshake.answer_export(&query, SIZE_BYTES);
-                    return (handshake.output, Ok(Some(negotiated)));
-                }
-                Ok(Some(Step::Abort)) => return (handshake.output, Ok(None)),
-                Err(error) => return (handshake.output, Err(error)),
-            }
-        }
-        assert!(buffer.len() < (64 << 10) + 16, "buffered_bytes={}", buffer.len());
-    }
-    (handshake.output, Ok(None))
-}
-
 #[test]
 fn handshake_is_independent_of_fragmentation() {
     let (mut opened_count, mut error_count) = (0, 0);
     for seed in 0..SEED_COUNT {
         let mut rng = StdRng::seed_from_u64(seed);
         let input = generate_options(&mut rng);
-        let expected = run_handshake(&input, usize::MAX);
-        assert_eq!(run_handshake(&input, rng.random_range(1..40)), expected, "seed={seed}");
-        opened_count += u64::from(matches!(expected.1, Ok(Some(_))));
-        error_count += u64::from(expected.1.is_err());
+        let result = check_handshake(&input, rng.random_range(1..40));
+        opened_count += u64::from(matches!(result, Ok(Some(_))));
+        error_count += u64::from(result.is_err());
     }
     assert!(opened_count > 100 && error_count > 100, "opened_count={opened_count} error_count={error_count}");
 }
@@ -110,42 +82,15 @@ fn generate_requests(rng: &mut StdRng) -> Vec<u8> {
     input
 }
 
-fn parse_requests(mut input: &[u8], fragment_bytes: usize) -> (Vec<Request>, Option<ProtocolError>) {
-    let negotiated = Negotiated { size_bytes: SIZE_BYTES, has_structured_replies: true, has_allocation_context: true };
-    let mut parser = RequestParser::new(negotiated, BytesMut::new());
-    let mut requests = Vec::new();
-    loop {
-        match parser.parse_request() {
-            Ok(Some(request)) => requests.push(request),
-            Ok(None) if input.is_empty() => return (requests, None),
-            Ok(None) => {
-                let mut buffer = parser.get_receive_buffer();
-                assert!((1..=MAX_PAYLOAD_BYTES as usize).contains(&buffer.remaining_mut()));
-                buffer.put((&mut input).take(fragment_bytes.min(buffer.remaining_mut())));
-            }
-            Err(error) => return (requests, Some(error)),
-        }
-    }
-}
-
 #[test]
 fn request_parser_admits_only_valid_ranges_at_any_fragmentation() {
     let mut write_count = 0;
     for seed in 0..SEED_COUNT {
         let mut rng = StdRng::seed_from_u64(seed);
         let input = generate_requests(&mut rng);
-        let expected = parse_requests(&input, usize::MAX);
-        assert!(parse_requests(&input, rng.random_range(1..100)) == expected, "seed={seed}");
-        for request in expected.0 {
-            let Request::Valid(header, command) = request else { continue };
-            assert!(u128::from(header.offset) + u128::from(header.length) <= SIZE_BYTES.into(), "seed={seed}");
-            assert_eq!(header.length == 0, command == Command::Flush, "seed={seed}");
-            assert!(header.get_memory_bytes() <= MAX_PAYLOAD_BYTES.into(), "seed={seed}");
-            if let Command::Write { data, .. } = command {
-                assert_eq!(data.len(), header.length as usize, "seed={seed}");
-                write_count += 1;
-            }
-        }
+        let requests = check_requests(&input, rng.random_range(1..100));
+        write_count +=
+            requests.iter().filter(|request| matches!(request, Request::Valid(_, Command::Write { .. }))).count();
     }
     assert!(write_count > 100, "write_count={write_count}");
 }
@@ -157,7 +102,7 @@ fn reply_queue_survives_partial_writes() {
         let mut queue = ReplyQueue::new(false);
         let (mut expected, mut sent) = (Vec::new(), Vec::new());
         let mut memory_bytes = 0;
-        for request in parse_requests(&generate_requests(&mut rng), usize::MAX).0 {
+        for request in check_requests(&generate_requests(&mut rng), usize::MAX) {
             let Request::Valid(header, command) = request else { continue };
             expected.put_u64(0x6744_6698 << 32);
             expected.put_u64(header.cookie);

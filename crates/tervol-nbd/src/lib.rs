@@ -5,6 +5,8 @@
 mod backend;
 pub mod client;
 mod connection;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz_target;
 #[cfg(test)]
 mod fuzz_tests;
 mod handshake;

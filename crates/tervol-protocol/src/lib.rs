@@ -12,6 +12,7 @@ mod node;
 mod peer;
 mod record;
 mod time;
+mod validation;
 
 pub use block::*;
 pub use config::*;

@@ -10,6 +10,7 @@ pub struct Counters {
     pub log_truncations: u64,
     pub log_retransmissions: u64,
     pub rollbacks_detected: u64,
+    pub malformed_messages: u64,
     pub stale_epoch_messages: u64,
     pub stale_session_messages_at_follower: u64,
     pub stale_session_messages_at_primary: u64,

@@ -68,6 +68,7 @@ impl ReplicaEffects<'_> {
 
 impl ReplicaIo for ReplicaEffects<'_> {
     fn send_message(&mut self, destination: NodeId, lane: Lane, message: Message) {
+        debug_assert!(message.is_well_formed(), "the receiver would drop message={message:?}");
         self.effects.outputs.push_back(NetworkOutput::Send { destination, lane, message });
     }
 

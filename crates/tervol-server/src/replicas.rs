@@ -58,6 +58,10 @@ impl ReplicaSet {
     }
 
     pub fn handle_message(&mut self, source: NodeId, message: Message) {
+        if !message.is_well_formed() {
+            self.server.counters.malformed_messages += 1;
+            return;
+        }
         if let NodeId::Server(server_id) = source {
             self.server.peer_receive_times.insert(server_id, self.server.now);
         }

@@ -167,7 +167,13 @@ impl Engine {
 }
 
 fn load_frame(state: &mut ReplicaState, frame: IndexFrame, is_last_checkpoint: bool) -> Result<(), FormatError> {
+    let is_in_bounds = |regions: &RoaringBitmap| regions.max().is_none_or(|region| u64::from(region) < END_REGION);
     match frame {
+        IndexFrame::Records(records) if !records.iter().all(|record| record.is_well_formed()) => {
+            return Err(FormatError::Malformed);
+        }
+        IndexFrame::TableRegions(regions) if !is_in_bounds(&regions) => return Err(FormatError::Malformed),
+        IndexFrame::TrimmedRegions(regions) if !is_in_bounds(&regions) => return Err(FormatError::Malformed),
         IndexFrame::Deltas(runs) => {
             for (region, run) in runs {
                 if u64::from(region) >= END_REGION || run.get_indexes().is_empty() {

@@ -106,7 +106,13 @@ impl Manifest {
     fn is_consistent(&self) -> bool {
         let positions = self.wal_segments.iter().flat_map(|segment| [segment.positions.start, segment.positions.end]);
         let is_aligned = |position: u64| position.is_multiple_of(PAGE_BYTES) && position < 1 << 62;
+        let boot_generations = self.wal_segments.iter().map(|segment| segment.boot_generation);
+        let index_generations = self.replicas.values().map(|entry| match entry.content {
+            ManifestContent::Checkpoint(_, extent) => extent.generation,
+            ManifestContent::Deleted { .. } => 0,
+        });
         ALLOWED_WAL_BYTES.contains(&self.wal_bytes)
+            && boot_generations.chain(index_generations).chain([self.sequence]).all(|counter| counter < 1 << 62)
             && positions.clone().chain([self.wal_bytes, self.wal_tail]).all(is_aligned)
             && positions.clone().is_sorted()
             && positions.last().is_some_and(|end| (self.wal_tail..=self.wal_tail + self.wal_bytes).contains(&end))

@@ -65,6 +65,7 @@ impl LoadedStore {
             Replay { engine: &engine, manifest: &manifest, resets: BTreeMap::new(), damaged: BTreeSet::new() };
         replay.load_checkpoints().await;
         replay.replay_wal().await;
+        replay.check_log_continuity();
         replay.clear_damaged_replicas();
         Ok(Self { engine, task_receiver, current_copy })
     }
@@ -111,7 +112,7 @@ struct Replay<'a> {
     manifest: &'a Manifest,
     /// For each replica, the last boot generation with a reset that no checkpoint covers.
     resets: BTreeMap<ReplicaId, u64>,
-    /// Replicas whose index log is damaged.
+    /// Replicas whose index log is damaged, or whose log has a gap.
     damaged: BTreeSet<ReplicaId>,
 }
 
@@ -140,7 +141,9 @@ impl Replay<'_> {
         is_damaged |= !disk.read_chunks(FileName::Wal, 0, tail_offset as usize, &mut ring).await;
         let decode_batch = |boot_generation: u64, position: u64| {
             let key = get_batch_key(manifest.disk_id, boot_generation, position);
-            key.decode::<WalBatch>(ring.get((position - tail) as usize..)?).ok()
+            key.decode::<WalBatch>(ring.get((position - tail) as usize..)?)
+                .ok()
+                .filter(|(batch, _)| batch.is_well_formed())
         };
 
         let (mut segments, mut position) = (Vec::new(), tail);
@@ -224,6 +227,18 @@ impl Replay<'_> {
             WalEntry::Commit { lsn } => drop(state.apply_through(lsn)),
             WalEntry::Create(_) | WalEntry::Delete => {}
         });
+    }
+
+    fn check_log_continuity(&mut self) {
+        for (&replica_id, replica) in self.engine.replicas.borrow().iter() {
+            let state = replica.state.borrow();
+            let (applied_lsn, lsns) =
+                (state.metadata.applied.lsn, state.unapplied.iter().map(|record| record.position.lsn.0));
+            if !applied_lsn.is_well_formed() || !lsns.eq((applied_lsn.next().0..).take(state.unapplied.len())) {
+                tracing::error!(%replica_id, %applied_lsn, "the log is not consecutive; the replica needs a full rebuild");
+                self.damaged.insert(replica_id);
+            }
+        }
     }
 
     /// Keeps only the header, whose sealed epoch must never decrease, and the volume state.

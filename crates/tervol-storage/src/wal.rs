@@ -57,6 +57,12 @@ pub(crate) struct WalBatch {
     pub entries: Vec<(ReplicaId, WalEntry)>,
 }
 
+impl WalBatch {
+    pub fn is_well_formed(&self) -> bool {
+        self.entries.iter().all(|(_, entry)| !matches!(entry, WalEntry::Append(record) if !record.is_well_formed()))
+    }
+}
+
 pub(crate) fn get_batch_key(disk_id: DiskId, boot_generation: u64, position: u64) -> FrameKey {
     FrameKey { magic: *b"TVWL", salt: [disk_id.0, boot_generation, position, 0] }
 }

@@ -4,6 +4,7 @@ mod corruption;
 mod crash_property;
 mod driver;
 mod file_disk;
+mod fuzz_target;
 mod model;
 mod rebuild_property;
 mod scenarios;

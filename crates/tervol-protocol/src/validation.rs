@@ -1,0 +1,93 @@
+//! The bounds that receivers rely on for their arithmetic and their allocations. No correct node exceeds them.
+
+use std::ops::Range;
+
+use crate::{
+    BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, DigestScope, END_REGION, FollowerMessage, Lsn, MAX_RANGE_BYTES,
+    MAX_TRANSFER_BYTES, Message, Payload, PrimaryMessage, Record, RecordBody, RepairMessage, Watermark,
+};
+
+const END_BLOCK: u64 = END_REGION * BLOCKS_PER_REGION;
+/// An unaligned write touches one block more than its length.
+const MAX_WRITE_BLOCK_COUNT: u64 = MAX_TRANSFER_BYTES / BLOCK_BYTES + 1;
+
+fn is_range_within(range: &Range<u64>, end: u64) -> bool {
+    range.start <= range.end && range.end <= end
+}
+
+fn is_within_one_region(blocks: &Range<u64>) -> bool {
+    is_range_within(blocks, END_BLOCK) && blocks.end <= (blocks.start / BLOCKS_PER_REGION + 1) * BLOCKS_PER_REGION
+}
+
+impl Lsn {
+    /// No log reaches this limit, so counting on from an LSN within it cannot overflow.
+    pub fn is_well_formed(self) -> bool {
+        self.0 < 1 << 62
+    }
+}
+
+impl Payload {
+    fn has_whole_blocks(&self) -> bool {
+        self.data.len() as u64 == self.get_block_count() * BLOCK_BYTES
+    }
+}
+
+impl Record {
+    /// Checks sizes and ranges, not checksums.
+    pub fn is_well_formed(&self) -> bool {
+        match &self.body {
+            RecordBody::Write { first_block, payload } => {
+                let block_count = payload.get_block_count();
+                payload.has_whole_blocks()
+                    && block_count <= MAX_WRITE_BLOCK_COUNT
+                    && *first_block <= END_BLOCK - block_count
+            }
+            RecordBody::Trim { blocks } => {
+                blocks.iter().all(|range| is_range_within(range, END_BLOCK))
+                    && blocks.iter().map(|range| range.end - range.start).sum::<u64>() <= MAX_RANGE_BYTES / BLOCK_BYTES
+            }
+            RecordBody::Digest { scope: DigestScope::Content { regions, .. }, .. } => {
+                is_range_within(regions, END_REGION)
+            }
+            _ => true,
+        }
+    }
+}
+
+impl BlockVersions {
+    /// A base chunk and a repair each cover at most one region.
+    fn is_well_formed(&self) -> bool {
+        let mut end_block = 0;
+        let is_ascending = self.runs.iter().all(|run| {
+            let previous_end =
+                std::mem::replace(&mut end_block, run.first_block.saturating_add(run.block_count.into()));
+            previous_end <= run.first_block && run.block_count > 0
+        });
+        is_ascending && is_within_one_region(&(self.runs.first().map_or(0, |run| run.first_block)..end_block))
+    }
+}
+
+impl Message {
+    /// Checks a message between servers. A guest request is checked by the primary, which answers with an error.
+    pub fn is_well_formed(&self) -> bool {
+        let is_in_bounds = |watermark: &Watermark| watermark.end_region <= END_REGION && watermark.lsn.is_well_formed();
+        match self {
+            Message::Primary(fenced) => match &fenced.body {
+                PrimaryMessage::Append(append) => append.records.iter().all(|record| record.is_well_formed()),
+                PrimaryMessage::StartRebuild(start) => {
+                    start.base.lsn.is_well_formed()
+                        && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
+                }
+                PrimaryMessage::BaseChunk { versions, .. } => versions.is_well_formed(),
+                _ => true,
+            },
+            Message::Follower(fenced) => match &fenced.body {
+                FollowerMessage::RebuildStarted { watermarks, .. } => watermarks.iter().all(is_in_bounds),
+                _ => true,
+            },
+            Message::Repair(RepairMessage::Request { blocks, .. }) => is_within_one_region(blocks),
+            Message::Repair(RepairMessage::Reply { versions, .. }) => versions.is_well_formed(),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Turns bytes into messages. Most values fit the replica's state, so that they pass its fences; the rest are extreme.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tervol_protocol::*;
+use tervol_server::ReplicaSnapshot;
+
+/// The first is the server under test. Each holds the replica with its index as the ID.
+pub const SERVER_NAMES: [&str; 3] = ["a", "b", "c"];
+pub const BOOT_ID: BootId = BootId(1);
+const VOLUME_ID: VolumeId = VolumeId(1);
+const EXTREME_VALUES: [u64; 10] =
+    [0, 255, 257, END_REGION, u32::MAX as u64, 1 << 32, 1 << 61, 1 << 63, u64::MAX - 1, u64::MAX];
+
+pub struct Generator<'a> {
+    input: &'a [u8],
+    pub replica: Option<ReplicaSnapshot>,
+    revision: u64,
+    epoch: Epoch,
+    /// The index of the learner, if there is one. Its session ID is the revision.
+    learner_index: Option<usize>,
+    stream_sequence: u64,
+    request_count: u64,
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(input: &'a [u8]) -> Self {
+        Self {
+            input,
+            replica: None,
+            revision: 0,
+            epoch: Epoch(0),
+            learner_index: None,
+            stream_sequence: 0,
+            request_count: 0,
+        }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.input.is_empty()
+    }
+
+    pub fn choose_index(&mut self, count: usize) -> usize {
+        self.input.split_off_first().map_or(0, |byte| usize::from(*byte) % count)
+    }
+
+    fn choose_flag(&mut self) -> bool {
+        self.choose_index(2) == 1
+    }
+
+    fn choose_near(&mut self, expected: u64) -> u64 {
+        match self.choose_index(256) {
+            0..216 => expected,
+            index @ 216..236 => expected.saturating_add_signed([-3, -2, -1, 1, 2][index % 5]),
+            index => EXTREME_VALUES[index % EXTREME_VALUES.len()],
+        }
+    }
+
+    fn choose_below(&mut self, count: usize) -> u64 {
+        let index = self.choose_index(count);
+        self.choose_near(index as u64)
+    }
+
+    fn get_last_lsn(&self) -> u64 {
+        self.replica.as_ref().map_or(0, |replica| replica.last_position.lsn.0)
+    }
+
+    fn choose_lsn(&mut self) -> Lsn {
+        let lag = self.choose_index(6).saturating_sub(3) as u64;
+        Lsn(self.choose_near(self.get_last_lsn().saturating_sub(lag)))
+    }
+
+    fn choose_position(&mut self) -> Position {
+        let lag = self.choose_index(3) as u64;
+        Position { epoch: Epoch(self.choose_near(self.epoch.0.saturating_sub(lag))), lsn: self.choose_lsn() }
+    }
+
+    fn choose_block(&mut self) -> u64 {
+        let block = self.choose_index(8) as u64 * 127;
+        self.choose_near(block)
+    }
+
+    fn choose_range(&mut self, start: u64) -> Range<u64> {
+        let length = 1 + self.choose_index(3) as u64;
+        start..self.choose_near(start.saturating_add(length))
+    }
+
+    fn choose_blocks(&mut self) -> Range<u64> {
+        let start = self.choose_block();
+        self.choose_range(start)
+    }
+
+    fn choose_regions(&mut self) -> Range<u64> {
+        let start = self.choose_below(4);
+        self.choose_range(start)
+    }
+
+    pub fn choose_peer(&mut self) -> (NodeId, usize) {
+        let index = 1 + self.choose_index(2);
+        (NodeId::Server(ServerId::from_name(SERVER_NAMES[index])), index)
+    }
+
+    fn generate_list<Item>(&mut self, generate_item: impl Fn(&mut Self) -> Item) -> Vec<Item> {
+        (0..self.choose_index(4)).map(|_| generate_item(self)).collect()
+    }
+
+    fn generate_payload(&mut self, block_count: u64) -> Payload {
+        let length = self.choose_near(block_count.saturating_mul(BLOCK_BYTES)).min(3 * BLOCK_BYTES);
+        let mut payload = Payload::new(vec![7; length as usize].into());
+        payload.checksums.resize(self.choose_near(payload.get_block_count()).min(300) as usize, 0);
+        payload
+    }
+
+    fn generate_versions(&mut self) -> BlockVersions {
+        let runs = self.generate_list(|generator| VersionRun {
+            first_block: generator.choose_block(),
+            block_count: generator.choose_near(1) as u32,
+            stamp: generator.choose_lsn(),
+            has_data: generator.choose_flag(),
+        });
+        let block_count = runs.iter().filter(|run| run.has_data).map(|run| u64::from(run.block_count)).sum();
+        BlockVersions { runs, payload: self.generate_payload(block_count) }
+    }
+
+    fn generate_record(&mut self, lsn: u64) -> Arc<Record> {
+        let body = match self.choose_index(9) {
+            0..3 => RecordBody::Write { first_block: self.choose_block(), payload: self.generate_payload(2) },
+            3 => RecordBody::Trim { blocks: self.generate_list(Self::choose_blocks) },
+            4 => RecordBody::Attach { generation: AttachmentGeneration(self.choose_near(1)) },
+            5 => RecordBody::EpochStart,
+            6 => RecordBody::Omitted,
+            _ => RecordBody::Digest {
+                audience: [DigestAudience::Members, DigestAudience::Learner(SessionId(self.revision))]
+                    [self.choose_index(2)],
+                scope: match self.choose_flag() {
+                    true => DigestScope::Barrier,
+                    false => DigestScope::Content { regions: self.choose_regions(), watermark: self.choose_lsn() },
+                },
+            },
+        };
+        let position = Position { epoch: Epoch(self.choose_near(self.epoch.0)), lsn: Lsn(self.choose_near(lsn)) };
+        Arc::new(Record { position, body })
+    }
+
+    fn generate_primary_message(&mut self) -> PrimaryMessage {
+        match self.choose_index(10) {
+            0..4 => PrimaryMessage::Append(Append {
+                previous_lsn: self.choose_lsn(),
+                records: (1..=self.choose_index(4) as u64)
+                    .map(|index| self.generate_record(self.get_last_lsn().saturating_add(index)))
+                    .collect(),
+                commit_lsn: self.choose_lsn(),
+                released_lsn: self.choose_lsn(),
+                acknowledged_lsn: Lsn(self.choose_near(0)),
+                round: self.choose_below(3),
+                probe_sequence: self.choose_below(8),
+                is_reply_requested: self.choose_flag(),
+            }),
+            4 | 5 => PrimaryMessage::MatchLog {
+                history: [Position::default()].into_iter().chain(self.generate_list(Self::choose_position)).collect(),
+                last_lsn: self.choose_lsn(),
+            },
+            6 => PrimaryMessage::StartRebuild(StartRebuild {
+                base: self.choose_position(),
+                state: VolumeState { size_bytes: self.choose_near(MAX_VOLUME_BYTES), ..VolumeState::default() },
+                is_base_current: self.choose_flag(),
+                recopy_regions: self.choose_flag().then(|| self.choose_regions()),
+            }),
+            7 => PrimaryMessage::BaseChunk { sequence: self.choose_below(4), versions: self.generate_versions() },
+            8 => PrimaryMessage::Verified { end_region: self.choose_below(4) },
+            _ => PrimaryMessage::CompleteRebuild,
+        }
+    }
+
+    fn generate_follower_message(&mut self) -> FollowerMessage {
+        match self.choose_index(14) {
+            0..6 => FollowerMessage::Acknowledge(Acknowledgment {
+                durable_lsn: self.choose_lsn(),
+                probe_sequence: self.choose_below(8),
+                is_disk_full: self.choose_index(16) == 1,
+            }),
+            6 => FollowerMessage::Gap { round: self.choose_below(6), last_lsn: self.choose_lsn() },
+            7 => [FollowerMessage::RebuildRequired, FollowerMessage::SessionUnknown][self.choose_index(2)].clone(),
+            8 | 9 => FollowerMessage::RebuildStarted {
+                watermarks: self.generate_list(|generator| Watermark {
+                    end_region: generator.choose_below(8),
+                    lsn: generator.choose_lsn(),
+                }),
+                is_suspect: self.choose_flag(),
+            },
+            10 => FollowerMessage::BaseChunkWritten { sequence: self.choose_below(4) },
+            11 | 12 => {
+                FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }
+            }
+            _ => FollowerMessage::RebuildCompleted,
+        }
+    }
+
+    fn generate_guest_request(&mut self) -> GuestRequest {
+        let body = match self.choose_index(12) {
+            0 => {
+                (self.stream_sequence, self.request_count) = (self.stream_sequence + 1, 0);
+                GuestRequestBody::Open { last_saved: Position { epoch: self.epoch, ..self.choose_position() } }
+            }
+            1 => GuestRequestBody::Ping { request_count: self.choose_near(self.request_count) },
+            index => {
+                let offset = self.choose_block().wrapping_mul(BLOCK_BYTES);
+                let (offset, length) = (self.choose_near(offset), self.choose_near(BLOCK_BYTES));
+                let operation = match index {
+                    2 | 3 => Operation::Read { offset, length },
+                    4 => Operation::Trim { offset, length },
+                    5 => Operation::GetAllocation { offset, length },
+                    _ => Operation::Write { offset, payload: self.generate_payload(1) },
+                };
+                self.request_count += 1;
+                GuestRequestBody::Operation { sequence: self.choose_near(self.request_count), operation }
+            }
+        };
+        let (epoch, generation) = (Epoch(self.choose_near(self.epoch.0)), AttachmentGeneration(self.choose_near(1)));
+        GuestRequest {
+            volume_id: VOLUME_ID,
+            stream_id: StreamId { epoch, generation, sequence: self.stream_sequence },
+            body,
+        }
+    }
+
+    fn generate_fence<Body>(&mut self, follower_index: usize, body: Body) -> Fenced<Body> {
+        let id =
+            SessionId(self.choose_near(if self.learner_index == Some(follower_index) { self.revision } else { 0 }));
+        // A later epoch is rare, because the replica then refuses everything else.
+        let epoch = if self.choose_index(16) == 1 { Epoch(self.choose_near(self.epoch.0)) } else { self.epoch };
+        Fenced {
+            volume_id: VOLUME_ID,
+            replica_id: ReplicaId(follower_index as u64),
+            session: Session { epoch, id },
+            body,
+        }
+    }
+
+    pub fn generate_message(&mut self) -> (NodeId, Message) {
+        let (peer, peer_index) = self.choose_peer();
+        let is_primary = self.replica.as_ref().is_some_and(|replica| replica.primary_report.is_some());
+        let volume_id = VOLUME_ID;
+        match (self.choose_index(32), is_primary) {
+            (0 | 1, _) => {
+                let (blocks, current_lsn) = (self.choose_blocks(), self.choose_flag().then(|| self.choose_lsn()));
+                let message = match self.choose_flag() {
+                    true => RepairMessage::Request { volume_id, blocks },
+                    false => {
+                        RepairMessage::Reply { volume_id, blocks, current_lsn, versions: self.generate_versions() }
+                    }
+                };
+                (peer, Message::Repair(message))
+            }
+            (2, _) => {
+                let command = match self.choose_flag() {
+                    true => ControlCommand::Verify { volume_id, verify_id: self.choose_below(3) },
+                    false => ControlCommand::PrepareHandover {
+                        volume_id,
+                        epoch: self.epoch,
+                        target: ReplicaId(self.choose_below(3)),
+                    },
+                };
+                (NodeId::Controller, Message::ControlCommand(Box::new(command)))
+            }
+            (3, _) | (6.., false) => {
+                let body = self.generate_primary_message();
+                (peer, Message::Primary(self.generate_fence(0, body)))
+            }
+            (4, _) | (18.., true) => {
+                let body = self.generate_follower_message();
+                (peer, Message::Follower(self.generate_fence(peer_index, body)))
+            }
+            _ => (NodeId::Gateway(GatewayId(1)), Message::GuestRequest(self.generate_guest_request())),
+        }
+    }
+
+    /// Returns a config that a controller could publish: a new epoch, with any roles.
+    pub fn generate_assignments(&mut self) -> Message {
+        let is_new = self.revision == 0;
+        (self.revision, self.epoch) = (self.revision + 1, Epoch(self.epoch.0 + 1));
+        let primary_index = self.choose_index(2);
+        self.learner_index =
+            Some(self.choose_index(4)).filter(|index| *index != primary_index && *index < 3 && !is_new);
+        let get_location = |index: usize| ReplicaLocation {
+            replica_id: ReplicaId(index as u64),
+            server_id: ServerId::from_name(SERVER_NAMES[index]),
+            address: String::new(),
+        };
+        let (revision, session_id) = (Revision(self.revision), Some(SessionId(self.revision)));
+        let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
+        let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
+        let config = VolumeConfig {
+            volume_id: VOLUME_ID,
+            name: "volume".into(),
+            size_bytes: MAX_VOLUME_BYTES,
+            revision,
+            epoch: self.epoch,
+            config_version: ConfigVersion(self.revision),
+            primary: Some(Primary { replica_id: ReplicaId(primary_index as u64), boot_id: BOOT_ID }),
+            is_new,
+            members: member_indexes.map(|index| Member { location: get_location(index), has_vote: true }).collect(),
+            learners: self.learner_index.into_iter().map(create_learner).collect(),
+            attachment: None,
+        };
+        Message::ControlCommand(Box::new(ControlCommand::Assignments {
+            boot_id: BOOT_ID,
+            revision,
+            configs: vec![config],
+        }))
+    }
+}
