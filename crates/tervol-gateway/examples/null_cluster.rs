@@ -35,7 +35,9 @@ fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Me
                     request_id,
                     result: Ok(build_config(request_id, name, address)),
                 },
-                ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted { volume_id },
+                ControlRequest::Detach { volume_id, .. } => {
+                    ControlCommand::VolumeDeleted { volume_id, revision: Default::default() }
+                }
                 _ => return None,
             };
             Some(Message::ControlCommand(command.into()))

@@ -1,6 +1,7 @@
 //! One attached volume: its stream to the primary, and the detection of that primary's failure.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tervol_protocol::{
     AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, MAX_STREAM_BYTES,
@@ -45,6 +46,8 @@ pub(crate) struct AttachedVolume {
     outage_start: Timestamp,
     /// When the next `Open` or `Ping` is due, along with any request to the controller.
     next_tick: Timestamp,
+    /// The earliest `Open` after the end of the next open stream.
+    next_reopen: Timestamp,
     /// When the primary last showed that it is alive, moved forward by this process's own pauses.
     last_heard: Timestamp,
     /// When the primary's server last completed an operation of any volume, moved forward likewise.
@@ -74,6 +77,7 @@ impl AttachedVolume {
             stream_state: StreamState::Opening,
             outage_start: now,
             next_tick: now,
+            next_reopen: now,
             last_heard: now,
             last_server_progress: now,
             pause_grace_end: now,
@@ -165,8 +169,10 @@ impl AttachedVolume {
     /// refuses every `Open` causes no busy loop.
     fn end_stream(&mut self, now: Timestamp, outputs: &mut Outputs) {
         if let StreamState::Open { .. } = self.stream_state {
+            // A path that loses a request of every stream must not get all requests again in every round trip.
+            self.next_tick = now.max(self.next_reopen);
+            self.next_reopen = self.next_tick + self.timeouts.get_retry_delay(Duration::ZERO);
             self.outage_start = now;
-            self.next_tick = now;
         }
         self.stream_id.epoch = self.config.epoch;
         self.stream_id.sequence += 1;

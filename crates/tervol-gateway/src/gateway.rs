@@ -270,7 +270,7 @@ impl GatewayCore {
         self.deadline = now;
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
-            ControlCommand::VolumeDeleted { volume_id } => {
+            ControlCommand::VolumeDeleted { volume_id, .. } => {
                 self.detaches.remove(&volume_id);
                 self.end_attachment(volume_id, IoError::VolumeDeleted);
             }

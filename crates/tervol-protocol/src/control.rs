@@ -83,8 +83,10 @@ pub enum ControlCommand {
     },
     /// Sent on every change to the servers that the old or new config names, and to the old and new gateway.
     Volume(VolumeConfig),
+    /// `revision` exceeds that of every config of the volume.
     VolumeDeleted {
         volume_id: VolumeId,
+        revision: Revision,
     },
     /// Asks the primary to pause writes, for at most one failure timeout, and to send `HandoverReady`.
     PrepareHandover {

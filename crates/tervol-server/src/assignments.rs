@@ -53,6 +53,13 @@ impl Assignments {
         }
     }
 
+    pub fn apply_deletion(&mut self, set: &mut ReplicaSet, volume_id: VolumeId, revision: Revision) {
+        if set.replicas.contains_key(&volume_id) {
+            delete_replica(set, volume_id);
+            self.revision = self.revision.max(Some(revision));
+        }
+    }
+
     fn install_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
         let volume_id = config.volume_id;
         let existing = set.replicas.get(&volume_id);
@@ -112,7 +119,7 @@ fn create_stored_replica(set: &ReplicaSet, replica_id: ReplicaId, config: &Volum
     StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() }
 }
 
-pub(crate) fn delete_replica(set: &mut ReplicaSet, volume_id: VolumeId) {
+fn delete_replica(set: &mut ReplicaSet, volume_id: VolumeId) {
     if let Some(replica) = set.replicas.remove(&volume_id) {
         tracing::info!(volume = replica.get_config().name, replica_id = %replica.get_id(), "replica deleted");
         set.effects.store.delete_replica(replica.get_id());

@@ -7,7 +7,7 @@ use tervol_replication::{Counters, ReplicaSnapshot, ServerState};
 use tervol_storage::{DiskQueue, Recovery, Store, StoreError};
 
 use crate::ServerOptions;
-use crate::assignments::{self, Assignments};
+use crate::assignments::Assignments;
 use crate::effects::Effects;
 use crate::registration::{self, DiskHistory};
 use crate::replicas::ReplicaSet;
@@ -110,7 +110,9 @@ impl RunningServer {
                 self.assignments.apply_full_list(&mut self.set, revision, configs);
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
-            ControlCommand::VolumeDeleted { volume_id } => assignments::delete_replica(&mut self.set, volume_id),
+            ControlCommand::VolumeDeleted { volume_id, revision } => {
+                self.assignments.apply_deletion(&mut self.set, volume_id, revision)
+            }
             command => self.set.handle_command(command),
         }
     }

@@ -96,7 +96,10 @@ fn fencing_and_deletion_fail_a_client_permanently() {
         scenario.cluster.attach_gateway("other");
         match cause {
             "config" => scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone())),
-            "deletion" => scenario.deliver_command(ControlCommand::VolumeDeleted { volume_id: VolumeId(1) }),
+            "deletion" => scenario.deliver_command(ControlCommand::VolumeDeleted {
+                volume_id: VolumeId(1),
+                revision: Default::default(),
+            }),
             _ => {}
         }
         assert_eq!(scenario.gateway.has_attachments(), cause == "primary");

@@ -155,8 +155,8 @@ impl Simulation {
         };
         self.get_cluster_state().get_servers().values().map(|record| &record.registration).any(|recorded| {
             recorded.name == name
-                && recorded.disk_id == recovery.disk_id
-                && recovery.wal_position + MARGIN_BYTES < recorded.wal_position
+                && (!recovery.recent_boot_ids.contains(&recorded.boot_id)
+                    || recovery.wal_position + MARGIN_BYTES < recorded.wal_position)
         })
     }
 

@@ -25,6 +25,7 @@ mod learner_log;
 mod mutations;
 mod old_disks;
 mod proof;
+mod regressions;
 mod stale_sessions;
 mod support;
 mod writes;

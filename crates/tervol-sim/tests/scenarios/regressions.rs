@@ -1,0 +1,145 @@
+//! Defects that random runs found. Unlike a seed, a script still reaches its sequence after the code changes.
+
+use std::time::Duration;
+
+use tervol_controller::AdminRequest;
+use tervol_controller::api::CreateVolumeRequest;
+use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+
+use crate::support::*;
+
+/// Exceeds the checkpoint interval, so all blocks are in their data files afterwards.
+const WRITEBACK_DURATION: Duration = Duration::from_secs(3);
+const BLOCK: u64 = INITIAL_BLOCKS[1];
+
+define_tests!(
+    sole_member_repairs_a_block_from_a_learner,
+    late_repair_spares_a_newer_block_with_an_unreadable_stamp,
+    read_error_during_a_table_merge_loses_no_entry,
+    repair_survives_a_crash_and_then_a_power_loss,
+    member_that_misses_the_first_election_blocks_no_later_one,
+    late_config_does_not_revive_a_deleted_replica,
+    gateway_limits_its_streams_on_a_lossy_path,
+);
+
+/// Every change is merged into the table, and no ack is audited while the injected damage exists.
+fn start_with_tables(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig::new(seed);
+    (config.store.replica_delta_limit, config.audit_probability) = (0, 0.0);
+    let (mut simulation, client, members) = start_cluster(config)?;
+    simulation.run_for(WRITEBACK_DURATION)?;
+    Ok((simulation, client, members))
+}
+
+fn create_volume(simulation: &mut Simulation, name: &str) {
+    let request = CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20, idempotency_token: None };
+    assert!(simulation.submit_admin_request(AdminRequest::CreateVolume(request)));
+}
+
+fn sole_member_repairs_a_block_from_a_learner(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_with_tables(seed)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::RebuildCompleted);
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "A is the sole member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.wait_for_kind(MessageKind::RebuildCompleted)?;
+    // The only other copy is on D, whose next session makes it incomplete and, as it is suspect, reads all data.
+    let learners = simulation.list_learners(0);
+    let d = *learners.iter().find(|server| simulation.find_session(**server).is_some()).expect("a session exists");
+    let snapshot = simulation.snapshot_disk(d);
+    simulation.restart_server(d, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "D registers", |simulation| simulation.is_registered(d))?;
+    simulation.restore_disk(d, &snapshot);
+    simulation.crash_server(a, CrashKind::Process);
+    assert!(simulation.corrupt_block(a, 0, BLOCK));
+    simulation.disable_rule(rule);
+    simulation.start_server(a);
+    simulation.start_server(d);
+    simulation.wait_for_promotion(d)?;
+    simulation.read_block(client, BLOCK)?;
+    assert!(simulation.get_count("server.repairs") > 0);
+    simulation.finish().map(drop)
+}
+
+fn late_repair_spares_a_newer_block_with_an_unreadable_stamp(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, ..]) = start_with_tables(seed)?;
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.get_kind() == MessageKind::Repair && envelope.destination == Address::Server(a)
+    });
+    assert!(simulation.corrupt_block(a, 0, BLOCK));
+    simulation.submit_read(client, get_block_bytes(BLOCK));
+    simulation.wait_for_held_message(rule)?;
+    let newer_write = simulation.write_block(client, BLOCK)?;
+    simulation.run_for(WRITEBACK_DURATION)?;
+    // Evicts the block's table page from the cache, so that the merge reads it.
+    simulation.read_block(client, INITIAL_BLOCKS[2])?;
+    simulation.read_block(client, INITIAL_BLOCKS[3])?;
+    simulation.fail_next_reads(a, 1);
+    let oldest_reply = simulation.take_held_messages(rule).swap_remove(0);
+    simulation.deliver_message(oldest_reply);
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.fail_next_reads(a, 0);
+    assert_eq!(simulation.read_block(client, BLOCK)?, [newer_write]);
+    simulation.finish().map(drop)
+}
+
+fn read_error_during_a_table_merge_loses_no_entry(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_with_tables(seed)?;
+    simulation.fail_next_reads(b, 1);
+    simulation.write_block(client, BLOCK + 1)?;
+    simulation.run_for(WRITEBACK_DURATION)?;
+    // No scrub runs, so a lost entry would remain.
+    simulation.finish().map(drop)
+}
+
+fn repair_survives_a_crash_and_then_a_power_loss(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, ..]) = start_with_tables(seed)?;
+    assert!(simulation.corrupt_block(a, 0, BLOCK));
+    simulation.read_block(client, BLOCK)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    for kind in [CrashKind::Process, CrashKind::PowerLoss] {
+        simulation.restart_server(a, kind);
+        simulation.wait_until_healthy(TIMEOUT)?;
+    }
+    simulation.finish().map(drop)
+}
+
+fn member_that_misses_the_first_election_blocks_no_later_one(seed: u64) -> Outcome {
+    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
+    let get_config = |simulation: &Simulation| Some(simulation.get_cluster_state().find_volume("new")?.config.clone());
+    create_volume(&mut simulation, "new");
+    simulation.wait_until(TIMEOUT, "the volume exists", |simulation| get_config(simulation).is_some())?;
+    let absent = simulation.find_server(&get_config(&simulation).expect("the volume exists").members[0].location);
+    simulation.crash_server(absent, CrashKind::PowerLoss);
+    let find_primary = |simulation: &Simulation| get_config(simulation)?.find_primary_location().cloned();
+    simulation.wait_until(TIMEOUT, "a primary is elected", |simulation| find_primary(simulation).is_some())?;
+    simulation.destroy_server(simulation.find_server(&find_primary(&simulation).expect("a primary is elected")));
+    simulation.finish().map(drop)
+}
+
+fn late_config_does_not_revive_a_deleted_replica(seed: u64) -> Outcome {
+    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
+    let rule = simulation.intercept_kind(RuleAction::Copy, MessageKind::Config);
+    create_volume(&mut simulation, "new");
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(simulation.submit_admin_request(AdminRequest::DeleteVolume { name: "new".to_owned() }));
+    simulation.run_for(SETTLE_DURATION)?;
+    let election_count = simulation.get_count("server.elections_won");
+    assert!(!simulation.get_held_messages(rule).is_empty());
+    simulation.release_messages(rule);
+    let message =
+        simulation.run_until_message(SETTLE_DURATION, |envelope| envelope.get_kind() == MessageKind::SealReport)?;
+    assert!(message.is_none() && simulation.get_count("server.elections_won") == election_count);
+    simulation.finish().map(drop)
+}
+
+fn gateway_limits_its_streams_on_a_lossy_path(seed: u64) -> Outcome {
+    let (mut simulation, client, _) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.intercept_kind(RuleAction::Drop, MessageKind::GuestWrite);
+    simulation.submit_write(client, get_block_bytes(0));
+    simulation.submit_read(client, get_block_bytes(BLOCK));
+    simulation.run_for(Duration::from_secs(1))?;
+    let stream_count = simulation.get_count("gateway.opened_streams");
+    assert!((10..=102).contains(&stream_count), "stream_count={stream_count}");
+    simulation.finish().map(drop)
+}
