@@ -190,6 +190,7 @@ pub struct RebuildLimits {
     pub max_bytes_per_second: Option<u64>,
     pub is_pacing_enabled: bool,
     pub is_coalescing_enabled: bool,
+    pub is_backup_source_enabled: bool,
 }
 
 impl Default for RebuildLimits {
@@ -200,6 +201,7 @@ impl Default for RebuildLimits {
             max_bytes_per_second: None,
             is_pacing_enabled: true,
             is_coalescing_enabled: true,
+            is_backup_source_enabled: true,
         }
     }
 }

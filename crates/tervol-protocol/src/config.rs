@@ -99,10 +99,17 @@ pub struct RebuildSettings {
     pub is_pacing_enabled: bool,
     /// Whether log lanes omit overwritten payloads.
     pub is_coalescing_enabled: bool,
+    /// Whether a backup sends the base lane instead of the primary.
+    pub is_backup_source_enabled: bool,
 }
 
 impl Default for RebuildSettings {
     fn default() -> Self {
-        Self { max_bytes_per_second: None, is_pacing_enabled: true, is_coalescing_enabled: true }
+        Self {
+            max_bytes_per_second: None,
+            is_pacing_enabled: true,
+            is_coalescing_enabled: true,
+            is_backup_source_enabled: true,
+        }
     }
 }

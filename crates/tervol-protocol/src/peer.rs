@@ -27,7 +27,9 @@ pub enum PrimaryMessage {
     /// Also the heartbeat and the read probe.
     Append(Append),
     StartRebuild(StartRebuild),
-    /// Base lane. `sequence` counts from 1 within the session.
+    /// To a backup, repeatedly: send the base lane of a learner's session.
+    ServeBase(Box<BaseAssignment>),
+    /// Base lane, from the primary or the assigned backup. Replies go to the sender.
     BaseChunk {
         sequence: u64,
         versions: BlockVersions,
@@ -82,7 +84,10 @@ pub enum FollowerMessage {
         is_suspect: bool,
     },
     /// Sent before any disk I/O, so that the round trip measures only the network.
-    BaseChunkReceived { sequence: u64, has_guest_traffic: bool },
+    BaseChunkReceived {
+        sequence: u64,
+        has_guest_traffic: bool,
+    },
     /// The chunk is merged and written.
     BaseChunkWritten {
         sequence: u64,
@@ -93,6 +98,11 @@ pub enum FollowerMessage {
         digest: Option<Digest>,
     },
     RebuildCompleted,
+    /// From the backup that serves the base lane of `session`; `None` if it cannot continue.
+    BaseProgress {
+        session: Session,
+        progress: Option<BaseProgress>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,6 +111,42 @@ pub struct Acknowledgment {
     pub durable_lsn: Lsn,
     pub probe_sequence: u64,
     pub is_disk_full: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BaseAssignment {
+    pub session: Session,
+    pub image: BaseImage,
+    /// Where a lane that is not yet running starts.
+    pub progress: BaseProgress,
+    pub limits: BaseLimits,
+}
+
+/// The blocks with `watermark < stamp <= base_lsn`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BaseImage {
+    pub base_lsn: Lsn,
+    pub watermarks: Vec<Watermark>,
+    /// The number of allocated regions when the session started.
+    pub region_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BaseProgress {
+    /// The learner has written all regions before this one.
+    pub copied_region: u64,
+    pub sent_region_count: u64,
+    pub written_bytes: u64,
+    pub window_bytes: u64,
+}
+
+/// What the base lane must know about the log lane and the proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BaseLimits {
+    pub log_lane_bytes: u64,
+    pub is_log_lane_congested: bool,
+    /// No read starts once this many regions are sent.
+    pub max_region_count: u64,
 }
 
 /// Repair copies only committed, stamped blocks under the merge rule, so it needs no session.

@@ -73,7 +73,7 @@ pub enum JobTag {
     GuestRead { epoch: Epoch, read_id: u64 },
     PartialWriteRead { epoch: Epoch, block: u64, read_id: u64 },
     BaseRead { session: Session, region: u64 },
-    BaseWrite { session: Session, sequence: u64 },
+    BaseWrite { session: Session, sender: ServerId, sequence: u64 },
     PrimaryDigest { epoch: Epoch, lsn: Lsn },
     FollowerDigest { session: Session, lsn: Lsn },
     LearnerCheckpoint { session: Session, is_complete: bool },

@@ -26,6 +26,7 @@ pub struct Counters {
     pub retention_overflows: u64,
     pub paced_writes: u64,
     pub omitted_records: u64,
+    pub base_lane_takeovers: u64,
     pub base_lane_bytes_sent: u64,
     pub base_lane_bytes_received: u64,
     pub log_lane_bytes_received: u64,

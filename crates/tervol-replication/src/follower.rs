@@ -6,6 +6,7 @@ use tervol_protocol::{
     Position, PrimaryMessage, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
 };
 
+use crate::rebuild::delegation::DelegatedLane;
 use crate::rebuild::learner::Learner;
 use crate::replica::LocalState;
 use crate::{Context, Job, JobOutput, JobTag};
@@ -29,6 +30,7 @@ impl Upstream {
 pub(crate) struct Follower {
     upstream: Option<Upstream>,
     learner: Option<Learner>,
+    pub delegated_lane: Option<DelegatedLane>,
     receive_time: Timestamp,
     is_primary_disconnected: bool,
     has_seen_primary: bool,
@@ -49,6 +51,7 @@ impl Follower {
         Self {
             upstream: None,
             learner: None,
+            delegated_lane: None,
             receive_time: now,
             is_primary_disconnected: false,
             has_seen_primary: false,
@@ -119,6 +122,13 @@ impl Follower {
             _ if !local.can_vote() && self.learner.is_none() => {
                 return upstream.send(local, context, FollowerMessage::SessionUnknown);
             }
+            // The sender may be a backup, so a chunk says nothing about the primary.
+            PrimaryMessage::BaseChunk { sequence, versions } if let Some(learner) = &self.learner => {
+                return learner.handle_base_chunk(local, context, server_id, sequence, versions);
+            }
+            PrimaryMessage::ServeBase(assignment) => {
+                DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server.now, *assignment)
+            }
             PrimaryMessage::MatchLog { .. } => self.is_reply_requested = true,
             PrimaryMessage::Append(append) => self.handle_append(local, context, upstream, append),
             body => match &mut self.learner {
@@ -166,12 +176,20 @@ impl Follower {
                 let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
                 upstream.send(local, context, FollowerMessage::Digest { lsn, digest });
             }
+            (JobTag::BaseRead { session, region }, ..) => {
+                if let Some(delegated) =
+                    self.delegated_lane.as_mut().filter(|delegated| delegated.lane.endpoint.session == session)
+                {
+                    delegated.lane.handle_read_result(region, output);
+                }
+            }
             (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag),
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) {
+    /// Returns true if a base lane waits for a pause to end.
+    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         self.acknowledge(local, context);
         self.apply_records(local, context);
         // A learner's log may lack payloads, so it is never kept for another replica.
@@ -181,6 +199,11 @@ impl Follower {
             local.can_vote() && !is_over_budget && local.config.find_learner(local.replica_id).is_none();
         local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         self.report_to_controller(local, context);
+        let Some((delegated, primary)) = self.delegated_lane.as_mut().zip(self.upstream) else { return false };
+        delegated.advance(local, context, primary).unwrap_or_else(|| {
+            self.delegated_lane = None;
+            false
+        })
     }
 
     fn acknowledge(&mut self, local: &LocalState, context: &mut Context) {

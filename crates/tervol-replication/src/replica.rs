@@ -207,7 +207,10 @@ impl Replica {
     ) {
         match &mut self.role {
             Role::Primary(primary) => primary.handle_follower_message(&self.local, context, source, message),
-            Role::Follower(_) => context.server.counters.stale_epoch_messages += 1,
+            Role::Follower(follower) => match &mut follower.delegated_lane {
+                Some(delegated) => delegated.handle_reply(context.server, source, message),
+                None => context.server.counters.stale_epoch_messages += 1,
+            },
         }
     }
 
@@ -282,10 +285,7 @@ impl Replica {
         self.repairer.track_overwrites(&self.local);
         let is_waiting = match &mut self.role {
             Role::Primary(primary) => primary.advance(&mut self.local, context),
-            Role::Follower(follower) => {
-                follower.advance(&mut self.local, context);
-                false
-            }
+            Role::Follower(follower) => follower.advance(&mut self.local, context),
         };
         self.repairer.advance(&self.local, context);
         let retained_bytes = self.local.log.get_retained_bytes();

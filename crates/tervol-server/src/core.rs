@@ -120,7 +120,10 @@ impl RunningServer {
     fn advance(&mut self, now: Timestamp) -> Result<Timestamp, StoreError> {
         let timeout = self.set.server.failure_timeout;
         self.set.effects.store.set_time(now);
-        self.set.effects.store.set_pacing(self.set.server.settings.is_pacing_enabled && self.set.server.has_guest_traffic());
+        self.set
+            .effects
+            .store
+            .set_pacing(self.set.server.settings.is_pacing_enabled && self.set.server.has_guest_traffic());
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         (self.set.server.is_disk_full, self.set.server.wal_backlog_bytes) = (status.is_disk_full, status.backlog_bytes);

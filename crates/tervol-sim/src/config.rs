@@ -143,6 +143,7 @@ impl SimulationConfig {
                 max_bytes_per_second: choose(random, &[None, None, Some(256 << 10), Some(4 << 20)]),
                 is_pacing_enabled: random.random_bool(0.8),
                 is_coalescing_enabled: random.random_bool(0.8),
+                is_backup_source_enabled: random.random_bool(0.7),
             },
             scrub: ScrubOptions {
                 bytes_per_second: 8 << 20,

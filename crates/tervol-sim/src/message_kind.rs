@@ -67,13 +67,16 @@ impl MessageKind {
                 }
                 PrimaryMessage::StartRebuild(_) => Self::StartRebuild,
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
+                PrimaryMessage::ServeBase(_) => Self::Other,
                 PrimaryMessage::Verified { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,
             },
             Message::Follower(fenced) => match fenced.body {
                 FollowerMessage::Acknowledge(_) => Self::Acknowledgment,
                 FollowerMessage::RebuildStarted { .. } => Self::RebuildStarted,
-                FollowerMessage::BaseChunkReceived { .. } | FollowerMessage::BaseChunkWritten { .. } => Self::BaseChunkWritten,
+                FollowerMessage::BaseChunkReceived { .. } | FollowerMessage::BaseChunkWritten { .. } => {
+                    Self::BaseChunkWritten
+                }
                 FollowerMessage::Digest { .. } => Self::Digest,
                 FollowerMessage::RebuildCompleted => Self::RebuildCompleted,
                 _ => Self::Other,

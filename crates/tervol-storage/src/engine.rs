@@ -15,10 +15,10 @@ use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
 use crate::geometry::Region;
 use crate::manifest::{Manifest, ManifestWriter};
-use crate::replica::Replica;
-use crate::scheduler::{IoClass, Scheduler};
 use crate::pacer::BulkPacer;
+use crate::replica::Replica;
 use crate::scheduler::Permit;
+use crate::scheduler::{IoClass, Scheduler};
 use crate::signal::Signal;
 use crate::table::TablePage;
 use crate::wal::Wal;
@@ -200,12 +200,15 @@ impl Engine {
     async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
         let permit = self.scheduler.acquire_permit(class, transfer_bytes).await;
         if class == IoClass::Bulk {
-            let is_paced = self.is_pacing_enabled.get() && !self.is_foreground_idle();
+            // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
+            let is_paced =
+                self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling();
             let start_time = self.pacer.borrow_mut().reserve_transfer(self.get_time(), transfer_bytes, is_paced);
             let poll_start = || {
                 let is_due = self.get_time() >= start_time;
                 if !is_due {
-                    self.pacer_deadline.update(|deadline| Some(deadline.map_or(start_time, |time| time.min(start_time))));
+                    self.pacer_deadline
+                        .update(|deadline| Some(deadline.map_or(start_time, |time| time.min(start_time))));
                 }
                 is_due
             };

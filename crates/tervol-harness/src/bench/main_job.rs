@@ -75,6 +75,9 @@ pub struct MainJobArguments {
     /// Send overwritten payloads on log lanes too
     #[arg(long)]
     no_coalescing: bool,
+    /// Send base lanes from primaries instead of backups
+    #[arg(long)]
+    no_backup_source: bool,
     /// Fixed limit on the base-lane bytes that one server sends per second
     #[arg(long)]
     max_rebuild_rate: Option<ByteSize>,
@@ -133,6 +136,7 @@ fn set_rebuild_limits(cluster: &LocalCluster, arguments: &MainJobArguments) -> R
     let settings = [
         ("--pacing", arguments.no_pacing.then_some("off")),
         ("--coalescing", arguments.no_coalescing.then_some("off")),
+        ("--backup-source", arguments.no_backup_source.then_some("off")),
         ("--source-slots", arguments.no_admission.then_some("unlimited")),
         ("--target-slots", arguments.no_admission.then_some("unlimited")),
         ("--max-rate", max_rate.as_deref()),

@@ -18,6 +18,7 @@ const MAX_CREDIT_BYTES: i64 = 256 << 10;
 
 const MAX_ARRIVAL_CREDIT_BYTES: u64 = 16 << 10;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Endpoint {
     pub volume_id: VolumeId,
     pub replica_id: ReplicaId,
@@ -26,6 +27,10 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
+    pub fn new(volume_id: VolumeId, location: &ReplicaLocation, session: Session) -> Self {
+        Self { volume_id, replica_id: location.replica_id, server_id: location.server_id, session }
+    }
+
     pub fn send(&self, context: &mut Context, lane: Lane, body: PrimaryMessage) {
         let fenced = Fenced { volume_id: self.volume_id, replica_id: self.replica_id, session: self.session, body };
         context.io.send_message(NodeId::Server(self.server_id), lane, Message::Primary(fenced));
@@ -92,7 +97,7 @@ impl Link {
         now: Timestamp,
     ) -> Self {
         Self {
-            endpoint: Endpoint { volume_id, replica_id: location.replica_id, server_id: location.server_id, session },
+            endpoint: Endpoint::new(volume_id, location, session),
             state: LinkState::Starting,
             lane,
             sent_lsn: log.get_floor_lsn(),
@@ -231,7 +236,8 @@ impl Link {
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
         self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;
         while self.sent_lsn < sendable_lsn && self.in_flight_bytes < window_bytes {
-            let allowed_bytes = backlog_window_bytes.saturating_sub(self.in_flight_bytes).max(self.arrival_credit_bytes);
+            let allowed_bytes =
+                backlog_window_bytes.saturating_sub(self.in_flight_bytes).max(self.arrival_credit_bytes);
             if allowed_bytes == 0 {
                 break;
             }

@@ -145,6 +145,8 @@ impl Primary {
         source: ServerId,
         message: Fenced<FollowerMessage>,
     ) {
+        let backup =
+            self.peers.iter().find(|peer| peer.is_healthy_backup(context.server)).map(|peer| peer.link.endpoint);
         let is_session_checked = !mutation::is_enabled(Mutation::SkipPrimarySessionCheck);
         let Some(peer) = self.peers.iter_mut().find(|Peer { link: Link { endpoint, .. }, .. }| {
             (endpoint.replica_id, endpoint.server_id) == (message.replica_id, source)
@@ -161,10 +163,19 @@ impl Primary {
             }
             (FollowerMessage::Gap { round, last_lsn }, _) => peer.link.handle_gap(context, round, last_lsn),
             (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
-            (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, body),
+            (FollowerMessage::BaseProgress { session, progress }, _) => {
+                if let Some(rebuild) = self.find_rebuild(session) {
+                    rebuild.handle_base_progress(context, progress);
+                }
+            }
+            (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, backup, body),
             (FollowerMessage::RebuildRequired, None) if peer.link.state == LinkState::Starting => peer.link.detach(),
             _ => {}
         }
+    }
+
+    fn find_rebuild(&mut self, session: Session) -> Option<&mut Rebuild> {
+        self.peers.iter_mut().find(|peer| peer.link.endpoint.session == session)?.rebuild.as_mut()
     }
 
     fn iter_provers(&mut self) -> impl Iterator<Item = &mut Prover> {
@@ -191,9 +202,8 @@ impl Primary {
                 self.record_digest(local.replica_id, lsn, digest);
             }
             JobTag::BaseRead { session, region } => {
-                let peer = self.peers.iter_mut().find(|peer| peer.link.endpoint.session == session);
-                if let Some(Peer { link, rebuild: Some(rebuild), .. }) = peer {
-                    rebuild.handle_read_result(context, link, region, output);
+                if let Some(rebuild) = self.find_rebuild(session) {
+                    rebuild.handle_read_result(region, output);
                 }
             }
             _ => {}

@@ -1,7 +1,8 @@
 //! The learner's side of one rebuild session.
 
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, StartRebuild, Timestamp,
+    BlockVersions, Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, ServerId,
+    StartRebuild, Timestamp,
 };
 
 use super::{versions, watermarks};
@@ -88,13 +89,6 @@ impl Learner {
             (Phase::Copying, PrimaryMessage::StartRebuild(_)) | (Phase::Complete, PrimaryMessage::CompleteRebuild) => {
                 self.report_phase(local, context);
             }
-            (Phase::Copying, PrimaryMessage::BaseChunk { sequence, versions }) if versions::is_valid(&versions) => {
-                context.server.counters.base_lane_bytes_received += versions::get_size_bytes(&versions);
-                let has_guest_traffic = context.server.has_guest_traffic();
-                self.upstream.send(local, context, FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic });
-                let tag = JobTag::BaseWrite { session: self.upstream.session, sequence };
-                context.io.start_job(tag, Job::MergeVersions(versions));
-            }
             (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
                 local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
                 context.io.set_coverage(local.coverage.clone());
@@ -120,6 +114,23 @@ impl Learner {
         }
     }
 
+    pub fn handle_base_chunk(
+        &self,
+        local: &LocalState,
+        context: &mut Context,
+        sender: ServerId,
+        sequence: u64,
+        versions: BlockVersions,
+    ) {
+        if self.phase == Phase::Copying && versions::is_valid(&versions) {
+            context.server.counters.base_lane_bytes_received += versions::get_size_bytes(&versions);
+            let (session, has_guest_traffic) = (self.upstream.session, context.server.has_guest_traffic());
+            let receipt = FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic };
+            Upstream { server_id: sender, session }.send(local, context, receipt);
+            context.io.start_job(JobTag::BaseWrite { session, sender, sequence }, Job::MergeVersions(versions));
+        }
+    }
+
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
         self.checkpoint_count += 1;
         (self.checkpoint_region, self.checkpoint_time) = (local.coverage.verified_region, context.server.now);
@@ -140,8 +151,12 @@ impl Learner {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag) {
         match tag {
             // A chunk that could not be merged is caught by the digest of its region.
-            JobTag::BaseWrite { session, sequence } if session == self.upstream.session => {
-                self.upstream.send(local, context, FollowerMessage::BaseChunkWritten { sequence });
+            JobTag::BaseWrite { session, sender, sequence } if session == self.upstream.session => {
+                Upstream { server_id: sender, session }.send(
+                    local,
+                    context,
+                    FollowerMessage::BaseChunkWritten { sequence },
+                );
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {
                 self.checkpoint_count -= 1;

@@ -1,6 +1,7 @@
 //! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
 
 mod base_lane;
+pub(crate) mod delegation;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
 pub(crate) mod pacing;

@@ -62,7 +62,14 @@ impl NetworkWindow {
     }
 
     /// `is_window_full` is false if something else limited the lane, so that the sample is no reason to grow.
-    pub fn handle_receipt(&mut self, now: Timestamp, send_time: Timestamp, chunk_bytes: u64, has_guest: bool, is_window_full: bool) {
+    pub fn handle_receipt(
+        &mut self,
+        now: Timestamp,
+        send_time: Timestamp,
+        chunk_bytes: u64,
+        has_guest: bool,
+        is_window_full: bool,
+    ) {
         let round_trip = now - send_time;
         self.unloaded_round_trip = self.unloaded_round_trip.min(round_trip);
         let filtered_round_trip = round_trip.min(std::mem::replace(&mut self.previous_round_trip, round_trip));
@@ -72,7 +79,8 @@ impl NetworkWindow {
             self.remaining_probe_count -= u32::from(send_time >= self.probe_start_time);
             return;
         }
-        let target_delay = (self.unloaded_round_trip / 2).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
+        let target_delay =
+            (self.unloaded_round_trip / 2).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
         let delay = filtered_round_trip.saturating_sub(self.unloaded_round_trip);
         let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-2.0, f64::from(u8::from(is_window_full)));
         self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;

@@ -14,6 +14,7 @@ use crate::replica::LocalState;
 use crate::{Context, ServerState};
 
 const MAX_REGIONS_PER_DIGEST: u64 = 4;
+const MAX_COMPUTING_DIGESTS: usize = 6;
 
 struct Comparison {
     lsn: Lsn,
@@ -74,7 +75,12 @@ impl Prover {
     ) {
         // Small volumes use small groups, so that little is copied again after an interruption.
         let group_size = (self.total_region_count / 256).clamp(1, MAX_REGIONS_PER_DIGEST);
-        while self.next_region < end_region && self.comparisons.len() < max_pending {
+        // A digest that waits for the disk holds back the writeback of its regions.
+        let is_computing = |comparison: &&Comparison| comparison.answers.is_empty();
+        while self.next_region < end_region
+            && self.comparisons.len() < max_pending
+            && self.comparisons.iter().filter(is_computing).count() < MAX_COMPUTING_DIGESTS
+        {
             let watermark = find_watermark(&self.watermarks, self.next_region);
             let (mut group_end, mut region_count) = (self.next_region, 0);
             while region_count < group_size && group_end < watermark.end_region {

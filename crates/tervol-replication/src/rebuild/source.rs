@@ -1,26 +1,28 @@
 //! The primary's side of one rebuild session: start, copy, prove, complete.
 
 use tervol_protocol::{
-    ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof,
-    REGION_BYTES, RebuildPhase, RebuildReport, Session, SessionEndReason, StartRebuild,
+    BaseImage, BaseLimits, BaseProgress, ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lane, Learner,
+    Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, Session, SessionEndReason, StartRebuild,
 };
 
-use super::base_lane::BaseLane;
+use super::delegation::BaseCopy;
 use super::log_lane::Coalescer;
 use super::proof::{Prover, Verdict};
-use crate::primary::link::{Link, LinkState};
+use crate::primary::link::{Endpoint, Link, LinkState};
 use crate::replica::LocalState;
 use crate::{Context, JobOutput};
 
 /// How far the copy may run ahead of the proof while records commit.
 const MAX_UNVERIFIED_REGIONS: u64 = 256;
 
+const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
+
 enum Phase {
     /// No base LSN is known to be at least every stamp on the learner until a record of this epoch commits.
     AwaitingCommit,
     Starting(StartRebuild),
     /// Lasts until the barrier matches; the base lane is idle once the copy is done.
-    Copying(Box<BaseLane>),
+    Copying(Box<BaseCopy>),
     /// The learner makes its completeness durable.
     Completing(Proof),
     Proven(Proof),
@@ -35,8 +37,7 @@ pub(crate) struct Rebuild {
     coalescer: Coalescer,
     /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
     is_guest_limited: bool,
-    transferred_bytes: u64,
-    copied_region_count: u64,
+    base_progress: BaseProgress,
     peak_retained_bytes: u64,
 }
 
@@ -57,8 +58,7 @@ impl Rebuild {
             prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
             coalescer: Coalescer::default(),
             is_guest_limited: false,
-            transferred_bytes: 0,
-            copied_region_count: 0,
+            base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
         };
         link.detach();
@@ -113,7 +113,7 @@ impl Rebuild {
     }
 
     fn is_copying(&self) -> bool {
-        matches!(&self.phase, Phase::Copying(lane) if lane.get_copied_region() < END_REGION)
+        matches!(&self.phase, Phase::Copying(copy) if copy.progress.copied_region < END_REGION)
     }
 
     /// Returns whether the session can make no more progress until records commit.
@@ -124,41 +124,61 @@ impl Rebuild {
     /// The lag beyond which the guest is paced. If the guest outruns the lane, it is small at the end, so that the
     /// learner catches up.
     pub fn get_lag_target(&self, retention_bytes: u64, window_bytes: u64) -> u64 {
-        if self.is_copying() || !self.is_guest_limited { retention_bytes / 2 } else { window_bytes.min(retention_bytes / 2) }
+        if self.is_copying() || !self.is_guest_limited {
+            retention_bytes / 2
+        } else {
+            window_bytes.min(retention_bytes / 2)
+        }
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, link: &mut Link, message: FollowerMessage) {
+    /// `backup` is a healthy backup that could serve the base lane.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        link: &mut Link,
+        backup: Option<Endpoint>,
+        message: FollowerMessage,
+    ) {
         match (&mut self.phase, message) {
             (Phase::Starting(_), FollowerMessage::RebuildStarted { watermarks, is_suspect }) => {
                 if !is_suspect {
                     self.prover.watermarks = watermarks.clone();
                 }
-                self.phase = Phase::Copying(Box::new(BaseLane::new(context.server.now, self.base_lsn, watermarks)));
+                let image =
+                    BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
+                let backup = backup.filter(|_| context.server.settings.is_backup_source_enabled);
+                self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server.now, link.endpoint, image, backup)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
                 self.phase = Phase::AwaitingCommit;
                 link.detach();
             }
-            (Phase::Copying(lane), FollowerMessage::BaseChunkWritten { sequence }) => {
-                lane.handle_written_chunk(sequence);
-            }
-            (Phase::Copying(lane), FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic }) => {
-                lane.handle_receipt(context.server, sequence, has_guest_traffic);
-            }
             (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => self.phase = Phase::Proven(*proof),
             // Once proven, the learner may already be a backup, which answers a repeated request this way.
             (Phase::Starting(_) | Phase::Copying(_) | Phase::Completing(_), FollowerMessage::SessionUnknown) => {
                 self.end_session(context, link, SessionEndReason::Interrupted);
             }
+            (Phase::Copying(copy), reply) => {
+                if let Some(lane) = copy.get_local_lane() {
+                    lane.handle_reply(context.server, reply);
+                }
+            }
             _ => {}
         }
     }
 
-    pub fn handle_read_result(&mut self, context: &mut Context, link: &mut Link, region: u64, output: JobOutput) {
-        match (&mut self.phase, output) {
-            (Phase::Copying(lane), JobOutput::Versions(versions)) => lane.handle_read_result(region, versions),
-            _ => self.end_session(context, link, SessionEndReason::SourceDamaged),
+    pub fn handle_read_result(&mut self, region: u64, output: JobOutput) {
+        if let Phase::Copying(copy) = &mut self.phase
+            && let Some(lane) = copy.get_local_lane()
+        {
+            lane.handle_read_result(region, output);
+        }
+    }
+
+    pub fn handle_base_progress(&mut self, context: &mut Context, progress: Option<BaseProgress>) {
+        if let Phase::Copying(copy) = &mut self.phase {
+            copy.handle_progress(context.server, progress);
         }
     }
 
@@ -187,28 +207,28 @@ impl Rebuild {
         &mut self,
         local: &LocalState,
         context: &mut Context,
-        link: &Link,
+        link: &mut Link,
         progress: CommitProgress,
     ) -> bool {
-        let Phase::Copying(lane) = &mut self.phase else { return false };
-        let total_bytes = self.prover.total_region_count * REGION_BYTES;
-        let mut is_waiting = false;
-        while !is_waiting {
-            // However busy the log lane is, both lanes together carry at most five times the volume.
-            let overdue_bytes = total_bytes / 2 + lane.sent_region_count * REGION_BYTES * 9 / 2;
-            let is_overdue =
-                link.acknowledged_bytes + lane.sent_bytes > overdue_bytes.min(20 * lane.sent_bytes + REGION_BYTES);
-            is_waiting = !context.server.pacer.is_ready(context.server.now) || !is_overdue && lane.window.is_paused(context.server);
-            let is_yielding = !is_overdue && link.is_congested(context.server);
-            if is_waiting || is_yielding || !lane.send_chunk(context, &link.endpoint, is_overdue) {
-                break;
+        let Phase::Copying(copy) = &mut self.phase else { return false };
+        let limits = BaseLimits {
+            log_lane_bytes: link.acknowledged_bytes,
+            is_log_lane_congested: link.is_congested(context.server),
+            max_region_count: if progress.can_commit {
+                self.prover.verified_region_count + MAX_UNVERIFIED_REGIONS
+            } else {
+                u64::MAX
+            },
+        };
+        let is_waiting = copy.advance(local, context, limits);
+        self.base_progress = copy.progress;
+        match copy.get_local_lane() {
+            Some(lane) if lane.is_damaged => self.end_session(context, link, SessionEndReason::SourceDamaged),
+            Some(lane) if lane.is_timed_out(context.server) => {
+                self.end_session(context, link, SessionEndReason::Interrupted)
             }
+            _ => {}
         }
-        let is_proof_behind = lane.sent_region_count > self.prover.verified_region_count + MAX_UNVERIFIED_REGIONS;
-        if local.log.get_applied_lsn() >= self.base_lsn && !(is_proof_behind && progress.can_commit) {
-            lane.start_reads(context, link.endpoint.session);
-        }
-        (self.transferred_bytes, self.copied_region_count) = (lane.acknowledged_bytes, lane.sent_region_count);
         is_waiting
     }
 
@@ -219,16 +239,16 @@ impl Rebuild {
         link: &mut Link,
         progress: CommitProgress,
     ) {
-        let Phase::Copying(lane) = &self.phase else { return };
+        let Phase::Copying(copy) = &self.phase else { return };
         let delivered_lsn = link.acknowledged_lsn.min(local.log.get_applied_lsn());
-        if lane.is_timed_out(context.server) || self.prover.poll_timeout(context.server, delivered_lsn) {
+        if self.prover.poll_timeout(context.server, delivered_lsn) {
             return self.end_session(context, link, SessionEndReason::Interrupted);
         }
         if progress.can_sequence {
             // Digests queued behind a long log lane need a deeper pipeline to keep up with the copy.
             let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
             let max_pending = if lag_bytes > context.server.limits.window_bytes { 64 } else { 6 };
-            self.prover.sequence_digests(local, context, lane.get_copied_region(), max_pending);
+            self.prover.sequence_digests(local, context, copy.progress.copied_region, max_pending);
             if self.prover.is_barrier_due() {
                 self.prover.sequence_barrier(local, context);
             }
@@ -271,10 +291,14 @@ impl Rebuild {
         }
         // A backlog drains through the network window, unless it has grown so long that the guest is paced.
         let backlog_window_bytes = match &self.phase {
-            Phase::Copying(lane) if !self.is_guest_limited => 2 * lane.window.get_window_bytes(context.server),
+            Phase::Copying(copy) if !self.is_guest_limited => {
+                (2 * copy.progress.window_bytes).max(MIN_BACKLOG_WINDOW_BYTES)
+            }
             _ => u64::MAX,
         };
-        link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| self.coalescer.reduce_record(record));
+        link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| {
+            self.coalescer.reduce_record(record)
+        });
     }
 
     pub fn get_report(&self, local: &LocalState, link: &Link, is_guest_paced: bool) -> Option<RebuildReport> {
@@ -290,10 +314,10 @@ impl Rebuild {
             session: link.endpoint.session,
             phase,
             base_lsn: self.base_lsn,
-            transferred_bytes: self.transferred_bytes,
+            transferred_bytes: self.base_progress.written_bytes,
             log_lane_bytes: link.acknowledged_bytes,
-            completed_bytes: self.copied_region_count * REGION_BYTES,
-            total_bytes: self.prover.total_region_count.max(self.copied_region_count) * REGION_BYTES,
+            completed_bytes: self.base_progress.sent_region_count * REGION_BYTES,
+            total_bytes: self.prover.total_region_count.max(self.base_progress.sent_region_count) * REGION_BYTES,
             retained_log_bytes: local.log.get_retained_bytes(),
             peak_retained_log_bytes: self.peak_retained_bytes,
             is_guest_paced,
