@@ -1,11 +1,12 @@
-//! The shortest rebuild time that the throttled links allow, given the sources and targets that the cluster chose.
+//! The shortest rebuild time that the throttled links allow, given the targets that the cluster chose.
+//! Any member can be the source, so only what a target must receive counts.
 
 use std::collections::BTreeMap;
 
 /// One volume's offered guest traffic and its replicas after the rebuild.
 pub struct VolumeTraffic {
     pub size_bytes: f64,
-    pub read_bytes_per_second: f64,
+
     pub write_bytes_per_second: f64,
     pub primary: String,
     /// Includes the rebuilt replica, whose log lane carries the same writes.
@@ -13,7 +14,7 @@ pub struct VolumeTraffic {
     pub rebuild_targets: Vec<String>,
 }
 
-/// Traffic on one direction of one server's link.
+/// Traffic that one server receives.
 #[derive(Clone, Copy, Default)]
 struct LinkDemand {
     rebuild_bytes: f64,
@@ -28,23 +29,17 @@ pub struct LinkLimit {
 }
 
 pub fn compute_link_limit(volumes: &[VolumeTraffic], throttled_servers: &[String], link_rate: f64) -> LinkLimit {
-    // By server: sent, received.
-    let mut links: BTreeMap<&String, [LinkDemand; 2]> = BTreeMap::new();
+    let mut links: BTreeMap<&String, LinkDemand> = BTreeMap::new();
     for volume in volumes {
-        let [sent, received] = links.entry(&volume.primary).or_default();
-        sent.rebuild_bytes += volume.size_bytes * volume.rebuild_targets.len() as f64;
-        sent.guest_bytes_per_second +=
-            volume.read_bytes_per_second + volume.write_bytes_per_second * volume.backups.len() as f64;
-        received.guest_bytes_per_second += volume.write_bytes_per_second;
-        for backup in &volume.backups {
-            links.entry(backup).or_default()[1].guest_bytes_per_second += volume.write_bytes_per_second;
+        for server in volume.backups.iter().chain([&volume.primary]) {
+            links.entry(server).or_default().guest_bytes_per_second += volume.write_bytes_per_second;
         }
         for target in &volume.rebuild_targets {
-            links.entry(target).or_default()[1].rebuild_bytes += volume.size_bytes;
+            links.entry(target).or_default().rebuild_bytes += volume.size_bytes;
         }
     }
     let mut limit = LinkLimit { idle_seconds: 0.0, loaded_seconds: 0.0 };
-    for link in throttled_servers.iter().filter_map(|server| links.get(server)).flatten() {
+    for link in throttled_servers.iter().filter_map(|server| links.get(server)) {
         if link.rebuild_bytes > 0.0 {
             let spare_rate = (link_rate - link.guest_bytes_per_second).max(0.0);
             limit.idle_seconds = limit.idle_seconds.max(link.rebuild_bytes / link_rate);
@@ -64,10 +59,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn select_the_throttled_link_with_the_least_spare_capacity() {
+    fn count_only_the_throttled_links_of_targets() {
         let volumes = [VolumeTraffic {
             size_bytes: 1200.0,
-            read_bytes_per_second: 20.0,
+
             write_bytes_per_second: 20.0,
             primary: "source".into(),
             backups: vec!["backup".into(), "target".into()],
@@ -75,6 +70,6 @@ mod tests {
         }];
         let target_limit = compute_link_limit(&volumes, &["target".into()], 100.0);
         assert_eq!((target_limit.idle_seconds, target_limit.loaded_seconds), (12.0, 15.0));
-        assert_eq!(compute_link_limit(&volumes, &["source".into(), "target".into()], 100.0).loaded_seconds, 30.0);
+        assert_eq!(compute_link_limit(&volumes, &["source".into()], 100.0).loaded_seconds, 0.0);
     }
 }

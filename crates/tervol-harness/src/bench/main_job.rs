@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use rustix::process::Signal;
 
 use super::analysis::{Incident, summarize_interval, summarize_run};
+use super::disk_limit::DiskLimit;
 use super::link_limit::{VolumeTraffic, compute_link_limit, compute_uniform_optimum_seconds};
 use super::timeline::{Observation, Timeline};
 use super::workload::WorkloadArguments;
@@ -40,6 +41,7 @@ enum ThrottleScope {
 }
 
 #[derive(Debug, clap::Args)]
+#[command(args_override_self = true)]
 pub struct MainJobArguments {
     #[arg(long, default_value_t = 6)]
     servers: usize,
@@ -53,6 +55,9 @@ pub struct MainJobArguments {
     /// The servers whose links are throttled
     #[arg(long, default_value = "all")]
     throttle: ThrottleScope,
+    /// Limit on each server's disk reads, and on its writes, in bytes per second
+    #[arg(long)]
+    disk_rate: Option<ByteSize>,
     /// The failing server's role in the busiest volume
     #[arg(long, default_value = "primary")]
     victim: Role,
@@ -158,6 +163,12 @@ fn measure_load(
     let workload = &arguments.workload;
     let no_fault_interval = workload.warmup..workload.warmup + arguments.no_fault_duration;
     eprintln!("Running {} requests/s for {:?} without a fault", workload.rate, no_fault_interval.end);
+    let mut disk_limits = Vec::new();
+    if let Some(rate) = arguments.disk_rate {
+        for server in cluster.list_node_names("server")? {
+            disk_limits.push(DiskLimit::apply(cluster, &server, rate.0)?);
+        }
+    }
     let load = Load::start(volumes, workload.to_load_options())?;
     let start_time = load.get_start_time();
     let mut timeline = Timeline::default();
@@ -175,6 +186,7 @@ fn measure_load(
     }
 
     let initial_statuses = cluster.list_volume_statuses()?;
+    let no_fault_written_bytes = disk_limits.iter().map(DiskLimit::get_written_bytes).collect::<Result<Vec<_>>>()?;
     let victim = cluster.find_server(&volumes[0].name, arguments.victim)?;
     match arguments.fault {
         Fault::Kill => cluster.signal_node(&victim, Signal::KILL).map(drop)?,
@@ -199,10 +211,22 @@ fn measure_load(
     let incident = Incident { no_fault_interval, fault_time, redundancy_time, affected_volumes };
     workload.write_files(&report, &timeline, &[("fault", fault_time), ("full redundancy", redundancy_time)])?;
     let mut figures = incident.analyze_report(&report, &timeline);
+    let redundant = timeline.observations.iter().find(|observation| observation.time == redundancy_time);
+    let traffic = measure_traffic(&report, &initial_statuses, redundant.expect("the time was observed"))?;
+    let rebuild_seconds = incident.compute_rebuild_duration(&timeline).as_secs_f64();
+    let get_rebuilt_bytes = |server: &String| -> f64 {
+        traffic.iter().filter(|volume| volume.rebuild_targets.contains(server)).map(|volume| volume.size_bytes).sum()
+    };
+    let total_bytes: f64 = cluster.list_node_names("server")?.iter().map(get_rebuilt_bytes).sum();
+    figures.add_figure("rebuild_mb_per_second", total_bytes / 1e6 / rebuild_seconds);
+    if let Some(rate) = arguments.disk_rate {
+        // A disk's spare capacity is its limit less what it wrote without the fault.
+        let limit_seconds = disk_limits.iter().zip(no_fault_written_bytes).map(|(limit, written_bytes)| {
+            get_rebuilt_bytes(&limit.server) / (rate.0 as f64 - written_bytes as f64 / fault_time.as_secs_f64())
+        });
+        figures.add_figure("rebuild_time_over_disk_limit", rebuild_seconds / limit_seconds.fold(0.0, f64::max));
+    }
     if !throttled_servers.is_empty() {
-        let redundant = timeline.observations.iter().find(|observation| observation.time == redundancy_time);
-        let traffic = measure_traffic(&report, &initial_statuses, redundant.expect("the time was observed"))?;
-        let rebuild_seconds = incident.compute_rebuild_duration(&timeline).as_secs_f64();
         figures.append_figures("", compare_with_link_limit(rebuild_seconds, &traffic, throttled_servers, arguments));
     }
     figures.append_figures("", summarize_run(&report, &timeline));
@@ -225,7 +249,7 @@ fn measure_traffic(
         let backups: Vec<_> = after.list_in_sync_servers().into_iter().filter(|server| *server != primary).collect();
         Some(VolumeTraffic {
             size_bytes: after.size_bytes as f64,
-            read_bytes_per_second: compute_rate(Operation::Read),
+
             write_bytes_per_second: compute_rate(Operation::Write),
             rebuild_targets: backups.iter().filter(|server| !before.is_in_sync_on(server)).cloned().collect(),
             primary,

@@ -1,6 +1,7 @@
 //! The main-job benchmark: guest latency and rebuild time after a server fails under load.
 
 mod analysis;
+mod disk_limit;
 pub mod external;
 mod link_limit;
 pub mod main_job;

@@ -27,7 +27,7 @@ pub struct WorkloadArguments {
     #[arg(long, default_value_t = 0.9)]
     pub block_skew: f64,
     /// Request sizes as SIZE[:WEIGHT], separated by commas
-    #[arg(long, default_value = "4KiB:90,16KiB:8,64KiB:2", value_delimiter = ',', value_parser = parse_weighted_size)]
+    #[arg(long, default_value = "4KiB:90,16KiB:8,64KiB:2", action = clap::ArgAction::Set, value_delimiter = ',', value_parser = parse_weighted_size)]
     pub request_sizes: Vec<(u32, f64)>,
     /// Initial time that the figures exclude
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
