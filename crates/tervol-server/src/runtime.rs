@@ -61,7 +61,10 @@ pub async fn run_server(
             tokio::task::yield_now().await;
         }
         poll_fn(|context| {
-            while let Poll::Ready(scrape) = metrics.poll_scrape(context) {
+            // An answered scrape signals readiness, so scrapes wait until recovery has succeeded.
+            while core.get_store().is_some()
+                && let Poll::Ready(scrape) = metrics.poll_scrape(context)
+            {
                 scrape.send_counters(&core.get_counters());
             }
             let has_events = network.poll_events(context, &mut events).is_ready();
