@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tervol_controller::AdminRequest;
 use tervol_controller::api::CreateVolumeRequest;
+use tervol_protocol::{ControlRequest, Message};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -38,26 +39,18 @@ fn create_volume(simulation: &mut Simulation, name: &str) {
 
 fn sole_member_repairs_a_block_from_a_learner(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_with_tables(seed)?;
-    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::RebuildCompleted);
     simulation.crash_server(b, CrashKind::Process);
     simulation.crash_server(c, CrashKind::Process);
-    simulation.wait_until(TIMEOUT, "A is the sole member", |simulation| simulation.list_members(0) == [a])?;
-    simulation.wait_for_kind(MessageKind::RebuildCompleted)?;
-    // The only other copy is on D, whose next session makes it incomplete and, as it is suspect, reads all data.
-    let learners = simulation.list_learners(0);
-    let d = *learners.iter().find(|server| simulation.find_session(**server).is_some()).expect("a session exists");
-    let snapshot = simulation.snapshot_disk(d);
-    simulation.restart_server(d, CrashKind::Process);
-    simulation.wait_until(TIMEOUT, "D registers", |simulation| simulation.is_registered(d))?;
-    simulation.restore_disk(d, &snapshot);
-    simulation.crash_server(a, CrashKind::Process);
+    // D has copied the block, and the proof has yet to read it.
+    simulation.wait_for_message(TIMEOUT, |envelope| {
+        let Message::ControlRequest(request) = &envelope.message else { return false };
+        matches!(&**request, ControlRequest::ProposeMembers(proposal) if proposal.members.len() == 1)
+    })?;
     assert!(simulation.corrupt_block(a, 0, BLOCK));
-    simulation.disable_rule(rule);
-    simulation.start_server(a);
-    simulation.start_server(d);
-    simulation.wait_for_promotion(d)?;
-    simulation.read_block(client, BLOCK)?;
+    simulation.wait_until(TIMEOUT, "A is the sole member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.wait_until(TIMEOUT, "D is promoted", |simulation| simulation.list_members(0).len() > 1)?;
     assert!(simulation.get_count("server.repairs") > 0);
+    simulation.read_block(client, BLOCK)?;
     simulation.finish().map(drop)
 }
 
@@ -88,7 +81,9 @@ fn read_error_during_a_table_merge_loses_no_entry(seed: u64) -> Outcome {
     simulation.fail_next_reads(b, 1);
     simulation.write_block(client, BLOCK + 1)?;
     simulation.run_for(WRITEBACK_DURATION)?;
-    // No scrub runs, so a lost entry would remain.
+    simulation.move_primary(b)?;
+    simulation.read_block(client, BLOCK)?;
+    assert_eq!(simulation.get_count("server.damaged_reads"), 0);
     simulation.finish().map(drop)
 }
 
