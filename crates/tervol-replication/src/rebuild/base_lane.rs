@@ -3,6 +3,7 @@
 //! Stamps are equal on all replicas, so any member that has applied the base LSN can serve it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tervol_protocol::{
     BLOCK_BYTES, BaseImage, BaseLimits, BaseProgress, BlockVersions, END_REGION, FollowerMessage, Lane, Lsn,
@@ -36,6 +37,7 @@ pub(crate) struct BaseLane {
     sent_chunks: BTreeMap<u64, SentChunk>,
     last_sequence: u64,
     window: NetworkWindow,
+    next_send_time: Timestamp,
     unreceived_bytes: u64,
     sent_bytes: u64,
     written_bytes: u64,
@@ -56,6 +58,7 @@ impl BaseLane {
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
             window: NetworkWindow::new(now),
+            next_send_time: now,
             unreceived_bytes: 0,
             sent_bytes: progress.written_bytes,
             written_bytes: progress.written_bytes,
@@ -74,6 +77,11 @@ impl BaseLane {
         }
     }
 
+    /// Returns whether the operator's rate limit delays the next chunk.
+    fn is_rate_limited(&self, server: &ServerState) -> bool {
+        server.settings.max_bytes_per_second.is_some() && self.next_send_time > server.now + Duration::from_millis(2)
+    }
+
     pub fn is_timed_out(&self, server: &ServerState) -> bool {
         let oldest_chunk = self.sent_chunks.values().next();
         oldest_chunk.is_some_and(|chunk| server.get_elapsed(chunk.send_time) > 5 * server.failure_timeout)
@@ -88,7 +96,7 @@ impl BaseLane {
             let is_overdue =
                 limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
             let server = &*context.server;
-            is_waiting = !server.pacer.is_ready(server.now) || !is_overdue && self.window.is_paused(server);
+            is_waiting = self.is_rate_limited(server) || !is_overdue && self.window.is_paused(server);
             if is_waiting || !is_overdue && limits.is_log_lane_congested || !self.send_chunk(context, is_overdue) {
                 break;
             }
@@ -138,7 +146,8 @@ impl BaseLane {
             }
             let versions = versions::split_front(unsent, (chunk_bytes / BLOCK_BYTES) as usize);
             let byte_count = versions::get_size_bytes(&versions);
-            server.pacer.record_send(server.now, byte_count, server.settings.max_bytes_per_second);
+            self.next_send_time =
+                server.pacer.reserve_time(server.now, byte_count, server.settings.max_bytes_per_second);
             server.counters.base_lane_bytes_sent += byte_count;
             self.unreceived_bytes += byte_count;
             self.sent_bytes += byte_count;

@@ -92,21 +92,19 @@ impl NetworkWindow {
     }
 }
 
-/// Enforces the operator's limit on all base lanes of a server.
+/// Enforces the operator's limit on all base lanes of a server. Each lane waits for the time that its last chunk
+/// reserved, so the lanes take turns and none starves.
 #[derive(Default)]
 pub(crate) struct ServerPacer {
     next_send_time: Timestamp,
 }
 
 impl ServerPacer {
-    pub fn is_ready(&self, now: Timestamp) -> bool {
-        self.next_send_time <= now + Duration::from_millis(2)
-    }
-
-    pub fn record_send(&mut self, now: Timestamp, byte_count: u64, max_bytes_per_second: Option<u64>) {
-        if let Some(rate) = max_bytes_per_second {
-            let duration = Duration::from_secs_f64(byte_count as f64 / rate.max(BLOCK_BYTES) as f64);
-            self.next_send_time = self.next_send_time.max(now) + duration;
-        }
+    /// Returns the time before which the lane that sends `byte_count` must not send again.
+    pub fn reserve_time(&mut self, now: Timestamp, byte_count: u64, max_bytes_per_second: Option<u64>) -> Timestamp {
+        self.next_send_time = max_bytes_per_second.map_or(now, |rate| {
+            self.next_send_time.max(now) + Duration::from_secs_f64(byte_count as f64 / rate.max(BLOCK_BYTES) as f64)
+        });
+        self.next_send_time
     }
 }
