@@ -78,7 +78,9 @@ pub enum JobTag {
     FollowerDigest { session: Session, lsn: Lsn },
     LearnerCheckpoint { session: Session, is_complete: bool },
     RepairRead { requester: ServerId, blocks: Range<u64>, current_lsn: Option<Lsn> },
-    RepairWrite,
+    RepairWrite { complete_blocks: Option<Range<u64>> },
+    RepairReadBack,
+    RepairCheckpoint,
 }
 
 #[derive(Clone, Copy, Debug)]

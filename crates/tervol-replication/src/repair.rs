@@ -7,10 +7,12 @@ use tervol_protocol::{Lane, Lsn, Message, NodeId, RepairMessage, ServerId, Times
 
 use crate::rebuild::versions;
 use crate::replica::LocalState;
-use crate::{Context, Job, JobOutput, JobTag};
+use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 /// Beyond this the oldest repair is dropped; the next read or scrub finds it again.
 const MAX_PENDING_REPAIRS: usize = 32;
+/// This many consecutive failed read-backs, over at least a failure timeout, show that the disk cannot be repaired.
+const MAX_READ_BACK_FAILURE_COUNT: u32 = 5;
 
 struct Repair {
     blocks: Range<u64>,
@@ -25,6 +27,8 @@ struct Repair {
 #[derive(Default)]
 pub(crate) struct Repairer {
     repairs: VecDeque<Repair>,
+    /// The count of consecutive repairs that did not read back, and the time of the first.
+    read_back_failures: Option<(u32, Timestamp)>,
 }
 
 impl Repairer {
@@ -34,6 +38,14 @@ impl Repairer {
             let (minimum_lsn, overwritten_blocks) = (local.log.get_applied_lsn(), BTreeSet::new());
             self.repairs.push_back(Repair { blocks, minimum_lsn, overwritten_blocks, request_time: None });
         }
+    }
+
+    /// Returns true once after rewriting has persistently failed to make blocks readable.
+    pub fn take_disk_failure(&mut self, server: &ServerState) -> bool {
+        let is_persistent = |(count, first_time): &mut (u32, Timestamp)| {
+            *count >= MAX_READ_BACK_FAILURE_COUNT && server.now - *first_time >= server.failure_timeout
+        };
+        self.read_back_failures.take_if(is_persistent).is_some()
     }
 
     /// Must see every record before it is applied.
@@ -88,12 +100,15 @@ impl Repairer {
                 let repair = &self.repairs[index];
                 // A later version arrives through the log; merging it now would put the disk ahead of it.
                 let is_usable = |block, stamp| stamp <= applied_lsn && !repair.overwritten_blocks.contains(&block);
+                let is_complete =
+                    repair.overwritten_blocks.is_empty() && versions.runs.iter().all(|run| run.stamp <= applied_lsn);
                 let versions = versions::filter_blocks(&versions, is_usable);
                 if current_lsn >= Some(repair.minimum_lsn) {
                     self.repairs.remove(index);
-                    context.io.start_job(JobTag::RepairWrite, Job::MergeVersions(versions));
+                    let tag = JobTag::RepairWrite { complete_blocks: is_complete.then_some(blocks) };
+                    context.io.start_job(tag, Job::MergeVersions(versions));
                 } else {
-                    context.io.start_job(JobTag::RepairWrite, Job::RestoreVersions(versions));
+                    context.io.start_job(JobTag::RepairWrite { complete_blocks: None }, Job::RestoreVersions(versions));
                 }
             }
         }
@@ -105,7 +120,24 @@ impl Repairer {
                 let reply = RepairMessage::Reply { volume_id: local.header.volume_id, blocks, current_lsn, versions };
                 context.io.send_message(NodeId::Server(requester), Lane::Foreground, Message::Repair(reply));
             }
-            (JobTag::RepairWrite, JobOutput::Done) => context.server.counters.repairs += 1,
+            (JobTag::RepairWrite { complete_blocks }, JobOutput::Done) => {
+                context.server.counters.repairs += 1;
+                // A repair bypasses the WAL. If a power loss undid it, only the next scrub would find the damage.
+                context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
+                if let Some(blocks) = complete_blocks {
+                    let job = Job::ReadVersions { blocks, stamps: Lsn(0)..=Lsn(u64::MAX) };
+                    context.io.start_job(JobTag::RepairReadBack, job);
+                }
+            }
+            (JobTag::RepairReadBack, JobOutput::Damaged(blocks)) => {
+                let now = context.server.now;
+                self.read_back_failures.get_or_insert((0, now)).0 += 1;
+                // The damage has started another repair, which waits one retry interval.
+                for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks) {
+                    repair.request_time.get_or_insert(now);
+                }
+            }
+            (JobTag::RepairReadBack, _) => self.read_back_failures = None,
             _ => {}
         }
     }

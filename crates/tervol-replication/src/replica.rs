@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Coverage, Epoch, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lsn, NodeId, Position,
-    PrimaryMessage, Record, RepairMessage, ReplicaHeader, ReplicaId, ServerId, VolumeConfig, VolumeReport, VolumeState,
+    PrimaryMessage, REPLICA_COUNT, Record, RepairMessage, ReplicaHeader, ReplicaId, ServerId, VolumeConfig,
+    VolumeReport, VolumeState,
 };
 
 use crate::follower::Follower;
@@ -266,13 +267,27 @@ impl Replica {
         }
     }
 
+    /// The disk cannot return blocks that a peer has. A primary resigns. The replica also gives up its vote, and so
+    /// is replaced, unless the volume is degraded and needs its other blocks.
+    fn handle_disk_failure(&mut self, context: &mut Context) {
+        if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT {
+            self.local.mark_suspect(context);
+        }
+        if matches!(self.role, Role::Primary(_)) {
+            self.become_follower(context);
+        }
+    }
+
     pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
         if let JobOutput::Damaged(blocks) = &output {
             self.handle_damage(context, blocks.clone());
         }
         match (&mut self.role, tag) {
-            (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite)) => {
+            (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack)) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
+                if self.repairer.take_disk_failure(context.server) {
+                    self.handle_disk_failure(context);
+                }
             }
             (Role::Primary(primary), tag) => primary.handle_job_result(&self.local, context, tag, output),
             (Role::Follower(follower), tag) => follower.handle_job_result(&self.local, context, tag, output),

@@ -223,8 +223,13 @@ impl Leader {
     fn place_volume(&self, state: &ClusterState, name: &str, size_bytes: u64, token: u64) -> Result<Step, ApiError> {
         let mut servers = Vec::new();
         while servers.len() < REPLICA_COUNT {
-            let request =
-                PlacementRequest { size_bytes, occupied_servers: &servers, retained_servers: &servers, seed: token };
+            let request = PlacementRequest {
+                size_bytes,
+                occupied_servers: &servers,
+                retained_servers: &servers,
+                avoided_server: None,
+                seed: token,
+            };
             let result = choose_server(state, &self.servers, &request);
             servers.push(result.map_err(|reason| ApiError::PlacementImpossible { name: name.into(), reason })?);
         }

@@ -16,6 +16,8 @@ pub(super) struct PlacementRequest<'a> {
     pub occupied_servers: &'a [ServerId],
     /// Servers whose replicas are expected to stay. The new one needs another host and prefers another rack.
     pub retained_servers: &'a [ServerId],
+    /// A server whose disk has failed a proof of this volume. It is chosen only if no other qualifies.
+    pub avoided_server: Option<ServerId>,
     /// Breaks ties differently for each volume, so that the peers of a server are spread over the fleet.
     pub seed: u64,
 }
@@ -50,6 +52,7 @@ pub(super) fn choose_server(
             let reserved_count = server.get_reserved_count(Resource::Replica);
             let provisioned_bytes = record.load.provisioned_bytes + reserved_count * request.size_bytes;
             let cost = (
+                request.avoided_server == Some(*server_id),
                 peers.iter().filter(|peer| peer.rack == record.registration.rack).count(),
                 server.free_bytes < request.size_bytes,
                 record.load.learner_count + reserved_count,
@@ -60,7 +63,7 @@ pub(super) fn choose_server(
             if best.is_none_or(|best| cost < best) {
                 best = Some(cost);
             }
-            sample_count += usize::from(matches!(cost, (0, false, ..)));
+            sample_count += usize::from(matches!(cost, (false, 0, false, ..)));
             if sample_count == SAMPLE_SIZE {
                 break;
             }

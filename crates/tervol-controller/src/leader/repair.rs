@@ -17,6 +17,8 @@ use crate::Command;
 /// Consecutive sessions without progress before their target may be replaced.
 const MAX_FAILURE_COUNT: u32 = 3;
 const MAX_BACKOFF_TIMEOUTS: u32 = 5;
+/// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
+const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
 const MAX_LEARNER_COUNT: usize = 4;
 
 pub(super) enum RepairStep {
@@ -31,6 +33,15 @@ pub(super) struct Repair {
     pub placement_error: Option<String>,
     /// A placement that fails scans all servers, so it is not repeated on every report.
     placement_retry_at: Timestamp,
+    mismatches: Option<Mismatches>,
+}
+
+/// The consecutive digest mismatches on one server. Unlike `SessionFailures`, they outlast the learner.
+#[derive(Clone, Copy)]
+struct Mismatches {
+    server_id: ServerId,
+    count: u32,
+    last_time: Timestamp,
 }
 
 /// A learner's sessions that have ended since it last made progress.
@@ -53,6 +64,12 @@ impl Repair {
 
     pub fn find_progress(&self, session: Session) -> Option<&SessionProgress> {
         self.progress.as_deref().filter(|progress| progress.report.session == session)
+    }
+
+    pub fn record_mismatch(&mut self, now: Timestamp, server_id: ServerId) {
+        let previous = self.mismatches.filter(|mismatches| mismatches.server_id == server_id);
+        let count = previous.map_or(1, |previous| previous.count + 1);
+        self.mismatches = Some(Mismatches { server_id, count, last_time: now });
     }
 
     pub fn record_session_end(
@@ -173,6 +190,7 @@ impl Repair {
             size_bytes: view.config.size_bytes,
             occupied_servers: &occupied_servers,
             retained_servers,
+            avoided_server: self.mismatches.map(|mismatches| mismatches.server_id),
             seed: view.config.revision.0,
         };
         let result = choose_server(view.state, view.servers, &request);
@@ -181,7 +199,13 @@ impl Repair {
             self.placement_retry_at = view.now + view.options.failure_timeout;
             view.has_passed(self.placement_retry_at);
         }
-        result.ok()
+        let is_due = |mismatches: Mismatches| {
+            // Three mismatches remove a learner. The first replacement does not wait.
+            let timeout_count =
+                2_u32.saturating_pow(mismatches.count / 3).saturating_sub(2).min(MAX_MISMATCH_BACKOFF_TIMEOUTS);
+            view.has_passed(mismatches.last_time + view.options.failure_timeout * timeout_count)
+        };
+        result.ok().filter(|id| self.mismatches.filter(|mismatches| mismatches.server_id == *id).is_none_or(is_due))
     }
 }
 

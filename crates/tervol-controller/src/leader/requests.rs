@@ -2,7 +2,7 @@
 
 use tervol_protocol::{
     BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildSettings, Registration, ServerId,
-    Timestamp, VolumeId, VolumeSummary,
+    SessionEndReason, Timestamp, VolumeId, VolumeSummary,
 };
 
 use super::{Leader, VolumeTracker};
@@ -136,6 +136,9 @@ impl Leader {
             {
                 let progress = self.trackers.get(&volume_id).and_then(|tracker| tracker.repair.find_progress(session));
                 let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+                if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
+                    self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?);
+                }
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {

@@ -57,6 +57,23 @@ fn repair_on_read_and_on_partial_write() -> Result<()> {
 }
 
 #[test]
+fn keep_repair_through_power_loss() -> Result<()> {
+    let mut scenario =
+        start_scenario(FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() })?;
+    // Without writes, nothing but the repair itself flushes the data file.
+    scenario.stop_load()?.check_no_errors()?;
+    let expected = damage_blocks(&scenario, &scenario.primary)?;
+    scenario.volume.read_back()?;
+    wait_for_repair(&scenario, &scenario.primary, &expected)?;
+    std::thread::sleep(OBSERVATION_DURATION);
+    scenario.cut_power(&[&scenario.primary], 1)?;
+    assert!(read_stored_blocks(&scenario, &scenario.primary)? == expected, "the power loss undid a repair");
+    scenario.start_node(&scenario.primary)?;
+    scenario.start_load()?;
+    scenario.finish()
+}
+
+#[test]
 fn repair_backup_by_paced_scrub() -> Result<()> {
     let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     // No guest reads a backup. Its first pass starts ten seconds after its server does.
@@ -98,10 +115,21 @@ fn serve_reads_when_primary_cannot_read_its_data() -> Result<()> {
     let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
     scenario.get_disk(victim).inject_fault(DiskFault::FailReads { pattern: ".data." });
     scenario.volume.read_back()?;
-    scenario.wait_for_failover(victim)?;
-    scenario.wait_for_health()?;
+    scenario.wait_for_replacement(victim)?;
     assert!(scenario.find_events(mark, EventKind::SessionStarted, Some(victim))?.len() <= 3);
     scenario.get_disk(victim).clear_faults();
+    scenario.finish()
+}
+
+#[test]
+fn rebuild_from_backup_when_primary_of_degraded_volume_cannot_read() -> Result<()> {
+    let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
+    let learner = scenario.start_rebuild(STALLED_REBUILD_RATE)?;
+    scenario.get_disk(&scenario.primary).inject_fault(DiskFault::FailReads { pattern: ".data." });
+    scenario.volume.read_back()?;
+    scenario.limit_rebuild_rate(None)?;
+    scenario.wait_for_event(0, EventKind::Promotion, &learner)?;
+    scenario.get_disk(&scenario.primary).clear_faults();
     scenario.finish()
 }
 
