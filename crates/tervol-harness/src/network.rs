@@ -69,12 +69,13 @@ impl Network {
 
     /// Returns a command that runs `program` inside the namespace.
     pub fn create_command(&self, program: impl AsRef<OsStr>) -> Command {
-        let mut command = Command::new("nsenter");
+        // With PATH set on the `Command`, std would fork, which stalls every thread of a large harness process.
+        let mut command = Command::new("env");
+        command.arg(format!("PATH={}", build_search_path())).arg("nsenter");
         if !is_root() {
             command.args(["--user", "--preserve-credentials"]);
         }
         command.args(["--net", "--target", &self.keeper.id().to_string(), "--"]).arg(program);
-        command.env("PATH", build_search_path());
         command
     }
 

@@ -66,8 +66,11 @@ impl FaultyDisk {
         let device = Device { state: DiskState::new(directory), fault: None, hung_requests: Vec::new() };
         let device = Arc::new(Mutex::new(device));
         let mount_point = tempfile::Builder::new().prefix("tervol-disk-").tempdir()?;
-        let session = fuser::spawn_mount(FileSystem(device.clone()), mount_point.path(), &fuser::Config::default())
-            .context("cannot mount a FUSE file system: it needs /dev/fuse, and root or fusermount3")?;
+        // fusermount3 removes the mount if the harness is killed.
+        let mut config = fuser::Config::default();
+        (config.mount_options, config.acl) = (vec![fuser::MountOption::AutoUnmount], fuser::SessionACL::RootAndOwner);
+        let session = fuser::spawn_mount(FileSystem(device.clone()), mount_point.path(), &config)
+            .context("cannot mount a FUSE file system: it needs root, /dev/fuse and fusermount3")?;
         Ok(Self { device, _session: session, mount_point })
     }
 

@@ -99,6 +99,12 @@ fn get_space(state: &DiskState) -> io::Result<(u64, u64)> {
 }
 
 impl Filesystem for FileSystem {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // At this limit, FUSE blocks the thread that submits to io_uring. A hung block device does not.
+        let result = config.set_max_background(u16::MAX);
+        result.map(drop).map_err(|limit| io::Error::other(format!("max_background is limited to {limit}")))
+    }
+
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
         send_reply!(reply, self.open_file(name, false), |attributes| {
             reply.entry(&CACHE_DURATION, &attributes, Generation(0))

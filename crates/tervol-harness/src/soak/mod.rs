@@ -167,6 +167,9 @@ fn compare_online(cluster: &FaultCluster, volume_name: &str, kinds: &[FaultKind]
         let text = [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()).concat();
         let is_different = text.contains("differ");
         ensure!(output.status.success() || (is_different && !kinds.contains(&FaultKind::BitFlip)), "{text}");
+        if is_different {
+            eprintln!("volume={volume_name}: {text}");
+        }
         Ok(is_different)
     })
 }
