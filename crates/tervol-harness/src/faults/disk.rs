@@ -28,9 +28,10 @@ pub enum DiskFault {
         pattern: &'static str,
     },
     FailFlushes,
-    /// The next write to a selected file is stored with one bit flipped.
+    /// The next write that covers `offset` of a selected file is stored with a bit flipped there.
     CorruptWrite {
         pattern: &'static str,
+        offset: u64,
     },
 }
 

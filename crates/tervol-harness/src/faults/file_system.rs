@@ -76,8 +76,8 @@ fn start_write(device: &mut Device, inode: u64, offset: u64, data: &[u8], is_dur
             return Err(rustix::io::Errno::IO.into());
         }
         Some(DiskFault::HangAtWrite { pattern }) if file.name.contains(pattern) => device.fault = Some(DiskFault::Hang),
-        Some(DiskFault::CorruptWrite { pattern }) if file.name.contains(pattern) => {
-            data.to_mut()[0] ^= 1;
+        Some(DiskFault::CorruptWrite { pattern, offset }) if file.name.contains(pattern) && range.contains(&offset) => {
+            data.to_mut()[(offset - range.start) as usize] ^= 1;
             device.fault = None;
         }
         _ => {}

@@ -92,7 +92,7 @@ fn repair_backup_by_paced_scrub() -> Result<()> {
     let pass_seconds = pass_start.expect("the first poll precedes the pass").elapsed().as_secs_f64();
     assert!(pass_seconds >= (30 * MIB) as f64 / SCRUB_BYTES_PER_SECOND, "pass_seconds={pass_seconds}");
     wait_for_repair(&scenario, backup, &expected)?;
-    assert!(scenario.read_log(backup)?.contains("scrub found blocks"));
+    scenario.wait_for_log(backup, "scrub found blocks")?;
     scenario.finish()
 }
 
@@ -133,34 +133,46 @@ fn rebuild_from_backup_when_primary_of_degraded_volume_cannot_read() -> Result<(
     scenario.finish()
 }
 
-#[test]
-fn repair_rebuild_source_before_copying() -> Result<()> {
+/// A backup sends the base lane, and the primary reads the same blocks for the proof.
+fn check_damaged_source(is_primary_damaged: bool) -> Result<()> {
     let scenario = start_scenario(FaultOptions::default())?;
-    let expected = damage_blocks(&scenario, &scenario.primary)?;
+    let (source, learner) =
+        (if is_primary_damaged { &scenario.primary } else { &scenario.backups[0] }, &scenario.spares[0]);
+    let expected = damage_blocks(&scenario, source)?;
     scenario.kill_node(&scenario.backups[1])?;
     scenario.wait_for_replacement(&scenario.backups[1])?;
-    wait_for_repair(&scenario, &scenario.primary, &expected)?;
+    scenario.wait_for_counter(source, "repairs", 1)?;
     // The learner never received a damaged block.
     assert_eq!(scenario.sum_counter("digest_mismatches")?, 0);
-    assert_eq!(scenario.get_counter(&scenario.spares[0], "damaged_reads")?, 0);
-    assert!(read_stored_blocks(&scenario, &scenario.spares[0])? == expected);
+    assert_eq!(scenario.get_counter(learner, "damaged_reads")?, 0);
+    assert!(read_stored_blocks(&scenario, learner)? == expected);
+
+    // A backup stops sending at its first damaged block. Each comparison finds, and so repairs, another one.
+    wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "verify", VOLUME]))?;
+    wait_for_repair(&scenario, source, &expected)?;
     scenario.finish()
+}
+
+#[test]
+fn rebuild_from_damaged_primary() -> Result<()> {
+    check_damaged_source(true)
+}
+
+#[test]
+fn rebuild_from_damaged_backup() -> Result<()> {
+    check_damaged_source(false)
 }
 
 #[test]
 fn withhold_promotion_of_corrupted_learner() -> Result<()> {
     let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
-    let learner = scenario.start_rebuild(4 * MIB)?;
-    scenario.wait_for_counter(&learner, "base_lane_bytes_received", 10 * MIB)?;
-    // Without the load's checkpoints, the next data write is a base chunk.
-    let mut scenario = scenario;
-    scenario.stop_load()?.check_no_errors()?;
-    let mark = scenario.mark_events()?;
-    scenario.get_disk(&learner).inject_fault(DiskFault::CorruptWrite { pattern: ".data." });
-    let mismatch = scenario.wait_for_event(mark, EventKind::SessionEnded, &learner)?;
-    assert!(mismatch.detail.contains("DigestMismatch"), "{mismatch:?}");
-    scenario.start_load()?;
-    assert!(scenario.wait_for_event(0, EventKind::Promotion, &learner)?.sequence > mismatch.sequence);
+    let learner = &scenario.spares[0];
+    scenario.get_disk(learner).inject_fault(DiskFault::CorruptWrite { pattern: ".data.", offset: DAMAGED_OFFSETS[0] });
+    scenario.kill_node(&scenario.backups[1])?;
+    let promotion = scenario.wait_for_event(0, EventKind::Promotion, learner)?;
+    let mut mismatches = scenario.find_events(0, EventKind::SessionEnded, Some(learner))?;
+    mismatches.retain(|event| event.detail.contains("DigestMismatch"));
+    assert!(mismatches.len() == 1 && mismatches[0].sequence < promotion.sequence, "{mismatches:?}");
     assert_eq!(scenario.sum_counter("digest_mismatches")?, 1);
     scenario.finish()
 }
@@ -171,7 +183,7 @@ fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<(
     scenario.kill_node(victim)?;
     scenario.flip_bits(victim, pattern, &[offset])?;
     scenario.start_node(victim)?;
-    assert!(scenario.read_log(victim)?.contains("damaged"));
+    scenario.wait_for_log(victim, "damaged")?;
     scenario.wait_for_event(mark, EventKind::Promotion, victim)?;
     scenario.wait_for_health()?;
     scenario.set_primary(victim)?;
@@ -210,6 +222,6 @@ fn survive_damage_to_one_manifest_and_replace_server_with_both_damaged() -> Resu
     // The server may answer the start command's probe before it exits.
     let _ = scenario.start_node(victim);
     scenario.wait_for_replacement(victim)?;
-    assert!(scenario.read_log(victim)?.contains("no manifest copy is intact"));
+    scenario.wait_for_log(victim, "no manifest copy is intact")?;
     scenario.finish()
 }

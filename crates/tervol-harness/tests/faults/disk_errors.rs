@@ -19,7 +19,7 @@ fn check_failing_disk(fault: DiskFault) -> Result<()> {
     scenario.limit_rebuild_rate(Some(4 * MIB))?;
     scenario.get_disk(victim).inject_fault(fault);
     wait_for_condition("the server exits", || Ok(scenario.find_running_pid(victim)?.is_none()))?;
-    assert!(scenario.read_log(victim)?.contains("Input/output error"));
+    scenario.wait_for_log(victim, "Input/output error")?;
     scenario.wait_for_failover(victim)?;
     scenario.wait_for_progress()?;
 

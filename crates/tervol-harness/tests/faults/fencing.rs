@@ -22,18 +22,16 @@ fn refuse_reads_and_writes_of_resumed_primary() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
     let (proxy, old_primary) = (scenario.get_proxy(), &scenario.primary);
     let name = old_primary.clone();
-    let request_rule =
-        proxy.drop_messages(move |envelope| envelope.destination == name && find_operation(envelope).is_some());
     // The old primary learns neither of the new epoch, nor that the stream has a gap.
-    let name = old_primary.clone();
-    let news_rule = proxy.drop_messages(move |envelope| {
+    let input_rule = proxy.drop_messages(move |envelope| {
         envelope.destination == name && !matches!(envelope.message, Message::Follower(_))
     });
     scenario.pause_node(old_primary)?;
     scenario.wait_for_failover(old_primary)?;
     scenario.volume.fill()?;
 
-    let requests = request_rule.take_matches();
+    let mut requests = input_rule.list_matches();
+    requests.retain(|request| find_operation(request).is_some());
     let operations: Vec<_> = requests.iter().filter_map(find_operation).collect();
     assert!(operations.iter().any(|(_, operation)| matches!(operation, GuestOperation::Read { .. })));
     assert!(operations.iter().any(|(_, operation)| matches!(operation, GuestOperation::Write { .. })));
@@ -56,7 +54,7 @@ fn refuse_reads_and_writes_of_resumed_primary() -> Result<()> {
         scenario.wait_for_counter(backup, "stale_epoch_messages", stale_count? + 1)?;
     }
     thread::sleep(Duration::from_secs(2));
-    drop(news_rule);
+    drop(input_rule);
     scenario.wait_for_health()?;
     assert_eq!(reply_rule.take_matches().len(), 0);
     scenario.finish()

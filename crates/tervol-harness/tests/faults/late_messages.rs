@@ -1,5 +1,7 @@
 //! Every message of a finished rebuild session arrives again while a later session has built only part of the replica.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use tervol_harness::faults::{Envelope, EventKind, FaultOptions};
 use tervol_harness::status::Health;
@@ -7,6 +9,9 @@ use tervol_protocol::{Fenced, FollowerMessage, Message, PrimaryMessage};
 
 use crate::messages::is_promotion_request;
 use crate::scenario::*;
+
+const REFUSAL_COUNTERS: [&str; 3] =
+    ["stale_epoch_messages", "stale_session_messages_at_primary", "stale_session_messages_at_follower"];
 
 /// What the first session sent, up to a promotion request that the controller has not received.
 struct OldSession {
@@ -56,12 +61,21 @@ fn restart_finished_rebuild(scenario: &Scenario, interrupt: impl FnOnce(&str) ->
     Ok(OldSession { learner, session_id, lane_messages, replies, promotion_request })
 }
 
-/// Delivers `envelopes` to their one destination, where `counter` must count each of them.
-fn check_refusal(scenario: &Scenario, envelopes: &[Envelope], counter: &str) -> Result<()> {
-    let destination = &envelopes[0].destination;
-    let expected_count = scenario.get_counter(destination, counter)? + envelopes.len() as u64;
-    scenario.get_proxy().deliver_messages(envelopes, TIMEOUT)?;
-    scenario.wait_for_counter(destination, counter, expected_count)
+/// Delivers `envelopes`. Each destination must count every one of its messages, and `node` must do so in `counter`.
+fn check_refusal(scenario: &Scenario, envelopes: &[Envelope], node: &str, counter: &str) -> Result<()> {
+    for destination in envelopes.iter().map(|envelope| &envelope.destination).collect::<BTreeSet<_>>() {
+        let envelopes: Vec<_> =
+            envelopes.iter().filter(|envelope| envelope.destination == *destination).cloned().collect();
+        let counters = if destination == node { &[counter][..] } else { &REFUSAL_COUNTERS };
+        let count_refusals =
+            || counters.iter().map(|name| scenario.get_counter(destination, name)).sum::<Result<u64>>();
+        let expected_count = count_refusals()? + envelopes.len() as u64;
+        scenario.get_proxy().deliver_messages(&envelopes, TIMEOUT)?;
+        let description = format!("{counters:?} of {destination} reach {expected_count}");
+        wait_for_condition(&description, || Ok(count_refusals()? >= expected_count))?;
+        eprintln!("{destination} refused {} messages", envelopes.len());
+    }
+    Ok(())
 }
 
 fn check_promotion_refusal(scenario: &Scenario, old: &OldSession) -> Result<()> {
@@ -105,12 +119,13 @@ fn refuse_old_session_after_primary_failover() -> Result<()> {
     scenario.wait_for(|status| status.is_in_sync_on(old_primary))?;
     scenario.set_primary(old_primary)?;
     scenario.wait_for_rebuild()?;
-    check_refusal(&scenario, &old.replies, "stale_session_messages_at_primary")?;
-    check_refusal(&scenario, &old.lane_messages, "stale_epoch_messages")?;
+    check_refusal(&scenario, &old.replies, old_primary, "stale_session_messages_at_primary")?;
+    check_refusal(&scenario, &old.lane_messages, &old.learner, "stale_epoch_messages")?;
 
-    // As a backup, it refuses them for their epoch.
+    // It also refuses them as a backup.
     scenario.set_primary(&scenario.backups[0])?;
-    check_refusal(&scenario, &old.replies, "stale_epoch_messages")?;
+    scenario.wait_for_rebuild()?;
+    check_refusal(&scenario, &old.replies, &scenario.backups[0], "stale_session_messages_at_primary")?;
     finish_with_new_session(scenario, &old)
 }
 
@@ -118,8 +133,8 @@ fn refuse_old_session_after_primary_failover() -> Result<()> {
 fn refuse_old_session_after_learner_restart() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
     let old = restart_finished_rebuild(&scenario, |learner| scenario.restart_node(learner))?;
-    check_refusal(&scenario, &old.replies, "stale_session_messages_at_primary")?;
-    check_refusal(&scenario, &old.lane_messages, "stale_session_messages_at_follower")?;
+    check_refusal(&scenario, &old.replies, &scenario.primary, "stale_session_messages_at_primary")?;
+    check_refusal(&scenario, &old.lane_messages, &old.learner, "stale_session_messages_at_follower")?;
     check_promotion_refusal(&scenario, &old)?;
     finish_with_new_session(scenario, &old)
 }

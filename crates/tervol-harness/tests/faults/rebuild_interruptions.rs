@@ -77,7 +77,7 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
                 scenario.start_node(victim)?;
             }
             Interruption::LinkCut => {
-                scenario.partition_nodes(&[&primary], &[learner])?;
+                scenario.partition_nodes(&[&scenario.primary, &scenario.backups[0]], &[learner])?;
                 scenario.wait_for_event(mark, EventKind::SessionEnded, learner)?;
                 trace.lock().unwrap().is_interrupted = false;
                 scenario.heal_partitions()?;
@@ -132,7 +132,7 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     scenario.wipe_node(learner)?;
     scenario.start_node(learner)?;
 
-    let (nodes, mut session_ids) = ([scenario.primary.clone(), learner.clone()], HashSet::new());
+    let (nodes, mut session_ids) = (scenario.list_node_names("server")?, HashSet::new());
     let measure_nodes = || map_in_parallel(&nodes, |node| scenario.measure_resources(node));
     let mut usages = Vec::new();
     for round in 1..=ROUND_COUNT {

@@ -245,6 +245,10 @@ impl Scenario {
         })
     }
 
+    pub fn wait_for_log(&self, node: &str, text: &str) -> Result<()> {
+        wait_for_condition(&format!("the log of {node} contains {text:?}"), || Ok(self.read_log(node)?.contains(text)))
+    }
+
     /// Writes beyond the checked part, with any alignment, and expects `data` there from now on.
     pub fn write_extent(&mut self, offset: u64, data: Vec<u8>) -> Result<()> {
         self.volume.connect()?.write_at(offset, &data)?;
