@@ -244,6 +244,26 @@ impl LocalCluster {
         run_command(self.network.create_command("curl").args(arguments).arg(self.get_node(name)?.metrics_url))
     }
 
+    /// Returns a metric of a running node. `counter` omits the `tervol_<role>_` prefix and a `_total` suffix.
+    pub fn get_counter(&self, name: &str, counter: &str) -> Result<u64> {
+        let metric = format!("tervol_{}_{counter}", self.get_node(name)?.role);
+        let metrics = self.fetch_metrics(name)?;
+        let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
+        let sample = samples.find(|(key, _)| key.trim_end_matches("_total") == metric);
+        Ok(sample.with_context(|| format!("node={name} has no metric={metric}"))?.1.parse()?)
+    }
+
+    /// Returns the sum of a counter over the running servers.
+    pub fn sum_counter(&self, counter: &str) -> Result<u64> {
+        let mut sum = 0;
+        for name in self.list_node_names("server")? {
+            if self.find_running_pid(&name)?.is_some() {
+                sum += self.get_counter(&name, counter)?;
+            }
+        }
+        Ok(sum)
+    }
+
     pub fn create_volume(&self, name: &str, size_bytes: u64) -> Result<CheckedVolume> {
         self.run_tervol(&["volume", "create", name, "--size", &size_bytes.to_string()])?;
         Ok(CheckedVolume::new(name, self.run_tervol(&["volume", "uri", name])?.trim(), size_bytes))

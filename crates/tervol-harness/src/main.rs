@@ -5,6 +5,7 @@ use clap::Parser;
 use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
+use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::soak::{self, SoakArguments};
 
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
@@ -12,6 +13,8 @@ use tervol_harness::soak::{self, SoakArguments};
 enum Arguments {
     /// Start a local cluster, fail a server under open-loop load, and measure latency until full redundancy
     MainJob(MainJobArguments),
+    /// Measure what a rebuild sends and retains
+    Retention(RetentionArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
@@ -23,6 +26,7 @@ enum Arguments {
 fn main() -> Result<()> {
     match Arguments::parse() {
         Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
+        Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
         Arguments::Soak(arguments) => soak::run_campaign(&arguments),

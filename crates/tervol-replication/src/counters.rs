@@ -24,6 +24,7 @@ pub struct Counters {
     pub failovers_during_proof: u64,
     pub failovers_during_promotion: u64,
     pub retention_overflows: u64,
+    pub peak_retained_log_bytes: u64,
     pub paced_writes: u64,
     pub omitted_records: u64,
     pub base_lane_takeovers: u64,

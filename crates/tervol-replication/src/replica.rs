@@ -306,6 +306,8 @@ impl Replica {
         let retained_bytes = self.local.log.get_retained_bytes();
         context.server.retained_bytes = context.server.retained_bytes - self.accounted_bytes + retained_bytes;
         self.accounted_bytes = retained_bytes;
+        let counters = &mut context.server.counters;
+        counters.peak_retained_log_bytes = counters.peak_retained_log_bytes.max(context.server.retained_bytes);
         is_waiting
     }
 }

@@ -6,5 +6,6 @@ pub mod external;
 mod link_limit;
 pub mod main_job;
 mod plot;
+pub mod retention;
 mod timeline;
 mod workload;

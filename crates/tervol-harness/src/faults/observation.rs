@@ -61,26 +61,6 @@ impl FaultCluster {
         Ok(serde_json::from_value(self.get_status_field("/leader")?.context("the status has no leader")?)?)
     }
 
-    /// Returns a metric of a running node. `counter` omits the `tervol_<role>_` prefix and a `_total` suffix.
-    pub fn get_counter(&self, name: &str, counter: &str) -> Result<u64> {
-        let metric = format!("tervol_{}_{counter}", self.get_node(name)?.role);
-        let metrics = self.fetch_metrics(name)?;
-        let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
-        let sample = samples.find(|(key, _)| key.trim_end_matches("_total") == metric);
-        Ok(sample.with_context(|| format!("node={name} has no metric={metric}"))?.1.parse()?)
-    }
-
-    /// Returns the sum of a counter over the running servers.
-    pub fn sum_counter(&self, counter: &str) -> Result<u64> {
-        let mut sum = 0;
-        for name in self.list_node_names("server")? {
-            if self.find_running_pid(&name)?.is_some() {
-                sum += self.get_counter(&name, counter)?;
-            }
-        }
-        Ok(sum)
-    }
-
     pub fn read_log(&self, name: &str) -> Result<String> {
         let bytes = fs::read(self.get_cluster_directory().join(format!("logs/{name}.log")))?;
         Ok(String::from_utf8_lossy(&bytes).into_owned())
