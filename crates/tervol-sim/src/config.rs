@@ -5,12 +5,9 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 use tervol_controller::api::RebuildLimits;
-use tervol_protocol::REGION_BYTES;
+use tervol_protocol::{BLOCK_BYTES, REGION_BYTES};
 use tervol_server::{ReplicationLimits, ScrubOptions};
 use tervol_storage::StoreOptions;
-
-/// The largest guest write. It must fit in half of the smallest WAL.
-pub(crate) const MAX_WRITE_BLOCKS: u64 = 6;
 
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
@@ -44,6 +41,8 @@ pub struct WorkloadConfig {
     /// Per volume. Accesses start at or near these, with a strong skew.
     pub block_count: usize,
     pub queue_depth: usize,
+    /// The largest read or write. A record must fit in half of the WAL.
+    pub max_transfer_blocks: u64,
     /// The interval between the requests of a burst.
     pub burst_interval: Duration,
     /// Bursts stop after this many requests in total, which bounds the cost of a run.
@@ -96,6 +95,7 @@ impl SimulationConfig {
             workload: WorkloadConfig {
                 block_count: 24,
                 queue_depth: 4,
+                max_transfer_blocks: 6,
                 burst_interval: Duration::from_micros(500),
                 burst_request_limit: usize::MAX,
                 read_probability: 0.3,
@@ -111,7 +111,7 @@ impl SimulationConfig {
         let choose_micros = |random: &mut SmallRng, options: &[u64]| Duration::from_micros(choose(random, options));
         let failure_timeout = Duration::from_millis(choose(random, &[400, 1000, 1000]));
         let volume_retention_bytes = choose(random, &[64, 128, 256, 4096]) << 10;
-        let wal_bytes = choose(random, &[64, 128, 256, 512]) << 10;
+        let wal_bytes = if random.random_bool(0.02) { 3 << 20 } else { choose(random, &[64, 128, 256, 512]) << 10 };
         let replica_delta_limit = choose(random, &[4, 24, 100, 100_000]);
         let network_latency = choose_micros(random, &[50, 200, 1000, 5000]);
         Self {
@@ -159,6 +159,7 @@ impl SimulationConfig {
             workload: WorkloadConfig {
                 block_count: choose(random, &[2, 8, 24, 60]),
                 queue_depth: choose(random, &[1, 4, 16]),
+                max_transfer_blocks: wal_bytes / 2 / BLOCK_BYTES - 2,
                 burst_interval: network_latency * choose(random, &[1, 2, 8, 32]) / 4,
                 burst_request_limit: choose(random, &[300, 600, 900]),
                 read_probability: choose(random, &[0.1, 0.3, 0.6]),

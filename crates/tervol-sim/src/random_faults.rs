@@ -157,7 +157,7 @@ impl<'a> FaultInjector<'a> {
         faults.push((choose(&mut random, &[Fault::Crash, Fault::PowerLoss, Fault::Isolation]), 4));
         let failure_timeout = simulation.get_config().failure_timeout;
         Self {
-            max_duration: failure_timeout * choose(&mut random, &[4, 8, 16]),
+            max_duration: failure_timeout * choose(&mut random, &[1, 4, 8, 16]),
             simulation,
             random,
             actions: Scheduler::new(),
@@ -172,7 +172,9 @@ impl<'a> FaultInjector<'a> {
     pub fn run(mut self) -> Result<(), Violation> {
         let duration = self.failure_timeout * choose(&mut self.random, &[10, 20, 40]);
         let end_time = self.simulation.get_time() + duration;
-        let (fault_count, aimed_count) = (self.random.random_range(2..16), self.random.random_range(0..24));
+        let intensity = choose(&mut self.random, &[1, 1, 1, 4]);
+        let fault_count = self.random.random_range(2..16 * intensity);
+        let aimed_count = self.random.random_range(0..24 * intensity);
         for index in 0..fault_count + aimed_count {
             let delay = self.failure_timeout / 2 + duration * self.random.random_range(0..900) / 1000;
             let action = if index < fault_count {

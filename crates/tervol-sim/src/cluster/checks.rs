@@ -14,7 +14,6 @@ use tervol_protocol::{
 
 use super::Simulation;
 use crate::audit::{Audit, Difference};
-use crate::config::MAX_WRITE_BLOCKS;
 use crate::ledger::Ledger;
 use crate::{Envelope, Violation};
 
@@ -244,7 +243,8 @@ impl Simulation {
         if total_bytes <= limits.volume_retention_bytes {
             return;
         }
-        let excess_bytes = limits.window_bytes + self.checker.max_write_bytes.max((MAX_WRITE_BLOCKS + 1) * BLOCK_BYTES);
+        let excess_bytes = limits.window_bytes
+            + self.checker.max_write_bytes.max((self.config.workload.max_transfer_blocks + 1) * BLOCK_BYTES);
         let replicas = core.inspect_replicas();
         let total = (total_bytes, limits.server_retention_bytes + replicas.len() as u64 * excess_bytes);
         let bounds =

@@ -9,11 +9,15 @@ use tervol_protocol::{NodeId, ReplicaLocation, Timestamp, VolumeConfig};
 
 use super::{Event, Input, Simulation, advance_node, get_volume_name};
 use crate::Address;
+use crate::config::choose;
 use crate::scheduler::sample_duration;
 
 #[derive(Default)]
 pub(super) struct ControllerGroup {
     committed: ClusterState,
+    log: Vec<Command>,
+    /// How much of `log` the leader has applied. A new leader may be behind.
+    applied_count: usize,
     term: u64,
     has_quorum: bool,
     leader: Option<ControllerCore>,
@@ -111,7 +115,12 @@ impl Simulation {
             failure_timeout: self.config.failure_timeout,
             replacement_delay: self.config.replacement_delay,
         };
-        let mut leader = ControllerCore::new(options, self.controllers.committed.clone());
+        let (group, mut state) = (&mut self.controllers, ClusterState::default());
+        group.applied_count = group.log.len().saturating_sub(choose(&mut self.random, &[0, 0, 1, 3, 10]));
+        group.log[..group.applied_count].iter().for_each(|command| drop(state.apply(command)));
+        let delay = sample_duration(&mut self.random, self.config.commit_latency, self.config.commit_latency * 16);
+        self.scheduler.schedule_event(self.now + delay, Event::Commit(Vec::new()));
+        let mut leader = ControllerCore::new(options, state);
         leader.start_leading(self.get_local_time(Address::Controller), term + 1);
         self.controllers.leader = Some(leader);
         let mut commands = std::mem::take(&mut self.controllers.uncommitted);
@@ -135,18 +144,20 @@ impl Simulation {
     }
 
     pub(super) fn commit_commands(&mut self, commands: Vec<Command>) {
-        let now = self.get_local_time(Address::Controller);
+        if self.controllers.leader.is_none() {
+            return self.controllers.uncommitted.extend(commands);
+        }
         for command in commands {
-            let Some(leader) = &mut self.controllers.leader else {
-                self.controllers.uncommitted.push(command);
-                continue;
-            };
-            leader.apply(now, &command);
             let applied = self.controllers.committed.apply(&command);
             trace!(self, "COMMIT {command:?}");
             for change in applied.changes {
                 self.check_config_change(&command, change);
             }
+            self.controllers.log.push(command);
+        }
+        let now = self.get_local_time(Address::Controller);
+        if let ControllerGroup { leader: Some(leader), log, applied_count, .. } = &mut self.controllers {
+            log[std::mem::replace(applied_count, log.len())..].iter().for_each(|command| leader.apply(now, command));
         }
         self.schedule_batch(Address::Controller);
     }

@@ -66,7 +66,9 @@ impl Simulation {
                 (&self.servers[self.find_server(&member.location)], &self.checker.ledgers[&config.volume_id]);
             let audit = Audit::open(server.disk.content.clone(), &self.config.store);
             let result = audit.and_then(|mut audit| audit.compare_replica(member.location.replica_id, ledger));
-            server.is_corrupted && matches!(result, Err(Difference::Detected(_)))
+            let mut flipped_files = server.disk.flipped_offsets.iter().map(|(file, _)| file);
+            let has_flipped_bit = flipped_files.any(|file| file.get_replica_id() == Some(member.location.replica_id));
+            server.is_corrupted && (matches!(result, Err(Difference::Detected(_))) || result.is_ok() && has_flipped_bit)
         };
         let mut unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config)).peekable();
         unhealthy.peek().is_some() && unhealthy.all(is_damaged)

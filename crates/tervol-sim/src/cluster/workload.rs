@@ -9,7 +9,7 @@ use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION};
 
 use super::gateways::ClientState;
 use super::{Event, Simulation};
-use crate::config::{MAX_WRITE_BLOCKS, choose};
+use crate::config::choose;
 use crate::content::{CELLS_PER_BLOCK, get_block_cells};
 use crate::history::OperationKind;
 use crate::scheduler::sample_duration;
@@ -144,7 +144,12 @@ impl Simulation {
         };
         let hot_count = if random.random() { blocks.len().min(3) } else { blocks.len() };
         let mut first_block = choose(random, &blocks[..hot_count]);
-        let mut block_count = if random.random_bool(0.7) { 1 } else { random.random_range(1..=MAX_WRITE_BLOCKS) };
+        let max_block_count = match random.random_range(0..100) {
+            0 => config.max_transfer_blocks,
+            1..30 => config.max_transfer_blocks.min(6),
+            _ => 1,
+        };
+        let mut block_count = random.random_range(1..=max_block_count);
         if matches!(kind, OperationKind::Trim | OperationKind::GetAllocation) && random.random_bool(0.15) {
             first_block -= first_block % BLOCKS_PER_REGION;
             block_count = choose(random, &[BLOCKS_PER_REGION, 2 * BLOCKS_PER_REGION + 5, 1 << 19]);
