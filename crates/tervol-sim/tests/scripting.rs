@@ -1,5 +1,6 @@
 //! The scripting interface does what scenario tests rely on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tervol_sim::{CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
@@ -16,7 +17,9 @@ fn held_appends_delay_a_write_until_they_are_released() -> Result<(), Violation>
     let write = simulation.submit_write(client, 512..1024);
     simulation.run_for(Duration::from_millis(100))?;
     assert_eq!(simulation.get_result(write), None);
-    assert_eq!(simulation.get_held_messages(rule).len(), 2);
+    // A heartbeat may have caused a retransmission to each backup.
+    let destinations: BTreeSet<_> = simulation.get_held_messages(rule).iter().map(|held| held.destination).collect();
+    assert_eq!(destinations.len(), 2);
 
     simulation.release_messages(rule);
     simulation.wait_for_success(TIMEOUT, write)?;
