@@ -15,6 +15,8 @@ pub struct Counters {
     pub failed_requests: u64,
     /// Writes and trims that waited for an earlier, overlapping one.
     pub overlapping_operations: u64,
+    /// Waiting writes that were never sent, because the next write covered them.
+    pub coalesced_writes: u64,
     /// Operations that were unanswered when their stream ended.
     pub resent_operations: u64,
     pub checksum_mismatches: u64,

@@ -78,6 +78,10 @@ impl Part {
         matches!(self.kind, PartKind::Write(_) | PartKind::WriteZeros | PartKind::Trim)
     }
 
+    pub fn is_trim(&self) -> bool {
+        matches!(self.kind, PartKind::Trim)
+    }
+
     /// Returns the bytes that count toward the stream limit: the size of all blocks that the part transfers.
     pub fn get_transfer_bytes(&self) -> u64 {
         match self.kind {

@@ -37,6 +37,13 @@ impl RangeOrder {
         self.segments.insert(range.start, Segment { end: range.end, owner });
     }
 
+    /// Returns the owner if `range` overlaps exactly one segment.
+    pub fn find_sole_owner(&self, range: &Range<u64>) -> Option<usize> {
+        let segments = self.segments.range(..range.end).rev().map(|(_, segment)| segment);
+        let mut overlapping = segments.take_while(|segment| segment.end > range.start);
+        overlapping.next().filter(|_| overlapping.next().is_none()).map(|segment| segment.owner)
+    }
+
     /// Removes the segments of `range` that no later write has displaced.
     pub fn remove_range(&mut self, range: Range<u64>, owner: usize) {
         self.segments.extract_if(range, |_, segment| segment.owner == owner).for_each(drop);

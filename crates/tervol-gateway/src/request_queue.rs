@@ -2,6 +2,9 @@
 //!
 //! A part is blocked (behind an overlapping write), ready, or in flight on the current stream. It keeps its position in
 //! the write order until it is answered, however often it is resent.
+//!
+//! A blocked write that the next write covers is never sent. Both are unanswered, so it takes effect just before the
+//! covering write, and both complete together. Writes of one range thus wait for at most one round trip.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -34,6 +37,8 @@ struct PendingPart {
     predecessor_count: usize,
     successors: Vec<usize>,
     mismatch_count: u32,
+    /// The requests of the writes that this part replaced, oldest first.
+    covered_request_keys: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -66,6 +71,16 @@ impl RequestQueue {
         let request_key = self.requests.vacant_key();
         let mut part_count = 0;
         for part in split_request(request, range) {
+            part_count += 1;
+            if let Some(covered_key) = self.find_covered_write(&part) {
+                self.write_order.insert_range(part.range.clone(), covered_key, |_| {});
+                let pending = &mut self.parts[covered_key];
+                pending.covered_request_keys.push(pending.request_key);
+                (pending.part, pending.request_key) = (part, request_key);
+                outputs.counters.overlapping_operations += 1;
+                outputs.counters.coalesced_writes += 1;
+                continue;
+            }
             let part_key = self.parts.vacant_key();
             let mut predecessor_count = 0;
             if part.is_mutation() {
@@ -82,18 +97,28 @@ impl RequestQueue {
             self.parts.insert(PendingPart {
                 part,
                 request_key,
-                part_index: part_count,
+                part_index: part_count - 1,
                 predecessor_count,
                 successors: Vec::new(),
                 mismatch_count: 0,
+                covered_request_keys: Vec::new(),
             });
-            part_count += 1;
         }
         let output = match request {
             IoRequest::Read { .. } => IoOutput::Data(vec![Bytes::new(); part_count]),
             _ => IoOutput::Done,
         };
         self.requests.insert(PendingRequest { client_id, tag, unfinished_part_count: part_count, result: Ok(output) });
+    }
+
+    /// Returns the blocked write that `part` can replace. `part` must wait for nothing else, or a series of
+    /// replacements could postpone that write forever.
+    fn find_covered_write(&self, part: &Part) -> Option<usize> {
+        let key = part.is_mutation().then(|| self.write_order.find_sole_owner(&part.range))??;
+        let pending = &self.parts[key];
+        let is_covered = part.range.start <= pending.part.range.start && pending.part.range.end <= part.range.end;
+        // A trim succeeds on a full disk, so it must not share the result of a write.
+        (is_covered && pending.predecessor_count > 0 && !pending.part.is_trim()).then_some(key)
     }
 
     /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
@@ -154,9 +179,24 @@ impl RequestQueue {
                 self.ready_parts.push_back(successor_key);
             }
         }
-        let request = &mut self.requests[pending.request_key];
+        for request_key in pending.covered_request_keys {
+            let result = result.as_ref().map(|_| PartOutput::Saved).map_err(|error| *error);
+            self.record_part_result(request_key, 0, result, outputs);
+        }
+        self.record_part_result(pending.request_key, pending.part_index, result, outputs);
+    }
+
+    /// `part_index` matters only for reads.
+    fn record_part_result(
+        &mut self,
+        request_key: usize,
+        part_index: usize,
+        result: Result<PartOutput, IoError>,
+        outputs: &mut Outputs,
+    ) {
+        let request = &mut self.requests[request_key];
         match (&mut request.result, result) {
-            (Ok(IoOutput::Data(segments)), Ok(PartOutput::Data(data))) => segments[pending.part_index] = data,
+            (Ok(IoOutput::Data(segments)), Ok(PartOutput::Data(data))) => segments[part_index] = data,
             (Ok(output), Ok(PartOutput::Allocation(extents))) => *output = IoOutput::Allocation(extents),
             (Ok(_), Err(error)) => request.result = Err(error),
             _ => {}
@@ -164,7 +204,7 @@ impl RequestQueue {
         // Even a failed request waits for all its parts, so that none takes effect after the guest has its answer.
         request.unfinished_part_count -= 1;
         if request.unfinished_part_count == 0 {
-            let request = self.requests.remove(pending.request_key);
+            let request = self.requests.remove(request_key);
             outputs.complete_request(request.client_id, request.tag, request.result);
         }
     }

@@ -130,11 +130,18 @@ fn run_seed(seed: u64) -> (Counters, u64) {
 
 #[test]
 fn requests_complete_once_and_writes_apply_in_submission_order() {
-    let mut totals = [0; 5];
+    let mut totals = [0; 6];
     for seed in 0..300 {
         let (counters, checked_read_count) = run_seed(seed);
         let Counters { overlapping_operations, resent_operations, reply_gaps, stale_replies, .. } = counters;
-        let counts = [overlapping_operations, resent_operations, reply_gaps, stale_replies, checked_read_count];
+        let counts = [
+            counters.coalesced_writes,
+            overlapping_operations,
+            resent_operations,
+            reply_gaps,
+            stale_replies,
+            checked_read_count,
+        ];
         totals = std::array::from_fn(|index| totals[index] + counts[index]);
     }
     assert!(totals.iter().all(|total| *total > 100), "totals={totals:?}");

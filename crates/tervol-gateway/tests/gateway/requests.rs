@@ -7,6 +7,9 @@ use crate::scenario::*;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
+/// The byte ranges sent and the tags completed in one round trip.
+type Round = (Vec<(u64, u64)>, Vec<u64>);
+
 fn get_ranges(requests: &[Envelope]) -> Vec<(u64, u64)> {
     get_operations(requests).into_iter().map(get_range).map(|range| (range.start, range.end)).collect()
 }
@@ -103,6 +106,64 @@ fn only_overlapping_writes_wait() {
         scenario.deliver_replies(replies);
     }
     assert_eq!(scenario.cluster.get_block(0)[510..514], [4, 0, 3, 2]);
+}
+
+/// Submits `requests`, tagged by index. Returns the ranges sent and the tags completed in each round trip.
+fn run_rounds(scenario: &mut Scenario, client_id: ClientId, requests: Vec<IoRequest>) -> Vec<Round> {
+    (0..).zip(requests).for_each(|(tag, request)| scenario.gateway.submit_request(client_id, tag, request));
+    let run_round = || {
+        let requests = Some(scenario.take_requests()).filter(|requests| !requests.is_empty())?;
+        let ranges = get_ranges(&requests);
+        let replies = scenario.deliver_requests(requests);
+        scenario.deliver_replies(replies);
+        let tags = std::iter::from_fn(|| scenario.gateway.poll_event()).map(|event| match event {
+            GuestEvent::Completed { tag, result: Ok(IoOutput::Done), .. } => tag,
+            event => panic!("unexpected event={event:?}"),
+        });
+        Some((ranges, tags.collect()))
+    };
+    std::iter::from_fn(run_round).collect()
+}
+
+#[test]
+fn waiting_writes_of_one_block_complete_in_one_round_trip() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    let rounds = run_rounds(&mut scenario, client_id, (0..100).map(|byte| build_write(0, 4096, byte)).collect());
+    assert_eq!(rounds, [(vec![(0, 4096)], vec![0]), (vec![(0, 4096)], (1..100).collect())]);
+    assert_eq!(scenario.cluster.get_block(0), [99; 4096]);
+    assert_eq!(scenario.gateway.get_counters().coalesced_writes, 98);
+}
+
+#[test]
+fn waiting_write_is_replaced_only_by_a_write_that_covers_it_and_waits_for_nothing_else() {
+    let trim = |offset, length| IoRequest::Trim { offset, length };
+    let cases = [
+        (vec![build_write(10, 10, 2), build_write(10, 30, 3), build_write(39, 1, 4)], vec![vec![1, 2], vec![3]]),
+        (vec![build_write(10, 10, 2), trim(10, 10)], vec![vec![1, 2]]),
+        (vec![trim(10, 10), build_write(10, 10, 3)], vec![vec![1], vec![2]]),
+        (vec![build_write(10, 10, 2), build_write(11, 9, 3)], vec![vec![1], vec![2]]),
+        (vec![build_write(10, 10, 2), build_write(10, 9, 3)], vec![vec![1], vec![2]]),
+        (vec![build_write(10, 10, 2), build_write(9, 11, 3)], vec![vec![1], vec![2]]),
+        (vec![build_write(10, 10, 2), build_write(19, 2, 3), build_write(10, 10, 4)], vec![vec![1], vec![2], vec![3]]),
+    ];
+    for (mut requests, expected_tags) in cases {
+        let (mut scenario, client_id) = Scenario::create_attached();
+        requests.insert(0, build_write(0, 20, 1));
+        let rounds = run_rounds(&mut scenario, client_id, requests.clone());
+        let tags: Vec<_> = rounds.into_iter().skip(1).map(|(_, tags)| tags).collect();
+        assert_eq!(tags, expected_tags, "requests={requests:?}");
+    }
+}
+
+#[test]
+fn replaced_write_shares_the_error_of_its_replacement() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    (0..3).for_each(|tag| scenario.gateway.submit_request(client_id, tag, build_write(0, 4096, tag as u8)));
+    alter_result(&mut scenario, |_| {});
+    alter_result(&mut scenario, |result| *result = Err(OperationError::NoSpace));
+    for expected in [Ok(IoOutput::Done), Err(IoError::NoSpace), Err(IoError::NoSpace)] {
+        assert_eq!(scenario.wait_for_completion(), expected);
+    }
 }
 
 #[test]
