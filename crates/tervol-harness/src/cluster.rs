@@ -52,7 +52,10 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     pub fn start(options: ClusterOptions) -> Result<Self> {
-        let binary = locate_binary()?;
+        Self::start_binary(&locate_binary()?, options)
+    }
+
+    pub fn start_binary(binary: &Path, options: ClusterOptions) -> Result<Self> {
         // /tmp is often a tmpfs, where flushes cost nothing.
         let parent_directory = env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
         let temporary_directory = tempfile::Builder::new().prefix("tervol-").tempdir_in(parent_directory)?;

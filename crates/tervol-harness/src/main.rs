@@ -6,6 +6,7 @@ use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
+use tervol_harness::compare::{self, CompareArguments};
 use tervol_harness::soak::{self, SoakArguments};
 
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
@@ -17,6 +18,8 @@ enum Arguments {
     Retention(RetentionArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
+    /// Run fio workloads on Tervol, Ceph RBD, the raw disk and a null NBD server in turn
+    Compare(CompareArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
     Acceptance(AcceptanceArguments),
     /// Inject seeded random faults under load, and check for lost writes, stale reads and differing replicas
@@ -28,6 +31,7 @@ fn main() -> Result<()> {
         Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
+        Arguments::Compare(arguments) => compare::run_comparison(arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
         Arguments::Soak(arguments) => soak::run_campaign(&arguments),
     }

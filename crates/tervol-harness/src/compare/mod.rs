@@ -1,0 +1,145 @@
+//! Runs the same fio workloads on Tervol, Ceph RBD and the roofline targets in turn, each on a new cluster.
+
+mod ceph;
+mod roofline;
+mod system;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::ValueEnum;
+
+use self::ceph::Ceph;
+use self::roofline::{NullNbd, RawDisk, measure_round_trip};
+use self::system::{System, Tervol};
+use self::workload::{FioSummary, VolumeSet, Workload, fill_targets};
+use crate::process::{locate_binary, map_in_parallel};
+
+/// Lets the deferred work of one workload end before the next starts. Its CPU time counts for the first.
+const SETTLING_TIME: Duration = Duration::from_millis(500);
+const PARALLEL_CREATION_COUNT: usize = 16;
+/// RocksDB and the first writes to the sparse volume.
+const OSD_OVERHEAD_BYTES: u64 = 2 << 30;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum SystemKind {
+    Tervol,
+    Ceph,
+    Disk,
+    NullNbd,
+}
+
+#[derive(clap::Args)]
+pub struct CompareArguments {
+    #[arg(long, value_delimiter = ',', default_value = "tervol,ceph,disk,null-nbd")]
+    systems: Vec<SystemKind>,
+    /// [default: all]
+    #[arg(long, value_delimiter = ',')]
+    workloads: Vec<Workload>,
+    /// Builds of `tervol` to compare, each labeled by its file name [default: this build]
+    #[arg(long, value_delimiter = ',')]
+    binaries: Vec<PathBuf>,
+    /// Runs per system. The systems alternate
+    #[arg(long, default_value_t = 3)]
+    runs: usize,
+    /// Duration of each workload
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Total size of each set of prefilled volumes
+    #[arg(long, default_value = "1GiB")]
+    size: ByteSize,
+}
+
+/// The value of each run, by workload, metric and system.
+type Results = BTreeMap<(Workload, &'static str), BTreeMap<String, Vec<f64>>>;
+
+pub fn run_comparison(mut arguments: CompareArguments) -> Result<()> {
+    if arguments.workloads.is_empty() {
+        arguments.workloads = Workload::value_variants().to_vec();
+    }
+    arguments.workloads.sort_unstable();
+    if arguments.binaries.is_empty() && arguments.systems.contains(&SystemKind::Tervol) {
+        arguments.binaries.push(locate_binary()?);
+    }
+    let (mut results, mut round_trips) = (Results::new(), Vec::new());
+    for _ in 0..arguments.runs {
+        let mut measure = |label: &str, system: &dyn System| {
+            measure_system(&arguments, label, system, &mut results).with_context(|| format!("system={label} failed"))
+        };
+        for kind in &arguments.systems {
+            match kind {
+                SystemKind::Tervol => arguments.binaries.iter().try_for_each(|binary| {
+                    measure(&binary.file_name().unwrap_or_default().to_string_lossy(), &Tervol::start(binary)?)
+                }),
+                SystemKind::Ceph => measure("ceph", &Ceph::start(3 * arguments.size.0 + OSD_OVERHEAD_BYTES)?),
+                SystemKind::Disk => measure("disk", &RawDisk::start()?),
+                SystemKind::NullNbd => measure("null-nbd", &NullNbd::start()?),
+            }?;
+        }
+        round_trips.push(measure_round_trip(SETTLING_TIME)?.as_secs_f64() * 1e6);
+    }
+    for ((workload, metric), systems) in &results {
+        let cells: Vec<_> = systems.iter().map(|(label, values)| format!("{label} {}", format_runs(values))).collect();
+        println!("{} {metric}: {}", workload.get_name(), cells.join("; "));
+    }
+    println!("tcp-round-trip p50_us: {}", format_runs(&round_trips));
+    Ok(())
+}
+
+fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System, results: &mut Results) -> Result<()> {
+    let mut volume_sets = BTreeMap::new();
+    for &workload in arguments.workloads.iter().filter(|workload| system.supports_workload(**workload)) {
+        let volume_set = workload.get_volume_set();
+        let (volume_count, size_bytes) = volume_set.get_shape(arguments.size.0);
+        let targets: &mut Vec<_> = volume_sets.entry(volume_set).or_default();
+        if targets.is_empty() {
+            let names: Vec<_> = (0..volume_count).map(|index| format!("{}-{index}", workload.get_name())).collect();
+            for names in names.chunks(PARALLEL_CREATION_COUNT) {
+                targets.extend(map_in_parallel(names, |name| system.create_volume(name, size_bytes))?);
+            }
+            if volume_set != VolumeSet::Sparse {
+                fill_targets(system.create_fio_command(), targets, size_bytes)?;
+                std::thread::sleep(SETTLING_TIME);
+            }
+        }
+        let pids = system.list_pids()?;
+        let initial_cpu_time = read_cpu_time(&pids)?;
+        let summary = workload.run_fio(system.create_fio_command(), targets, size_bytes, arguments.duration)?;
+        std::thread::sleep(SETTLING_TIME);
+        let cpu_time = read_cpu_time(&pids)? - initial_cpu_time;
+        for (metric, value) in select_metrics(workload, &summary, Some(cpu_time).filter(|_| !pids.is_empty())) {
+            eprintln!("{label} {} {metric}: {value:.0}", workload.get_name());
+            results.entry((workload, metric)).or_default().entry(label.to_owned()).or_default().push(value);
+        }
+    }
+    Ok(())
+}
+
+fn select_metrics(workload: Workload, summary: &FioSummary, cpu_time: Option<Duration>) -> Vec<(&'static str, f64)> {
+    let mut metrics = match workload {
+        Workload::ReadLatency | Workload::WriteLatency => vec![("p50_us", summary.p50_us), ("p99_us", summary.p99_us)],
+        Workload::SequentialRead | Workload::SequentialWrite => vec![("mb_per_s", summary.megabytes_per_second)],
+        _ => vec![("iops", summary.requests_per_second), ("p99_us", summary.p99_us)],
+    };
+    metrics.extend(cpu_time.map(|time| ("cpu_us", time.as_secs_f64() * 1e6 / summary.request_count)));
+    metrics
+}
+
+/// Returns the user and system time of all threads of `pids`, io_uring's workers included.
+fn read_cpu_time(pids: &[i32]) -> Result<Duration> {
+    let mut tick_count = 0;
+    for pid in pids {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let (_, fields) = status.rsplit_once(')').with_context(|| format!("cannot parse the status of pid={pid}"))?;
+        tick_count += fields.split_whitespace().skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+    }
+    Ok(Duration::from_secs_f64(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64))
+}
+
+fn format_runs(values: &[f64]) -> String {
+    values.iter().map(|value| format!("{value:.0}")).collect::<Vec<_>>().join(" ")
+}
