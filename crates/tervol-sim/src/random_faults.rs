@@ -442,7 +442,7 @@ impl<'a> FaultInjector<'a> {
             return false;
         }
         match fault {
-            Fault::ReadError => self.simulation.fail_next_reads(server, self.random.random_range(1..4)),
+            Fault::ReadError => self.simulation.fail_next_reads(server, choose(&mut self.random, &[1, 2, 3, u32::MAX])),
             Fault::BitFlip => {
                 (0..choose(&mut self.random, &[1, 3, 10])).for_each(|_| self.simulation.corrupt_random_page(server))
             }

@@ -151,7 +151,10 @@ impl Simulation {
     /// Returns whether every volume has recovered from the damage to this server's disk. If so, the checks tolerate
     /// that damage no longer.
     pub(crate) fn poll_damage_repair(&mut self, server: usize) -> bool {
+        // Only the comparison of a member reveals damage to the WAL or the manifest.
+        let has_member = self.iter_configs().any(|config| self.find_member_location(config, server).is_some());
         let is_repaired = self.is_registered(server)
+            && (has_member || !self.servers[server].is_corrupted)
             && self.servers[server].disk.read_error_count == 0
             && self.servers[server].disk.flipped_offsets.is_empty()
             && self.are_volumes_healthy()

@@ -293,8 +293,12 @@ impl Simulation {
             self.count_state("exits_after_io_error");
             self.crash_server(server, CrashKind::Process);
         } else if is_open_error && state.is_corrupted {
-            self.count_state("unopenable_disks");
-            self.wipe_disk(server);
+            self.crash_server(server, CrashKind::Process);
+            // Read errors pass, but flipped bits stay.
+            if Audit::open(self.servers[server].disk.content.clone(), &self.config.store).is_err() {
+                self.count_state("unopenable_disks");
+                self.wipe_disk(server);
+            }
         } else {
             self.report_violation(Violation::UnexpectedExit { server, error: error.to_string() });
         }
