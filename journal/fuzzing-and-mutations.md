@@ -11,6 +11,7 @@ leave CI without the test. The target repairs the checksums instead. CRC32C is l
 | Peer messages drove a server past a 256 MiB allocation limit | The 18th seeded input | `Message::is_well_formed` bounds trims, writes, base chunks, repairs and watermarks before any replica sees them |
 | An edited WAL drove recovery past a 4 GB address space limit | The first 1,000 seeded inputs | A batch with a record outside the same bounds does not decode |
 | A manifest sequence near `u64::MAX` overflowed | `metadata_recovery`, within 200 inputs | Such a copy is malformed; so is one with an extreme boot or index generation |
+| A backup's `BaseProgress` with an extreme window overflowed on the primary | Seeded input 3300 | The fields of base-lane assignments and progress reports are bounded too |
 | Recovery could return a log with a gap, on which the server asserts at every start | Reading, while writing the target's checks | The replica is cleared and rebuilt |
 
 The two memory failures were not minimized. They ended with the bounds; the likely cause is a trim, which allocates per

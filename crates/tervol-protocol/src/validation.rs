@@ -3,13 +3,16 @@
 use std::ops::Range;
 
 use crate::{
-    BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, DigestScope, END_REGION, FollowerMessage, Lsn, MAX_RANGE_BYTES,
-    MAX_TRANSFER_BYTES, Message, Payload, PrimaryMessage, Record, RecordBody, RepairMessage, Watermark,
+    BLOCK_BYTES, BLOCKS_PER_REGION, BaseProgress, BlockVersions, DigestScope, END_REGION, FollowerMessage, Lsn,
+    MAX_RANGE_BYTES, MAX_TRANSFER_BYTES, Message, Payload, PrimaryMessage, REGION_BYTES, Record, RecordBody,
+    RepairMessage, Watermark,
 };
 
 const END_BLOCK: u64 = END_REGION * BLOCKS_PER_REGION;
 /// An unaligned write touches one block more than its length.
 const MAX_WRITE_BLOCK_COUNT: u64 = MAX_TRANSFER_BYTES / BLOCK_BYTES + 1;
+/// No session transfers this much, and small multiples of it do not overflow.
+const MAX_BYTE_COUNT: u64 = 1 << 56;
 
 fn is_range_within(range: &Range<u64>, end: u64) -> bool {
     range.start <= range.end && range.end <= end
@@ -67,6 +70,15 @@ impl BlockVersions {
     }
 }
 
+impl BaseProgress {
+    /// The counts continue when a lane restarts, so they may exceed the size of the volume.
+    fn is_well_formed(self) -> bool {
+        self.copied_region <= END_REGION
+            && self.sent_region_count < MAX_BYTE_COUNT / REGION_BYTES
+            && self.written_bytes.max(self.window_bytes) < MAX_BYTE_COUNT
+    }
+}
+
 impl Message {
     /// Checks a message between servers. A guest request is checked by the primary, which answers with an error.
     pub fn is_well_formed(&self) -> bool {
@@ -78,10 +90,17 @@ impl Message {
                     start.base.lsn.is_well_formed()
                         && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
                 }
+                PrimaryMessage::ServeBase(assignment) => {
+                    assignment.image.watermarks.iter().all(is_in_bounds)
+                        && assignment.image.region_count <= END_REGION
+                        && assignment.progress.is_well_formed()
+                        && assignment.limits.log_lane_bytes < MAX_BYTE_COUNT
+                }
                 PrimaryMessage::BaseChunk { versions, .. } => versions.is_well_formed(),
                 _ => true,
             },
             Message::Follower(fenced) => match &fenced.body {
+                FollowerMessage::BaseProgress { progress, .. } => progress.is_none_or(BaseProgress::is_well_formed),
                 FollowerMessage::RebuildStarted { watermarks, .. } => watermarks.iter().all(is_in_bounds),
                 _ => true,
             },

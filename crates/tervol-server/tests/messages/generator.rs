@@ -143,8 +143,22 @@ impl<'a> Generator<'a> {
         Arc::new(Record { position, body })
     }
 
+    fn generate_watermarks(&mut self) -> Vec<Watermark> {
+        self.generate_list(|generator| Watermark { end_region: generator.choose_below(8), lsn: generator.choose_lsn() })
+    }
+
+    fn generate_progress(&mut self) -> BaseProgress {
+        let [copied_region, sent_region_count, written_bytes, window_bytes] =
+            [2, 4, 200, 200].map(|count| self.choose_below(count));
+        BaseProgress { copied_region, sent_region_count, written_bytes, window_bytes }
+    }
+
+    fn get_learner_session(&self) -> Session {
+        Session { epoch: self.epoch, id: SessionId(self.revision) }
+    }
+
     fn generate_primary_message(&mut self) -> PrimaryMessage {
-        match self.choose_index(10) {
+        match self.choose_index(11) {
             0..4 => PrimaryMessage::Append(Append {
                 previous_lsn: self.choose_lsn(),
                 records: (1..=self.choose_index(4) as u64)
@@ -169,12 +183,26 @@ impl<'a> Generator<'a> {
             }),
             7 => PrimaryMessage::BaseChunk { sequence: self.choose_below(4), versions: self.generate_versions() },
             8 => PrimaryMessage::Verified { end_region: self.choose_below(4) },
+            9 => PrimaryMessage::ServeBase(Box::new(BaseAssignment {
+                session: self.get_learner_session(),
+                image: BaseImage {
+                    base_lsn: self.choose_lsn(),
+                    watermarks: self.generate_watermarks(),
+                    region_count: self.choose_below(8),
+                },
+                progress: self.generate_progress(),
+                limits: BaseLimits {
+                    log_lane_bytes: self.choose_below(200),
+                    is_log_lane_congested: self.choose_flag(),
+                    max_region_count: self.choose_below(8),
+                },
+            })),
             _ => PrimaryMessage::CompleteRebuild,
         }
     }
 
     fn generate_follower_message(&mut self) -> FollowerMessage {
-        match self.choose_index(14) {
+        match self.choose_index(17) {
             0..6 => FollowerMessage::Acknowledge(Acknowledgment {
                 durable_lsn: self.choose_lsn(),
                 probe_sequence: self.choose_below(8),
@@ -183,16 +211,21 @@ impl<'a> Generator<'a> {
             6 => FollowerMessage::Gap { round: self.choose_below(6), last_lsn: self.choose_lsn() },
             7 => [FollowerMessage::RebuildRequired, FollowerMessage::SessionUnknown][self.choose_index(2)].clone(),
             8 | 9 => FollowerMessage::RebuildStarted {
-                watermarks: self.generate_list(|generator| Watermark {
-                    end_region: generator.choose_below(8),
-                    lsn: generator.choose_lsn(),
-                }),
+                watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
             10 => FollowerMessage::BaseChunkWritten { sequence: self.choose_below(4) },
             11 | 12 => {
                 FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }
             }
+            13 => FollowerMessage::BaseChunkReceived {
+                sequence: self.choose_below(4),
+                has_guest_traffic: self.choose_flag(),
+            },
+            14 | 15 => FollowerMessage::BaseProgress {
+                session: self.get_learner_session(),
+                progress: self.choose_flag().then(|| self.generate_progress()),
+            },
             _ => FollowerMessage::RebuildCompleted,
         }
     }

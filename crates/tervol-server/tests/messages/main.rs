@@ -10,7 +10,7 @@ static ALLOCATOR: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::Syste
 
 #[test]
 fn survive_arbitrary_messages() {
-    let seed_count = std::env::var("TERVOL_SEED_COUNT").map_or(3000, |count| count.parse().unwrap());
+    let seed_count = std::env::var("TERVOL_SEED_COUNT").map_or(5000, |count| count.parse().unwrap());
     let mut totals = [0; 5];
     for seed in 0..seed_count {
         let mut input = vec![0; 4000];

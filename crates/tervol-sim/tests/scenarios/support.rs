@@ -29,7 +29,9 @@ pub fn get_block_bytes(block: u64) -> Range<u64> {
 }
 
 /// Returns a cluster whose members all hold [`INITIAL_BLOCKS`], a client on gateway 0, and the servers A, B and C.
-pub fn start_cluster(config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
+/// With an odd seed the primary sends each base lane, instead of a backup.
+pub fn start_cluster(mut config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
+    config.rebuild_limits.is_backup_source_enabled &= config.seed.is_multiple_of(2);
     let mut simulation = Simulation::start(config)?;
     let client = simulation.attach_volume(0, 0, false)?;
     simulation.write_blocks(client, INITIAL_BLOCKS)?;
