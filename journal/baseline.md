@@ -3,7 +3,8 @@
 The first version that passes all four acceptance items and runs the main-job benchmark. Later versions are measured
 against it by running `scripts/bench` on both, alternately.
 
-The figures were measured on 5e5a7db. The baseline commit is its child and adds only documents.
+Commit: `b268fc5dde6db003448b9b07f038a0d786f467c9`. The figures were measured on its parent, 5e5a7db, to which it
+adds only documents.
 
 ## Main job
 
