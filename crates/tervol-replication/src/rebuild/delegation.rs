@@ -114,9 +114,11 @@ impl DelegatedLane {
         *slot = Some(Self { lane, limits, assignment_time: now, reported_region: None });
     }
 
-    pub fn handle_reply(&mut self, server: &ServerState, source: ServerId, message: Fenced<FollowerMessage>) {
+    pub fn handle_reply(&mut self, server: &mut ServerState, source: ServerId, message: Fenced<FollowerMessage>) {
         if (source, message.session) == (self.lane.endpoint.server_id, self.lane.endpoint.session) {
             self.lane.handle_reply(server, message.body);
+        } else {
+            server.counters.stale_session_messages_at_follower += 1;
         }
     }
 
