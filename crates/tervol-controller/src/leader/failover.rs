@@ -24,6 +24,8 @@ pub(super) struct FailureDetector {
     suspicions: BTreeMap<NodeId, Timestamp>,
     /// A resignation or a prepared handover.
     requested_cause: Option<ElectionCause>,
+    /// Whether the last session of this epoch's primary failed, and no later one has reached its learner.
+    has_rebuild_failed: bool,
     backoff: Duration,
     backoff_deadline: Timestamp,
     /// When each member was last deposed. Elections rotate through the members, so a reachable one is found.
@@ -41,6 +43,11 @@ impl FailureDetector {
         self.requested_cause = Some(cause);
     }
 
+    pub fn record_rebuild_state(&mut self, epoch: Epoch, has_failed: bool) {
+        self.enter_epoch(epoch);
+        self.has_rebuild_failed = has_failed;
+    }
+
     pub fn find_deposition_time(&self, replica_id: ReplicaId) -> Option<Timestamp> {
         self.deposed_at.get(&replica_id).copied()
     }
@@ -50,6 +57,7 @@ impl FailureDetector {
             self.epoch = epoch;
             self.suspicions.clear();
             self.requested_cause = None;
+            self.has_rebuild_failed = false;
         }
     }
 
@@ -96,7 +104,10 @@ impl FailureDetector {
             }
             let is_suspecting =
                 |backup: &ReplicaLocation| self.suspicions.contains_key(&NodeId::Server(backup.server_id));
-            if iter_backups().next().is_some() && iter_backups().all(is_suspecting) {
+            // Of two members that cannot reach each other, neither can serve until a rebuild ends. An election
+            // restarts that rebuild, so it helps only if this primary's rebuilds fail.
+            let can_election_help = view.config.members.len() > 2 || self.has_rebuild_failed;
+            if can_election_help && iter_backups().next().is_some() && iter_backups().all(is_suspecting) {
                 return Some(ElectionCause::SuspectedByBackups);
             }
         }

@@ -1,8 +1,8 @@
 //! Checks the sender of each request and turns it into an observation, a command or a reply.
 
 use tervol_protocol::{
-    BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildSettings, Registration, ServerId,
-    SessionEndReason, Timestamp, VolumeId, VolumeSummary,
+    BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, Registration,
+    ServerId, SessionEndReason, Timestamp, VolumeId, VolumeSummary,
 };
 
 use super::{Leader, VolumeTracker};
@@ -46,10 +46,13 @@ impl Leader {
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;
             };
-            let repair = &mut self.mark_dirty(report.volume_id).repair;
+            let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
             for rebuild in &report.rebuilds {
                 if record.is_session_current(rebuild.replica_id, rebuild.session) {
                     repair.record_report(now, rebuild);
+                    if rebuild.phase != RebuildPhase::Starting {
+                        detector.record_rebuild_state(rebuild.session.epoch, false);
+                    }
                 }
             }
         }
@@ -136,6 +139,7 @@ impl Leader {
             {
                 let progress = self.trackers.get(&volume_id).and_then(|tracker| tracker.repair.find_progress(session));
                 let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+                self.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
                 if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
                     self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?);
                 }

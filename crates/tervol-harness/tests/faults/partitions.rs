@@ -69,6 +69,33 @@ fn cut_primary_from_controllers() -> Result<()> {
     check_each_direction(2, |scenario, _| scenario.list_node_names("controller"))
 }
 
+/// Neither member can serve without the other. Each election would restart the rebuild that ends the outage.
+#[test]
+fn keep_rebuilding_when_the_last_two_members_are_cut_from_each_other() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions::default())?;
+    let learner = scenario.start_rebuild(STALLED_REBUILD_RATE)?;
+    let mark = scenario.mark_events()?;
+    scenario.partition_nodes(&[&scenario.primary], &[&scenario.backups[0]])?;
+    thread::sleep(LOOP_OBSERVATION_DURATION);
+    let elections = scenario.find_events(mark, EventKind::ElectionStarted, None)?;
+    assert!(elections.is_empty(), "{elections:#?}");
+
+    scenario.limit_rebuild_rate(None)?;
+    scenario.wait_for_event(mark, EventKind::Promotion, &learner)?;
+    scenario.wait_for_progress()?;
+    scenario.heal_partitions()?;
+    scenario.finish()
+}
+
+#[test]
+fn fail_over_when_only_the_backup_reaches_the_learner() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions::default())?;
+    let learner = scenario.start_rebuild(STALLED_REBUILD_RATE)?;
+    scenario.limit_rebuild_rate(Some(4 * MIB))?;
+    check_partition(&scenario, 1, |primary| scenario.partition_nodes(&[primary], &[&scenario.backups[0], &learner]))?;
+    scenario.finish()
+}
+
 #[test]
 fn back_off_when_gateway_reaches_no_server() -> Result<()> {
     let scenario = Scenario::start(FaultOptions::default())?;

@@ -184,7 +184,8 @@ fn check_second_failure(is_primary_lost: bool) -> Result<()> {
     assert!(!scenario.get_status()?.is_in_sync_on(&learner));
 
     let survivor = scenario.get_primary()?;
-    let other_member = scenario.get_status()?.list_in_sync_servers().into_iter().find(|server| *server != survivor);
+    let status = scenario.wait_for(|status| status.health == Health::Degraded)?;
+    let other_member = status.list_in_sync_servers().into_iter().find(|server| *server != survivor);
     scenario.kill_node(&if is_primary_lost { survivor } else { other_member.expect("I/O needs two members") })?;
     scenario.wait_for(|status| status.health == Health::Unavailable)?;
     scenario.limit_rebuild_rate(None)?;
