@@ -1,0 +1,80 @@
+# An independent check of the promises
+
+The simulator, the model and the harness were written together with the product, so they can share its assumptions.
+This check was written from the documents, by a model that wrote none of them and did not read their checking code.
+[history-check.md](../docs/history-check.md) is its manual.
+
+## Promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1, P5: an acknowledged write or trim is never lost, without FLUSH | guarantees.md | Reads and the final read-back. P5's pressure was only slow disks and limited rebuilds |
+| P1: it is on two disks when acknowledged | guarantees.md | Power loss of all machines, after which one server often stayed down, and once was destroyed |
+| P2: no stale read | guarantees.md | Linearizability per sector, which is stricter than P2 |
+| P3: a learner neither serves nor counts, and is equal when promoted | guarantees.md | Event log; exported replicas at the end of a run |
+| P4: stale epochs and sessions are refused | guarantees.md | Event log; histories with paused and partitioned primaries |
+| No promise depends on a clock | guarantees.md | Run 3 set two servers' clocks an hour ahead and behind |
+| Overlapping writes keep their order; trimmed ranges read as zeros | nbd.md | Pipelined batches; reads |
+| An unanswered write never overwrites one sent after reconnecting | nbd.md | Gateway crashes, and a forced takeover every 7 s |
+| Requests wait and then succeed; `EIO` only after a takeover | nbd.md | Every reply |
+| Redundancy returns; a server or controller can return empty | architecture.md | Status after each run |
+
+Not checked: corruption and repair, full disks, disks restored from an old copy, `BLOCK_STATUS`, offsets that are not
+multiples of 512, TLS roles, the log bound, and that I/O continues without a controller quorum (it was not measured).
+
+## Method
+
+Each written sector holds its request's ID and a keyed hash stream, so a read names the write that it saw. With unique
+values linearizability needs no search: a write and its reads form a group, and no two groups may each precede the
+other. That takes seconds for a million requests, where a general search is exponential in the concurrency. Trims
+break uniqueness. Dropping them from the load would skip the tombstone code, so zeros get necessary conditions only.
+
+The recorder logs a request before sending it. It can therefore lose power together with its gateway and continue.
+
+## Runs on separate machines
+
+| Run | Commit | Build | Power losses | Partitions (one way) | Pauses | Destroyed | Slow disk, lossy link | Requests | Longest |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1a455c0 | Release | 15 | 16 (11) | 2 | 0 | 0 | 1,052,963 | 2.5 s |
+| 2 | dda8ee3 | Release | 42 | 21 (7) | 11 | 3 | 6, 4 | 2,242,366 | 5.1 s |
+| 3 | 404ce35 | No `O_DIRECT` | 37 | 6 (0) | 0 | 0 | 0 | 747,479 | 9.9 s |
+| 4 | a3714f0 | No `O_DIRECT` | 24 | 13 (7) | 8 | 1 | 0 | 788,891 | 13.0 s |
+
+Each run had two volumes of 512 MiB and two of 64 MiB, a 64 MiB WAL and a replacement delay of 6 s. Runs 2 to 4 limited
+rebuilds to 12 to 25 MB/s for all or part of the run, so that faults hit them. Faults came 1 to 5 s apart.
+
+A power loss of several machines counts once: 22 hit all machines, 16 all servers, 9 all controllers, 55 one server,
+6 one controller and 10 one client. By the event log, 44 hit the primary or the learner of an open rebuild session.
+Three more hit a server that had not restarted since the previous one and are not counted; up to five counted ones may have hit a server that was left down.
+Three servers and one controller were destroyed and replaced.
+
+On one machine, `scripts/check-history` ran with `60 1` at dda8ee3, `60 2` at 9fe7802 and `40 3` at a3714f0.
+
+## Findings
+
+**No safety violation** in any run, and no run was repeated.
+
+**The first power losses did not test the servers' flushes.** They keep `O_DIRECT` writes, flushed or not, which is all
+that a server writes. Runs 3 and 4 use a build that opens files without that flag. As a control, that build with
+`RWF_DSYNC` removed too failed at its first power loss: the controllers found the disks older than recorded, and all
+four volumes stayed unavailable, as documented. The control thus shows that the fault discards unflushed data. It
+served no stale data, so the evidence that the checker rejects such data is its unit tests.
+
+**A one-member set can wait for the wrong learner** (run 4; not fixed at 789c3fc).
+
+| Time | Event |
+|---|---|
+| 0 s | Members A and B; former member C is in a long catch-up. The primary, B, pauses |
+| 2.0 s | A, elected, shrinks the set to itself |
+| 2.5 s | B resumes, a few records behind. C keeps the volume's only session, also after a further election |
+| 22.1 s | After two power losses of all machines, B happens to get the session |
+| 22.3 s | B is promoted, and guest I/O resumes |
+
+`find_preempting_learner` in the controller lets a former member preempt only a replica that never was a member. The
+outage therefore lasts as long as C's catch-up, which can be minutes on a large volume. The most recently evicted member
+should preempt any learner while the set has one member. The table above shows 13.0 s, because a power loss of the
+client ended the waiting requests.
+
+Two observations were not diagnosed. A replica of less than 512 MiB did not finish rebuilding during the 170 s of faults in
+run 4, and its last session took 69 s at a limit of 12 MB/s. The controller also starts a session for a server that was
+destroyed a second earlier, which ends 0.3 s later.
