@@ -1,0 +1,48 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulator covers the cores, but not the runtimes, TLS, io_uring, Raft's store or real timers. Signals and `nft`
+cannot produce three of the required faults: a message that arrives late on a later connection, a power loss that
+drops unflushed writes, and a fault at an exact protocol step.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Failpoints behind a feature | Not built: the tests would run another binary than users do |
+| Delay by `nft` or SIGSTOP | Not enough: the transport resets a connection after 1 s without acknowledgments, and the queued messages vanish. The kernel has no netem |
+| A proxy that terminates TLS with the cluster's credentials | Chosen. It delays any message across connections, stops at a protocol step, and counts duplicate base blocks exactly by (block, stamp) |
+| Loop devices and device mapper | The kernel has no device mapper, and neither can tear only what is unflushed |
+| FUSE passthrough that keeps each page's unflushed versions | Chosen. One injector gives hangs, EIO, ENOSPC and power loss, for controllers too |
+
+## Product bugs
+
+None lost a write or returned a wrong block.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Two members that were cut from each other deposed each other without end. Each election restarted the rebuild, and without commits no watermark advances, so a copy longer than the 32 s backoff could never finish | Three elections instead of two in `cut_primary_from_both_backups`. It had passed once, and looked like a flake | With two members, a backup's suspicion counts only after a session of the primary has failed |
+| A primary whose data reads returned EIO repaired the blocks, failed to read them again, and gave the guest EIO after 30 s although two replicas were intact | `serve_reads_when_primary_cannot_read_its_data` | Repairs are read back. Persistent failure ends the primary's epoch and, with three voters, its vote. Placement avoids a server that failed a proof, which would otherwise get the replacement |
+| A repair was not flushed. A power loss brought the damage back, unnoticed until the next scrub | The campaign: a bit flip, then a power loss one round later | A checkpoint follows each repair |
+| With a rate limit, the lane of the lowest volume ID took all of it. Ten rebuilds ran one after another while all held slots | The leak test, which needs ten lanes with progress | Each lane waits for the time that its own chunk reserved |
+| `cluster start-node` reported success before recovery, also for a server that then exited | The damaged-WAL test | Scrapes wait until the store is open |
+| A backup that sent a base lane dropped stale replies without counting them | `late_messages` | They are counted |
+
+An unreadable disk does not give up its vote in a degraded volume. Two members with one bad sector each would both do
+so, and nothing could elect either again.
+
+## Bugs of the harness
+
+- A hung FUSE disk froze the server's event loop, which a hung block device does not: beyond 12 background requests,
+  FUSE blocks inside `io_uring_enter`. The mount now raises that limit.
+- Six campaign clusters in one process stopped healing on a loaded machine. The first guess was the shared disk, but
+  I/O pressure was 2%. The FUSE threads waited for the address-space lock: setting PATH on a `Command` makes std fork,
+  here a 1.7 GB process, for every status poll. With `env PATH=...` the same seeds passed at a load average of 70.
+- Three tests were wrong. Two read a log or a status before it was current, and now poll it. One corrupted "the next
+  data write" of a learner, which can be the writeback of a region that is already proven; it now names the offset.
+
+## Observations
+
+- An index log also holds the records that are unapplied at each checkpoint. With a 16 MiB WAL and 1 MiB writes, a
+  16 MiB replica had an index log of 3 to 11 MiB. The rewrite at 64 MiB bounds it.
