@@ -235,6 +235,11 @@ impl Engine {
         self.tick.wait_until(|| replica.is_deleted() || !self.removal_counts.borrow().contains_key(&replica.id)).await;
         if !self.open_files.borrow().contains(&file) {
             let open_file = || async {
+                // A first checkpoint has hundreds of writes, and each open would take a thread and a directory flush.
+                let _lock = replica.file_creation_lock.lock().await;
+                if replica.is_deleted() || self.open_files.borrow().contains(&file) {
+                    return Ok(());
+                }
                 self.disk.execute(DiskOperation::Open { file, should_create: true }).await?;
                 self.require_success(self.disk.execute(DiskOperation::SyncDirectory).await).await;
                 self.open_files.borrow_mut().insert(file);

@@ -28,6 +28,7 @@ pub(crate) struct Replica {
     pub cache_key: u64,
     pub state: RefCell<ReplicaState>,
     pub signal: Signal,
+    pub file_creation_lock: futures::lock::Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -197,7 +198,13 @@ impl ReplicaState {
 impl Engine {
     pub fn insert_replica(&self, id: ReplicaId, state: ReplicaState) -> Rc<Replica> {
         let cache_key = self.next_cache_key.replace(self.next_cache_key.get() + 1);
-        let replica = Rc::new(Replica { id, cache_key, state: state.into(), signal: Signal::default() });
+        let replica = Rc::new(Replica {
+            id,
+            cache_key,
+            state: state.into(),
+            signal: Signal::default(),
+            file_creation_lock: Default::default(),
+        });
         self.replicas.borrow_mut().insert(id, replica.clone());
         replica
     }
