@@ -156,7 +156,6 @@ async fn run_mock_server(name: &'static str, mut network: Network) {
                             boot_id,
                             epoch: config.epoch,
                             position: Position::default(),
-                            led_epoch: None,
                             is_confirmed: true,
                         }));
                     }

@@ -190,8 +190,6 @@ pub struct SealReport {
     pub epoch: Epoch,
     /// The last record, which is durable.
     pub position: Position,
-    /// The last epoch in which this boot acted as primary. If that is the last elected epoch, this report suffices.
-    pub led_epoch: Option<Epoch>,
     /// False if the replica restarted and no primary has since confirmed that it holds what it acknowledged.
     pub is_confirmed: bool,
 }

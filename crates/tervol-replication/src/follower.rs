@@ -258,7 +258,6 @@ impl Follower {
                 boot_id: context.server.boot_id,
                 epoch,
                 position: local.log.get_position(local.log.get_last_lsn()),
-                led_epoch: local.led_epoch,
                 is_confirmed: local.is_confirmed,
             }),
             Some(primary)

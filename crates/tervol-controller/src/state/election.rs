@@ -13,8 +13,8 @@ pub(crate) fn compute_seal_quorum(config: &VolumeConfig) -> usize {
 }
 
 impl VolumeRecord {
-    /// The last primary, if it has not restarted, holds every committed record. The test is on the boot and not on
-    /// `led_epoch`, because the next election may start before the winner learns of its own.
+    /// The last primary, if it has not restarted, holds every committed record. That is also true if the next
+    /// election started before it learned of its own.
     pub(crate) fn is_from_last_primary(&self, report: &SealReport) -> bool {
         self.last_elected == Some(Primary { replica_id: report.replica_id, boot_id: report.boot_id })
     }

@@ -250,7 +250,6 @@ impl Fixture {
             boot_id: self.servers[&server_id].registration.boot_id,
             epoch: config.epoch,
             position: Position { epoch: Epoch(1), lsn: Lsn(lsn) },
-            led_epoch: None,
             is_confirmed: true,
         }
     }
