@@ -36,6 +36,18 @@ start rebuilds whenever the controller is the one that is partitioned.
 
 These were rejected by reasoning, not by tests. The cost is that the first start needs all members.
 
+**A controller with an older directory** looks like any restarted one, so every restart is treated as suspect.
+
+| Option | Result |
+|---|---|
+| Require the barrier at every restart | A restart of all members, or of one while another is down, never ends |
+| Wait for all peers, then compare logs | Safe, but a restart with one member missing never ends |
+| Peers record each directory's version | Misses a copy that is newer than the record, although all members are there to ask |
+| Compare logs, give up on a peer after 3 T unless a record shows a rollback (chosen) | Leaves one double fault, which equals a legitimate restart in every observable |
+
+These too were rejected by reasoning. openraft by default resumes the leadership that a stored vote names, which on an old copy would
+reuse log IDs; that is now off.
+
 **Raft storage.** The log is cached in memory and flushed by an ordered group-commit queue, so the leader replicates while it flushes.
 The state machine is durable only as snapshots. openraft's storage suite runs as a unit test.
 

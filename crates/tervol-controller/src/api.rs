@@ -117,6 +117,8 @@ pub struct ControllerStatus {
     pub address: String,
     pub is_leader: bool,
     pub is_reachable: bool,
+    /// False from a restart or replacement until the member has everything that it may have forgotten.
+    pub is_caught_up: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tervol_controller::ControllerOptions;
-use tervol_controller::api::{ApiError, EventKind, Health, RebuildLimits};
+use tervol_controller::api::{ApiError, ControllerStatus, EventKind, Health, RebuildLimits};
 use tervol_controller::client::{ApiClient, ClientError};
 use tervol_controller::runtime::{self, RuntimeConfig, RuntimeError};
 use tervol_protocol::{
@@ -75,6 +75,15 @@ impl Cluster {
 
     fn get_directory(&self, name: &str) -> &PathBuf {
         &self.configs[name].data_directory
+    }
+
+    /// The controller must be stopped.
+    fn read_database(&self, name: &str) -> Vec<u8> {
+        std::fs::read(self.get_directory(name).join("controller.redb")).unwrap()
+    }
+
+    fn restore_database(&self, name: &str, content: &[u8]) {
+        std::fs::write(self.get_directory(name).join("controller.redb"), content).unwrap();
     }
 
     fn issue_credentials(&self, name: &str, role: Role) -> Credentials {
@@ -177,6 +186,16 @@ async fn wait_until(condition: impl AsyncFn() -> bool) {
     }
 }
 
+async fn wait_for_all_members(client: &ApiClient) {
+    let is_ready = |member: &ControllerStatus| member.is_reachable && member.is_caught_up;
+    wait_until(async || client.get_status().await.unwrap().controllers.iter().all(is_ready)).await;
+}
+
+async fn check_no_leader(client: &ApiClient, duration: Duration) {
+    let result = client.clone().with_leader_timeout(duration).get_rebuild_limits().await;
+    assert!(matches!(result, Err(ClientError::NoLeader { .. })), "result={result:?}");
+}
+
 fn build_limits(source_slots: u32) -> RebuildLimits {
     RebuildLimits { source_slots: Some(source_slots), target_slots: None, ..RebuildLimits::default() }
 }
@@ -237,8 +256,7 @@ async fn refuse_vote_of_emptied_member_until_it_catches_up() {
     // These two are a majority, and neither has the committed write.
     cluster.start_controller(emptied);
     cluster.start_controller(stale);
-    let result = client.clone().with_leader_timeout(FAILURE_TIMEOUT * 4).get_rebuild_limits().await;
-    assert!(matches!(result, Err(ClientError::NoLeader { .. })), "result={result:?}");
+    check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
 
     cluster.start_controller(holder);
     assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
@@ -253,6 +271,106 @@ async fn refuse_vote_of_emptied_member_until_it_catches_up() {
     cluster.start_controller(follower);
     assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(9));
     assert_eq!(client.get_status().await.unwrap().leader, emptied);
+}
+
+/// Commits `source_slots=7` on the first two members only, stops all three, and gives the second an earlier copy.
+/// With `is_witnessed`, the third has seen a later version of the second's directory than that of the copy.
+async fn roll_back_holder(cluster: &mut Cluster, client: &ApiClient, is_witnessed: bool) {
+    let [holder, restored, stale] = NAMES;
+    wait_for_all_members(client).await;
+    cluster.stop_controller(restored);
+    let copy = cluster.read_database(restored);
+    if is_witnessed {
+        cluster.start_controller(restored);
+        wait_for_all_members(client).await;
+        tokio::time::sleep(FAILURE_TIMEOUT * 6).await;
+        cluster.stop_controller(stale);
+    } else {
+        cluster.stop_controller(stale);
+        cluster.start_controller(restored);
+    }
+    client.set_rebuild_limits(build_limits(7)).await.unwrap();
+    cluster.stop_controller(holder);
+    cluster.stop_controller(restored);
+    cluster.restore_database(restored, &copy);
+}
+
+#[tokio::test]
+async fn wait_for_holder_after_witnessed_rollback() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    roll_back_holder(&mut cluster, &client, true).await;
+    let [holder, restored, stale] = NAMES;
+    cluster.start_controller(stale);
+    // A further restart must not hide the rollback.
+    for _ in 0..2 {
+        cluster.start_controller(restored);
+        check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
+        cluster.stop_controller(restored);
+    }
+    cluster.start_controller(restored);
+    cluster.start_controller(holder);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+
+    // Once caught up, it is an ordinary member, which restarts with another one missing.
+    wait_for_all_members(&client).await;
+    tokio::time::sleep(FAILURE_TIMEOUT * 3).await;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    cluster.start_controller(restored);
+    cluster.start_controller(stale);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+}
+
+#[tokio::test]
+async fn elect_late_holder_after_unwitnessed_rollback() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    roll_back_holder(&mut cluster, &client, false).await;
+    let [holder, restored, stale] = NAMES;
+    cluster.start_controller(restored);
+    cluster.start_controller(stale);
+    // Longer than an election takes, and shorter than the grace period.
+    tokio::time::sleep(FAILURE_TIMEOUT.mul_f64(1.5)).await;
+    cluster.start_controller(holder);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+    wait_for_all_members(&client).await;
+}
+
+#[tokio::test]
+async fn replace_member_at_new_address_by_snapshot_transfer() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    cluster.start_servers(&client).await;
+    let volume = client.create_volume("db", 1 << 30).await.unwrap();
+    wait_for_all_members(&client).await;
+    let [first, second, replaced] = NAMES;
+    cluster.stop_controller(replaced);
+    std::fs::remove_dir_all(cluster.get_directory(replaced)).unwrap();
+    // Each change is one entry. After 2,000 the members take a snapshot and purge all but 1,000 entries.
+    for source_slots in 1..=2100 {
+        client.set_rebuild_limits(build_limits(source_slots)).await.unwrap();
+    }
+    let address = allocate_address();
+    cluster.configs.get_mut(replaced).unwrap().api_listen_address = address;
+    cluster.configs.values_mut().for_each(|config| drop(config.members.insert(replaced.into(), address.to_string())));
+    for name in [first, second] {
+        cluster.stop_controller(name);
+        cluster.start_controller(name);
+    }
+    cluster.start_controller(replaced);
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+
+    // Only the new member can win the last election, and it starts from the snapshot that it stored.
+    cluster.stop_controller(first);
+    client.set_rebuild_limits(build_limits(1)).await.unwrap();
+    cluster.stop_controller(second);
+    cluster.stop_controller(replaced);
+    cluster.start_controller(replaced);
+    cluster.start_controller(first);
+    assert_eq!(client.get_status().await.unwrap().leader, replaced);
+    assert_eq!(client.get_volume("db").await.unwrap().volume_id, volume.volume_id);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(1));
 }
 
 #[tokio::test]

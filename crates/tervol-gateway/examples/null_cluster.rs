@@ -35,9 +35,11 @@ fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Me
                     request_id,
                     result: Ok(build_config(request_id, name, address)),
                 },
-                ControlRequest::Detach { volume_id, .. } => {
-                    ControlCommand::VolumeDeleted { volume_id, revision: Default::default() }
-                }
+                ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted {
+                    cluster_id: Default::default(),
+                    volume_id,
+                    revision: Default::default(),
+                },
                 _ => return None,
             };
             Some(Message::ControlCommand(command.into()))
@@ -74,6 +76,7 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
         config_version: ConfigVersion(1),
         primary: Some(Primary { replica_id, boot_id: BootId(1) }),
         is_new: false,
+        cluster_id: Default::default(),
         members: vec![Member { location, has_vote: true }],
         learners: Vec::new(),
         attachment: Some(Attachment { gateway_id: GatewayId::from_name("null"), generation: AttachmentGeneration(1) }),

@@ -268,6 +268,15 @@ impl GatewayCore {
 
     fn handle_command(&mut self, now: Timestamp, command: ControlCommand) {
         self.deadline = now;
+        // Another cluster uses the same volume IDs for other volumes.
+        let own_cluster_id = self.volumes.values().next().map(|volume| volume.config.cluster_id);
+        let cluster_id = match &command {
+            ControlCommand::AttachResult { result: Ok(config), .. } => Some(config.cluster_id),
+            command => command.find_cluster_id(),
+        };
+        if own_cluster_id.zip(cluster_id).is_some_and(|(own, other)| own != other) {
+            return;
+        }
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
             ControlCommand::VolumeDeleted { volume_id, .. } => {

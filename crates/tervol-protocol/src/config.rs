@@ -3,13 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentGeneration, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId, VolumeId,
+    AttachmentGeneration, ClusterId, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId,
+    VolumeId,
 };
 
 pub const REPLICA_COUNT: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeConfig {
+    pub cluster_id: ClusterId,
     pub volume_id: VolumeId,
     pub name: String,
     pub size_bytes: u64,

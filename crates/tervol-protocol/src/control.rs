@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentGeneration, BootId, ConfigVersion, Digest, DiskId, Epoch, Lsn, Position, RebuildSettings, ReplicaId,
-    Revision, Session, VolumeConfig, VolumeId,
+    AttachmentGeneration, BootId, ClusterId, ConfigVersion, Digest, DiskId, Epoch, Lsn, Position, RebuildSettings,
+    ReplicaId, Revision, Session, VolumeConfig, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +68,14 @@ pub enum ControlRequest {
 pub enum ControlCommand {
     /// `Register` must echo the latest `nonce`, so a delayed registration of an earlier boot is ignored.
     RegistrationRequired {
+        cluster_id: ClusterId,
         boot_id: BootId,
         nonce: u64,
     },
     /// Every config that names the server. Sent after registration commits and on a fingerprint mismatch.
     /// A local replica with an ID of at most `revision` that no config names was removed for good.
     Assignments {
+        cluster_id: ClusterId,
         boot_id: BootId,
         revision: Revision,
         configs: Vec<VolumeConfig>,
@@ -85,6 +87,7 @@ pub enum ControlCommand {
     Volume(VolumeConfig),
     /// `revision` exceeds that of every config of the volume.
     VolumeDeleted {
+        cluster_id: ClusterId,
         volume_id: VolumeId,
         revision: Revision,
     },
@@ -108,6 +111,19 @@ pub enum ControlCommand {
         request_id: u64,
         result: Result<VolumeConfig, AttachError>,
     },
+}
+
+impl ControlCommand {
+    /// Returns the sender's cluster, for every command that can register a server or change which replicas it has.
+    pub fn find_cluster_id(&self) -> Option<ClusterId> {
+        match self {
+            Self::RegistrationRequired { cluster_id, .. }
+            | Self::Assignments { cluster_id, .. }
+            | Self::VolumeDeleted { cluster_id, .. }
+            | Self::Volume(VolumeConfig { cluster_id, .. }) => Some(*cluster_id),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ define_identifiers! {
     ConfigVersion;
     /// Increases with every attachment of a volume.
     AttachmentGeneration;
+    /// Random value chosen by the first controller leader. All other IDs are unique only within one cluster.
+    ClusterId;
     /// Random value chosen when a data directory is formatted.
     DiskId;
     /// Random value chosen when a process starts.

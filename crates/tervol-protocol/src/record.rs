@@ -86,6 +86,7 @@ impl VolumeState {
 /// Replica state that is durable as soon as its WAL entry is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaHeader {
+    pub cluster_id: crate::ClusterId,
     pub volume_id: VolumeId,
     pub volume_name: String,
     /// Messages of lower epochs are refused.

@@ -14,6 +14,7 @@ pub struct Counters {
     pub stale_epoch_messages: u64,
     pub stale_session_messages_at_follower: u64,
     pub stale_session_messages_at_primary: u64,
+    pub foreign_cluster_commands: u64,
     pub evictions_proposed: u64,
     pub single_member_sets_proposed: u64,
     pub promotions_proposed: u64,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    Coverage, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId, VolumeConfig, VolumeId,
-    VolumeState,
+    ClusterId, Coverage, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId, VolumeConfig,
+    VolumeId, VolumeState,
 };
 use tervol_replication::{Replica, StoredReplica};
 use tervol_storage::RecoveredReplica;
@@ -14,6 +14,10 @@ use crate::replicas::ReplicaSet;
 
 pub(crate) struct Assignments {
     server_id: ServerId,
+    /// That of the replicas on disk. A server without any joins the first cluster that addresses it.
+    cluster_id: Option<ClusterId>,
+    /// The last other cluster that was logged.
+    refused_cluster_id: Option<ClusterId>,
     /// Replicas found on disk. None runs before the controller has sent the current epochs.
     recovered: BTreeMap<ReplicaId, RecoveredReplica>,
     /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
@@ -22,8 +26,21 @@ pub(crate) struct Assignments {
 
 impl Assignments {
     pub fn new(server_id: ServerId, recovered: Vec<RecoveredReplica>) -> Self {
+        let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
-        Self { server_id, recovered, revision: None }
+        Self { server_id, cluster_id, refused_cluster_id: None, recovered, revision: None }
+    }
+
+    /// Returns false for the controllers of another cluster, whose IDs name other replicas.
+    pub fn accept_cluster(&mut self, cluster_id: ClusterId) -> bool {
+        let expected_cluster_id = *self.cluster_id.get_or_insert(cluster_id);
+        if cluster_id != expected_cluster_id && self.refused_cluster_id.replace(cluster_id) != Some(cluster_id) {
+            tracing::error!(
+                %cluster_id, %expected_cluster_id,
+                "refusing the controllers of another cluster; to join it, restart on an empty data directory",
+            );
+        }
+        cluster_id == expected_cluster_id
     }
 
     pub fn is_received(&self) -> bool {
@@ -110,8 +127,12 @@ impl Assignments {
 /// An empty replica is complete only while its volume has never had a primary. Its creation is durable before
 /// it reports anything, because sealing its first epoch is a later WAL entry.
 fn create_stored_replica(set: &ReplicaSet, replica_id: ReplicaId, config: &VolumeConfig) -> StoredReplica {
-    let header =
-        ReplicaHeader { volume_id: config.volume_id, volume_name: config.name.clone(), ..ReplicaHeader::default() };
+    let header = ReplicaHeader {
+        cluster_id: config.cluster_id,
+        volume_id: config.volume_id,
+        volume_name: config.name.clone(),
+        ..ReplicaHeader::default()
+    };
     let is_complete = config.is_new && config.find_member(replica_id).is_some();
     let coverage = if is_complete { Coverage::new_complete() } else { Coverage::default() };
     let state = VolumeState { size_bytes: config.size_bytes, ..VolumeState::default() };

@@ -102,15 +102,19 @@ impl RunningServer {
     }
 
     fn handle_command(&mut self, options: &ServerOptions, command: ControlCommand) {
+        if command.find_cluster_id().is_some_and(|cluster_id| !self.assignments.accept_cluster(cluster_id)) {
+            self.set.server.counters.foreign_cluster_commands += 1;
+            return;
+        }
         match command {
-            ControlCommand::RegistrationRequired { boot_id, nonce } if boot_id == options.boot_id => {
+            ControlCommand::RegistrationRequired { boot_id, nonce, .. } if boot_id == options.boot_id => {
                 registration::send_registration(&mut self.set, options, &self.history, nonce);
             }
-            ControlCommand::Assignments { boot_id, revision, configs } if boot_id == options.boot_id => {
+            ControlCommand::Assignments { boot_id, revision, configs, .. } if boot_id == options.boot_id => {
                 self.assignments.apply_full_list(&mut self.set, revision, configs);
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
-            ControlCommand::VolumeDeleted { volume_id, revision } => {
+            ControlCommand::VolumeDeleted { volume_id, revision, .. } => {
                 self.assignments.apply_deletion(&mut self.set, volume_id, revision)
             }
             command => self.set.handle_command(command),

@@ -253,7 +253,9 @@ impl Leader {
         let server = &state.get_servers()[&server_id];
         let configs = server.load.volumes.iter().map(|id| state.get_volumes()[id].config.clone()).collect();
         let (boot_id, revision) = (server.registration.boot_id, state.get_revision());
-        self.outbox.send(NodeId::Server(server_id), ControlCommand::Assignments { boot_id, revision, configs });
+        let assignments =
+            ControlCommand::Assignments { cluster_id: state.get_cluster_id(), boot_id, revision, configs };
+        self.outbox.send(NodeId::Server(server_id), assignments);
     }
 
     fn allocate_unique_id(&mut self) -> u64 {

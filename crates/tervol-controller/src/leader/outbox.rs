@@ -35,7 +35,14 @@ impl Outbox {
             Some(record) => self.send(destination, ControlCommand::Volume(record.config.clone())),
             // A greater ID was created under a later leader, which this one does not know of yet.
             None if volume_id.0 > state.get_revision().0 => {}
-            None => self.send(destination, ControlCommand::VolumeDeleted { volume_id, revision: state.get_revision() }),
+            None => self.send(
+                destination,
+                ControlCommand::VolumeDeleted {
+                    cluster_id: state.get_cluster_id(),
+                    volume_id,
+                    revision: state.get_revision(),
+                },
+            ),
         }
     }
 

@@ -35,7 +35,7 @@ impl Leader {
     fn handle_heartbeat(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, heartbeat: Heartbeat) {
         let server = state.get_servers().get(&server_id);
         let Some(server) = server.filter(|server| server.registration.boot_id == heartbeat.boot_id) else {
-            return self.send_challenge(server_id, heartbeat.boot_id);
+            return self.send_challenge(state, server_id, heartbeat.boot_id);
         };
         if !heartbeat.has_assignments || heartbeat.config_fingerprint != server.load.config_fingerprint {
             self.send_assignments(state, server_id);
@@ -69,13 +69,15 @@ impl Leader {
         self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
     }
 
-    fn send_challenge(&mut self, server_id: ServerId, boot_id: BootId) {
+    fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {
         let nonce = match self.servers.challenges.get(&server_id) {
             Some(&(challenged_boot_id, nonce)) if challenged_boot_id == boot_id => nonce,
             _ => self.allocate_unique_id(),
         };
         self.servers.challenges.insert(server_id, (boot_id, nonce));
-        self.outbox.send(NodeId::Server(server_id), ControlCommand::RegistrationRequired { boot_id, nonce });
+        let cluster_id = state.get_cluster_id();
+        self.outbox
+            .send(NodeId::Server(server_id), ControlCommand::RegistrationRequired { cluster_id, boot_id, nonce });
     }
 
     fn handle_registration(&mut self, state: &ClusterState, server_id: ServerId, registration: Registration) {

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 use serde::Serialize;
-use tervol_protocol::{Node, Timestamp};
+use tervol_protocol::{ClusterId, Node, Timestamp};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
@@ -69,7 +69,8 @@ pub(super) async fn drive_core(
                 admin_waiters.clear();
                 writes.clear();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
-                writes.extend(term.map(|_| write_batch(Batch::default())));
+                let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
+                writes.extend(term.map(|_| write_batch(Batch(vec![command]))));
             } else if let Some(Ok(index)) = write_result
                 && !core.is_leading()
             {

@@ -68,6 +68,10 @@ impl Enrollment {
         Ok(recorded)
     }
 
+    pub fn is_complete(&self) -> bool {
+        matches!(self.phase, Phase::Founder { .. } | Phase::CaughtUp)
+    }
+
     fn describe(&self) -> String {
         format!("name={:?} members={:?}", self.name, self.members)
     }
@@ -109,11 +113,11 @@ async fn enter_phase(
     Ok(())
 }
 
-/// Returns when this member may run Raft.
-pub(super) async fn enroll_member(context: &Context, database: &Database) -> Result<(), RuntimeError> {
+/// Returns once the directory belongs to the cluster: true if an earlier process enrolled it.
+pub(super) async fn enroll_member(context: &Context, database: &Database) -> Result<bool, RuntimeError> {
     let enrollment = context.get_enrollment();
     if enrollment.phase != Phase::Empty {
-        return Ok(());
+        return Ok(true);
     }
     tracing::info!("the data directory is empty: waiting for a leader, or for all members to be empty");
     let peer_ids: Vec<_> =
@@ -123,7 +127,7 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
             join_all(peer_ids.iter().map(|id| context.peers.call::<Enrollment>(*id, "enrollment", &()))).await;
         let peers: Vec<_> = responses.into_iter().flatten().collect();
         if let Some(directory_ids) = enrollment.find_founders(&peers) {
-            return enter_phase(context, database, Phase::Founder { directory_ids }, None).await;
+            return enter_phase(context, database, Phase::Founder { directory_ids }, None).await.map(|()| false);
         }
         for peer in peers.iter().filter(|peer| peer.phase != Phase::Empty) {
             if let Ok(Barrier { vote, index }) = context.peers.call(compute_member_id(&peer.name), "barrier", &()).await
@@ -131,14 +135,15 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
                 // With the leader's vote on disk, this member refuses the appends of every earlier leader.
                 let vote_change = Change::put_json(VOTE_KEY, &vote);
                 return enter_phase(context, database, Phase::CatchingUp { barrier_index: index }, Some(vote_change))
-                    .await;
+                    .await
+                    .map(|()| false);
             }
         }
         tokio::time::sleep(context.failure_timeout / 20).await;
     }
 }
 
-/// Returns when this member votes and campaigns.
+/// Returns when this member may vote.
 pub(super) async fn enable_voting(context: &Context, database: &Database, raft: &Raft) -> Result<(), RuntimeError> {
     let enrollment = context.get_enrollment();
     match enrollment.phase {
@@ -158,6 +163,5 @@ pub(super) async fn enable_voting(context: &Context, database: &Database, raft: 
         Phase::Empty | Phase::CaughtUp => {}
     }
     context.is_voter.store(true, Ordering::Release);
-    raft.runtime_config().elect(true);
     Ok(())
 }

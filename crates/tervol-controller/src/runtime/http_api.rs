@@ -138,7 +138,8 @@ fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
             let acknowledged_at = heartbeats.get(member_id).copied().flatten();
             let is_reachable =
                 is_leader || acknowledged_at.is_some_and(|time| time.elapsed() < context.failure_timeout);
-            ControllerStatus { name: name.clone(), address: address.clone(), is_leader, is_reachable }
+            let is_caught_up = context.lock_recovery().is_member_caught_up(*member_id);
+            ControllerStatus { name: name.clone(), address: address.clone(), is_leader, is_reachable, is_caught_up }
         })
         .collect();
     controllers.sort_by(|left, right| left.name.cmp(&right.name));

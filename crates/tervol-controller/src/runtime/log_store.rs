@@ -40,6 +40,11 @@ impl LogStore {
         Ok(Self { database, cache: Arc::new(Mutex::new(cache)) })
     }
 
+    pub fn find_last_log_id(&self) -> Option<LogIdOf<TypeConfig>> {
+        let cache = self.lock_cache();
+        cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged)
+    }
+
     fn lock_cache(&self) -> MutexGuard<'_, LogCache> {
         self.cache.lock().expect("no task panics while it holds the log cache")
     }
@@ -65,9 +70,8 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
-        let cache = self.lock_cache();
-        let last_log_id = cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged);
-        Ok(LogState { last_purged_log_id: cache.last_purged, last_log_id })
+        let last_log_id = self.find_last_log_id();
+        Ok(LogState { last_purged_log_id: self.lock_cache().last_purged, last_log_id })
     }
 
     async fn get_log_reader(&mut self) -> Self {

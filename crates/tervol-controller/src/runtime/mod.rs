@@ -7,6 +7,7 @@ mod http_api;
 mod http_server;
 mod log_store;
 mod raft_rpc;
+mod recovery;
 mod state_machine;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use openraft::storage::RaftLogStorage;
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ServerId, Timestamp};
@@ -29,6 +31,7 @@ use self::database::Database;
 use self::enrollment::Enrollment;
 use self::log_store::LogStore;
 use self::raft_rpc::Peers;
+use self::recovery::Recovery;
 use self::state_machine::StateMachine;
 use crate::api::ApiError;
 use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
@@ -117,6 +120,8 @@ struct Context {
     shared: Arc<SharedCore>,
     peers: Arc<Peers>,
     enrollment: Mutex<Enrollment>,
+    recovery: Mutex<Recovery>,
+    log_store: OnceLock<LogStore>,
     /// Empty until this member may take part in Raft.
     raft: OnceLock<Raft>,
     is_voter: AtomicBool,
@@ -135,6 +140,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let failure_timeout = config.options.failure_timeout;
     let database = Database::open(&config.data_directory)?;
     let enrollment = Enrollment::load(&database, &name, &config.members).await?;
+    let recovery = Recovery::load(&database, &name, config.members.len() - 1, failure_timeout)?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).await.map_err(|error| RuntimeError::Listen { address, error })?;
     let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller").await?;
@@ -152,6 +158,8 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         shared: Arc::new(SharedCore::new(config.options)),
         peers: Arc::new(Peers::new(&config)?),
         enrollment: Mutex::new(enrollment),
+        recovery: Mutex::new(recovery),
+        log_store: OnceLock::new(),
         raft: OnceLock::new(),
         is_voter: AtomicBool::new(false),
     });
@@ -161,6 +169,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
 
     let result = tokio::select! {
         result = run_raft(&context, &database, network, metrics) => result,
+        result = recovery::exchange_histories(&context, &database) => result,
         () = shutdown => Ok(()),
     };
     if let Some(raft) = context.raft.get() {
@@ -175,8 +184,12 @@ async fn run_raft(
     network: Network,
     metrics: MetricsEndpoint,
 ) -> Result<(), RuntimeError> {
-    enrollment::enroll_member(context, database).await?;
-    let log_store = LogStore::load(database.clone()).map_err(|error| database.wrap_error(error))?;
+    let is_restarted = enrollment::enroll_member(context, database).await?;
+    let mut log_store = LogStore::load(database.clone()).map_err(|error| database.wrap_error(error))?;
+    let log_reader = context.log_store.get_or_init(|| log_store.clone());
+    if is_restarted && let Some(vote) = recovery::collect_histories(context, &mut log_store).await {
+        log_store.save_vote(&vote).await.map_err(|error| database.wrap_error(error))?;
+    }
     let state_machine =
         StateMachine::load(database.clone(), context.shared.clone()).map_err(|error| database.wrap_error(error))?;
     let raft_config = Arc::new(build_raft_config(context.failure_timeout));
@@ -185,7 +198,13 @@ async fn run_raft(
     let raft = raft.await.map_err(RuntimeError::from_raft)?;
     let raft = context.raft.get_or_init(|| raft);
     let driver = driver::drive_core(context, raft, network, metrics);
-    tokio::try_join!(enrollment::enable_voting(context, database, raft), driver).map(|_| ())
+    let enable_elections = async {
+        enrollment::enable_voting(context, database, raft).await?;
+        recovery::wait_for_log(context, log_reader).await;
+        raft.runtime_config().elect(true);
+        Ok(())
+    };
+    tokio::try_join!(enable_elections, driver).map(|_| ())
 }
 
 fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
@@ -198,7 +217,9 @@ fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
         max_payload_entries: 64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
         enable_pre_vote: Some(true),
-        // Enrollment enables elections, and makes it safe for a member's log to revert to empty.
+        // A former leader may have lost entries, and would reuse their log IDs.
+        enable_leader_restore: Some(false),
+        // Enrollment and recovery enable elections, and make it safe for a member's log to revert.
         enable_elect: false,
         allow_log_reversion: Some(true),
         ..openraft::Config::default()

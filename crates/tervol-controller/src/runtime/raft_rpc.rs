@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tervol_transport::{Identity, Role};
 
 use super::enrollment::{Barrier, Enrollment};
+use super::recovery::History;
 use super::state_machine::{Snapshot, decode_with_header, encode_with_header};
 use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
 use crate::api::ApiError;
@@ -154,6 +155,7 @@ pub(super) fn build_router(name: &str) -> Router<Arc<Context>> {
         .route("/pre-vote", post(handle_pre_vote))
         .route("/snapshot", post(handle_snapshot))
         .route("/enrollment", post(handle_enrollment))
+        .route("/history", post(handle_history))
         .route("/barrier", post(handle_barrier))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(require_controller_role));
@@ -176,8 +178,10 @@ fn get_raft(context: &Context) -> Result<&Raft, StatusCode> {
     context.raft.get().ok_or(UNAVAILABLE)
 }
 
-fn get_voting_raft(context: &Context) -> Result<&Raft, StatusCode> {
-    context.raft.get().filter(|_| context.is_voter.load(Ordering::Acquire)).ok_or(UNAVAILABLE)
+fn get_voting_raft<'a>(context: &'a Context, request: &VoteRequest<TypeConfig>) -> Result<&'a Raft, StatusCode> {
+    let may_vote =
+        context.is_voter.load(Ordering::Acquire) && context.lock_recovery().is_log_sufficient(request.last_log_id);
+    context.raft.get().filter(|_| may_vote).ok_or(UNAVAILABLE)
 }
 
 async fn handle_append(
@@ -197,14 +201,14 @@ async fn handle_vote(
     State(context): State<Arc<Context>>,
     Json(request): Json<VoteRequest<TypeConfig>>,
 ) -> HandlerResult<VoteResponse<TypeConfig>> {
-    get_voting_raft(&context)?.vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
+    get_voting_raft(&context, &request)?.vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
 }
 
 async fn handle_pre_vote(
     State(context): State<Arc<Context>>,
     Json(request): Json<VoteRequest<TypeConfig>>,
 ) -> HandlerResult<VoteResponse<TypeConfig>> {
-    get_voting_raft(&context)?.pre_vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
+    get_voting_raft(&context, &request)?.pre_vote(request).await.map(Json).map_err(|_| UNAVAILABLE)
 }
 
 async fn handle_snapshot(
@@ -221,6 +225,10 @@ async fn handle_snapshot(
 
 async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Enrollment> {
     Json(context.get_enrollment())
+}
+
+async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<History> {
+    context.find_history().await.map(Json).ok_or(UNAVAILABLE)
 }
 
 async fn handle_barrier(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<Barrier> {

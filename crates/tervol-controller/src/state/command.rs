@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachmentGeneration, BootId, ConfigVersion, Epoch, GatewayId, MembershipProposal, Registration, ReplicaId,
-    Revision, SealReport, ServerId, Session, SessionEndReason, VolumeId,
+    AttachmentGeneration, BootId, ClusterId, ConfigVersion, Epoch, GatewayId, MembershipProposal, Registration,
+    ReplicaId, Revision, SealReport, ServerId, Session, SessionEndReason, VolumeId,
 };
 
 use crate::api::RebuildLimits;
@@ -89,6 +89,10 @@ pub enum Command {
     SetRebuildLimits {
         previous_version: u64,
         limits: RebuildLimits,
+    },
+    /// Every leader starts with this command. Only the first one has an effect.
+    InitializeCluster {
+        cluster_id: ClusterId,
     },
 }
 

@@ -12,7 +12,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachError, ConfigVersion, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId,
+    AttachError, ClusterId, ConfigVersion, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId,
     VolumeConfig, VolumeId,
 };
 
@@ -27,6 +27,7 @@ const EVENT_CAPACITY: usize = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterState {
+    cluster_id: Option<ClusterId>,
     revision: Revision,
     /// A `CreateVolume` based on an earlier revision could be a duplicate that revives a deleted volume.
     last_deletion_revision: Revision,
@@ -105,6 +106,10 @@ impl ClusterState {
         let mut transaction = Transaction { state: self, applied: Applied::default() };
         transaction.execute(command);
         transaction.applied
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id.unwrap_or_default()
     }
 
     pub fn get_revision(&self) -> Revision {
@@ -199,6 +204,10 @@ struct Transaction<'a> {
 impl Transaction<'_> {
     fn execute(&mut self, command: &Command) -> Option<()> {
         match command {
+            Command::InitializeCluster { cluster_id } => {
+                self.state.cluster_id.get_or_insert(*cluster_id);
+                Some(())
+            }
             Command::SetClock { unix_milliseconds } => {
                 self.state.unix_milliseconds = *unix_milliseconds;
                 Some(())

@@ -58,6 +58,7 @@ impl Transaction<'_> {
             last_proposal: None,
             attach_requests: VecDeque::new(),
             config: VolumeConfig {
+                cluster_id: self.state.get_cluster_id(),
                 volume_id,
                 name: name.to_owned(),
                 size_bytes,

@@ -105,7 +105,11 @@ fn delete_only_detached_volume() {
     fixture.execute(AdminRequest::ForceDetach { name: "db".into() }).unwrap();
     assert_eq!(fixture.execute(deletion), Ok(AdminReply::Done));
     for server_id in servers {
-        let deletion = ControlCommand::VolumeDeleted { volume_id, revision: fixture.core.get_state().get_revision() };
+        let deletion = ControlCommand::VolumeDeleted {
+            cluster_id: Default::default(),
+            volume_id,
+            revision: fixture.core.get_state().get_revision(),
+        };
         assert!(fixture.sent.contains(&(NodeId::Server(server_id), deletion)));
         assert_eq!(fixture.core.get_state().get_servers()[&server_id].load, Default::default());
     }

@@ -180,7 +180,7 @@ impl Fixture {
         let server = &self.servers[&server_id];
         let configs = match command {
             _ if !server.is_running => return,
-            ControlCommand::RegistrationRequired { boot_id, nonce } if *boot_id == server.registration.boot_id => {
+            ControlCommand::RegistrationRequired { boot_id, nonce, .. } if *boot_id == server.registration.boot_id => {
                 return self.deliver(
                     destination,
                     ControlRequest::Register(Registration { nonce: *nonce, ..server.registration.clone() }),

@@ -20,6 +20,7 @@ pub enum EventKind {
     LearnerPlaced,
     SessionStarted,
     SessionEnded,
+    ServerRegistered,
     #[serde(other)]
     Other,
 }

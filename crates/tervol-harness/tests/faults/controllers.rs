@@ -99,3 +99,31 @@ fn serve_without_controller_quorum_through_backup_failure() -> Result<()> {
     scenario.wait_for_replacement(&scenario.backups[1])?;
     scenario.finish()
 }
+
+#[test]
+fn keep_replicas_when_controllers_are_reinitialized() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions::default())?;
+    let controllers = scenario.list_node_names("controller")?;
+    controllers.iter().try_for_each(|controller| scenario.kill_node(controller))?;
+    for controller in &controllers {
+        scenario.save_node_data(controller)?;
+        scenario.wipe_node(controller)?;
+        scenario.start_node(controller)?;
+    }
+    // Two members keep running, and one learns its cluster from its disk.
+    scenario.restart_node(&scenario.backups[1])?;
+    for server in scenario.backups.iter().chain([&scenario.primary]) {
+        scenario.wait_for_counter(server, "foreign_cluster_commands", 2)?;
+    }
+    scenario.wait_for_progress()?;
+    assert!(scenario.find_events(0, EventKind::ServerRegistered, Some(&scenario.backups[1]))?.is_empty());
+
+    controllers.iter().try_for_each(|controller| scenario.kill_node(controller))?;
+    for controller in &controllers {
+        scenario.restore_node_data(controller)?;
+        scenario.start_node(controller)?;
+    }
+    scenario.wait_for_health()?;
+    assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
+    scenario.finish()
+}

@@ -325,6 +325,7 @@ impl<'a> Generator<'a> {
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
         let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
         let config = VolumeConfig {
+            cluster_id: Default::default(),
             volume_id: VOLUME_ID,
             name: "volume".into(),
             size_bytes: MAX_VOLUME_BYTES,
@@ -338,6 +339,7 @@ impl<'a> Generator<'a> {
             attachment: None,
         };
         Message::ControlCommand(Box::new(ControlCommand::Assignments {
+            cluster_id: Default::default(),
             boot_id: BOOT_ID,
             revision,
             configs: vec![config],
