@@ -120,6 +120,15 @@ pub(super) async fn drive_core(
     }
 }
 
+/// Serves the metrics while Raft is not running yet.
+pub(super) async fn answer_scrapes(context: &Context, metrics: &mut MetricsEndpoint) -> std::convert::Infallible {
+    loop {
+        let scrape = metrics.receive_scrape().await;
+        let (locked, now) = context.shared.lock();
+        scrape.send_counters(&collect_counters(&locked.core, now));
+    }
+}
+
 fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Result<Option<u64>, RuntimeError> {
     metrics.running_state.clone().map_err(RuntimeError::from_raft)?;
     let quorum_timeout = context.failure_timeout * QUORUM_LOSS_TIMEOUTS;

@@ -182,14 +182,13 @@ async fn run_raft(
     context: &Context,
     database: &Database,
     network: Network,
-    metrics: MetricsEndpoint,
+    mut metrics: MetricsEndpoint,
 ) -> Result<(), RuntimeError> {
-    let is_restarted = enrollment::enroll_member(context, database).await?;
-    let mut log_store = LogStore::load(database.clone()).map_err(|error| database.wrap_error(error))?;
-    let log_reader = context.log_store.get_or_init(|| log_store.clone());
-    if is_restarted && let Some(vote) = recovery::collect_histories(context, &mut log_store).await {
-        log_store.save_vote(&vote).await.map_err(|error| database.wrap_error(error))?;
-    }
+    let log_store = tokio::select! {
+        result = prepare_log_store(context, database) => result?,
+        never = driver::answer_scrapes(context, &mut metrics) => match never {},
+    };
+    let log_reader = &log_store.clone();
     let state_machine =
         StateMachine::load(database.clone(), context.shared.clone()).map_err(|error| database.wrap_error(error))?;
     let raft_config = Arc::new(build_raft_config(context.failure_timeout));
@@ -205,6 +204,17 @@ async fn run_raft(
         Ok(())
     };
     tokio::try_join!(enable_elections, driver).map(|_| ())
+}
+
+/// Returns when this member may run Raft, which can depend on the other members.
+async fn prepare_log_store(context: &Context, database: &Database) -> Result<LogStore, RuntimeError> {
+    let is_restarted = enrollment::enroll_member(context, database).await?;
+    let mut log_store = LogStore::load(database.clone()).map_err(|error| database.wrap_error(error))?;
+    context.log_store.get_or_init(|| log_store.clone());
+    if is_restarted && let Some(vote) = recovery::collect_histories(context, &mut log_store).await {
+        log_store.save_vote(&vote).await.map_err(|error| database.wrap_error(error))?;
+    }
+    Ok(log_store)
 }
 
 fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
