@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use tervol_transport::{Credentials, Role};
 
 use crate::api::{
-    ApiError, ClusterStatus, CreateVolumeRequest, Event, RebuildLimits, ServerStatus, SetPrimaryRequest, VerifyStatus,
-    VolumePage, VolumeStatus,
+    ApiError, ClusterStatus, CreateVolumeRequest, Event, RebalanceStatus, RebuildLimits, ServerDetails, ServerMode,
+    ServerPage, ServerStatus, SetModeRequest, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus,
 };
 use crate::state::validate_name;
 
@@ -67,8 +67,32 @@ impl ApiClient {
         self.send_request(Method::GET, "status", |request| request).await
     }
 
+    /// Returns all servers, sorted by name.
     pub async fn list_servers(&self) -> Result<Vec<ServerStatus>, ClientError> {
-        self.send_request(Method::GET, "servers", |request| request).await
+        let (mut servers, mut next_after) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next_after {
+            let add_query =
+                |request: RequestBuilder| request.query(&[("after", &after)]).query(&[("limit", usize::MAX)]);
+            let page: ServerPage = self.send_request(Method::GET, "servers", add_query).await?;
+            servers.extend(page.servers);
+            next_after = page.next_after;
+        }
+        Ok(servers)
+    }
+
+    pub async fn get_server(&self, name: &str) -> Result<ServerDetails, ClientError> {
+        self.send_request(Method::GET, &format_server_path(name, "")?, |request| request).await
+    }
+
+    /// Returns when the mode is committed. Poll [`Self::get_server`] for its effects.
+    pub async fn set_server_mode(&self, name: &str, mode: ServerMode) -> Result<(), ClientError> {
+        let body = SetModeRequest { mode };
+        self.send_request(Method::PUT, &format_server_path(name, "/mode")?, |request| request.json(&body)).await
+    }
+
+    /// Starts more moves or handovers if there is room. Repeat it until both counts are zero.
+    pub async fn run_rebalance_round(&self) -> Result<RebalanceStatus, ClientError> {
+        self.send_request(Method::POST, "rebalance", |request| request).await
     }
 
     /// Returns when the volume has a primary.
@@ -184,6 +208,13 @@ async fn execute_request<T: DeserializeOwned>(request: RequestBuilder) -> reqwes
 /// A valid name needs no escaping.
 fn format_volume_path(name: &str, suffix: &str) -> Result<String, ApiError> {
     validate_name(name).map(|()| format!("volumes/{name}{suffix}"))
+}
+
+/// A node's name is valid in a certificate, so it needs no escaping.
+fn format_server_path(name: &str, suffix: &str) -> Result<String, ApiError> {
+    let is_valid = name.contains(|character: char| character != '.')
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    is_valid.then(|| format!("servers/{name}{suffix}")).ok_or_else(|| ApiError::UnknownServer { name: name.into() })
 }
 
 fn describe_root_cause(mut error: &dyn Error) -> String {

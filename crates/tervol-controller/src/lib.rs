@@ -12,4 +12,6 @@ mod state;
 
 pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
-pub use state::{Applied, ClusterState, Command, ElectionCause, ServerLoad, ServerRecord, VolumeChange, VolumeRecord};
+pub use state::{
+    Applied, ClusterState, Command, ElectionCause, MoveCause, ServerLoad, ServerRecord, VolumeChange, VolumeRecord,
+};

@@ -76,6 +76,7 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
         config_version: ConfigVersion(1),
         primary: Some(Primary { replica_id, boot_id: BootId(1) }),
         is_new: false,
+        retiring_member: None,
         cluster_id: Default::default(),
         members: vec![Member { location, has_vote: true }],
         learners: Vec::new(),

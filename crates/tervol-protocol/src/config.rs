@@ -26,6 +26,8 @@ pub struct VolumeConfig {
     /// The in-sync set.
     pub members: Vec<Member>,
     pub learners: Vec<Learner>,
+    /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
+    pub retiring_member: Option<ReplicaId>,
     pub attachment: Option<Attachment>,
 }
 
@@ -71,6 +73,10 @@ impl VolumeConfig {
     pub fn iter_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
         let members = self.members.iter().map(|member| &member.location);
         members.chain(self.learners.iter().map(|learner| &learner.location))
+    }
+
+    pub fn get_max_member_count(&self) -> usize {
+        REPLICA_COUNT + usize::from(self.retiring_member.is_some())
     }
 
     pub fn find_member(&self, replica_id: ReplicaId) -> Option<&Member> {

@@ -158,7 +158,7 @@ pub struct Heartbeat {
     pub free_bytes: u64,
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
-    /// Only the volumes that this server leads and that are not serving, have an unreachable member or rebuild.
+    /// Only the volumes that this server leads and that are not serving, have an unreachable or slow member or rebuild.
     pub volumes: Vec<VolumeReport>,
 }
 
@@ -168,6 +168,8 @@ pub struct VolumeReport {
     pub epoch: Epoch,
     pub is_serving: bool,
     pub unreachable_members: Vec<ReplicaId>,
+    /// Backups that have long been much slower than another backup.
+    pub slow_members: Vec<ReplicaId>,
     pub rebuilds: Vec<RebuildReport>,
 }
 

@@ -34,7 +34,10 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
 pub(crate) fn send_heartbeat(set: &mut ReplicaSet, has_assignments: bool, is_disk_stalled: bool) {
     let status = set.effects.store.get_status();
     let is_abnormal = |report: &VolumeReport| {
-        !report.is_serving || !report.unreachable_members.is_empty() || !report.rebuilds.is_empty()
+        !report.is_serving
+            || !report.unreachable_members.is_empty()
+            || !report.slow_members.is_empty()
+            || !report.rebuilds.is_empty()
     };
     let reports = set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server));
     let heartbeat = Heartbeat {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 use tervol_controller::AdminRequest;
-use tervol_controller::api::CreateVolumeRequest;
+use tervol_controller::api::{CreateVolumeRequest, ServerMode};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::cluster::get_volume_name;
@@ -49,10 +49,13 @@ enum Fault {
     ForcedDetach,
     VolumeCreation,
     LastingFailure,
+    Drain,
+    ModeChange,
+    Rebalance,
 }
 
 /// Each fault with its weight when it is enabled.
-const FAULTS: [(Fault, u32); 28] = [
+const FAULTS: [(Fault, u32); 31] = [
     (Fault::Crash, 12),
     (Fault::PowerLoss, 12),
     (Fault::ClusterPowerLoss, 2),
@@ -81,6 +84,9 @@ const FAULTS: [(Fault, u32); 28] = [
     (Fault::ForcedDetach, 1),
     (Fault::VolumeCreation, 3),
     (Fault::LastingFailure, 2),
+    (Fault::Drain, 12),
+    (Fault::ModeChange, 4),
+    (Fault::Rebalance, 2),
 ];
 
 /// The steps at which faults are aimed, and whose messages are delayed.
@@ -132,6 +138,7 @@ enum Action {
     ResumeDisk(usize),
     FreeSpace(usize),
     StopStaleLeader,
+    Activate(usize),
     DeleteVolume(String),
 }
 
@@ -286,6 +293,7 @@ impl<'a> FaultInjector<'a> {
             Action::ResumeDisk(server) => self.simulation.resume_disk(server),
             Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
             Action::DeleteVolume(name) => _ = self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }),
+            Action::Activate(server) => _ = self.simulation.request_server_mode(server, ServerMode::Active),
             Action::StopStaleLeader => self.simulation.stop_stale_leader(),
         }
         Ok(())
@@ -368,6 +376,13 @@ impl<'a> FaultInjector<'a> {
                 let target = choose(&mut self.random, &self.simulation.list_members(volume));
                 self.simulation.request_handover(volume, target);
             }
+            Fault::Drain | Fault::ModeChange => {
+                let modes = [ServerMode::Cordoned, ServerMode::Maintenance, ServerMode::Removed];
+                let mode = if fault == Fault::Drain { ServerMode::Draining } else { choose(&mut self.random, &modes) };
+                self.simulation.request_server_mode(server, mode);
+                self.schedule_action(duration, Action::Activate(server));
+            }
+            Fault::Rebalance => _ = self.simulation.submit_admin_request(AdminRequest::Rebalance),
             Fault::Verification => drop(self.simulation.request_verification(volume)),
             Fault::Takeover => {
                 let gateway = self.sample_gateway();

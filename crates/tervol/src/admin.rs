@@ -24,6 +24,8 @@ pub enum AdminCommand {
     Volume(volume::VolumeCommand),
     /// Show recent elections, evictions, rebuild sessions and promotions
     Events(events::EventsCommand),
+    /// Even out replicas and primaries over the active servers, and return when done
+    Rebalance,
     /// Control rebuilds
     #[command(subcommand)]
     Rebuild(rebuild::RebuildCommand),
@@ -35,6 +37,7 @@ impl AdminCommand {
             Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
             Self::Volume(command) => command.execute(client).await,
             Self::Events(command) => command.execute(client).await,
+            Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.execute(client).await,
         }
     }

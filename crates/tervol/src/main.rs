@@ -46,7 +46,7 @@ enum Command {
     Credentials(credentials::CredentialsCommand),
     /// Run a controller
     Controller,
-    /// Run a storage server, or list the cluster's servers
+    /// Run a storage server, or manage the cluster's servers
     Server {
         #[command(subcommand)]
         command: Option<admin::ServerCommand>,

@@ -8,7 +8,9 @@ use super::placement::{PlacementRequest, choose_server};
 use super::servers::{Reservation, Resource};
 use super::view::VolumeView;
 use super::{Leader, PendingCommand, StatusReader};
-use crate::api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyStatus, VolumeStatus};
+use crate::api::{
+    ApiError, CreateVolumeRequest, RebalanceStatus, RebuildLimits, ServerMode, VerifyStatus, VolumeStatus,
+};
 use crate::state::validate_volume;
 use crate::{ClusterState, Command, VolumeRecord};
 
@@ -29,6 +31,10 @@ pub enum AdminRequest {
     StartVerify { name: String },
     /// Answered by `Done`.
     SetRebuildLimits(RebuildLimits),
+    /// Answered by `Done` once the mode is committed. [`StatusReader::get_server`] returns the progress.
+    SetServerMode { name: String, mode: ServerMode },
+    /// Starts one round of moves or handovers, and is answered by `Rebalance` at once.
+    Rebalance,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +42,7 @@ pub enum AdminReply {
     Done,
     Volume(Box<VolumeStatus>),
     Verify(VerifyStatus),
+    Rebalance(RebalanceStatus),
 }
 
 /// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
@@ -45,11 +52,13 @@ enum Goal {
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
     Detach { volume_id: VolumeId, generation: Option<AttachmentGeneration> },
     SetLimits(RebuildLimits),
+    SetMode { server_id: ServerId, mode: ServerMode },
 }
 
 pub(super) struct Operation {
     goal: Goal,
-    volume_name: String,
+    /// Of the volume or the server.
+    name: String,
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
@@ -75,7 +84,7 @@ impl Leader {
         let request_id = self.allocate_unique_id();
         let find_volume =
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
-        let (goal, volume_name) = match request {
+        let (goal, name) = match request {
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token }) => {
                 validate_volume(&name, size_bytes)?;
                 (Goal::Create { size_bytes, token: idempotency_token.unwrap_or(request_id) }, name)
@@ -96,6 +105,22 @@ impl Leader {
                 validate_limits(&limits)?;
                 (Goal::SetLimits(limits), String::new())
             }
+            AdminRequest::SetServerMode { name, mode } => {
+                let server_id = ServerId::from_name(&name);
+                let Some(server) = state.get_servers().get(&server_id) else {
+                    return Err(ApiError::UnknownServer { name });
+                };
+                let (replica_count, observation) = (server.load.volumes.len(), self.servers.get_observation(server_id));
+                if mode == ServerMode::Removed && server.mode != mode && replica_count > 0 && observation.is_online() {
+                    return Err(ApiError::ServerInUse { name, replica_count });
+                }
+                (Goal::SetMode { server_id, mode }, name)
+            }
+            AdminRequest::Rebalance => {
+                let status = self.run_rebalance_round(now, state);
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Rebalance(status))));
+                return Ok(request_id);
+            }
             AdminRequest::StartVerify { name } => {
                 let status = self.start_verification(now, state, find_volume(&name)?)?;
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Verify(status))));
@@ -103,13 +128,12 @@ impl Leader {
             }
         };
         let deadline = now + self.options.failure_timeout * OPERATION_TIMEOUTS;
-        self.operations
-            .insert(request_id, Operation { goal, volume_name, deadline, next_attempt_at: now, pending: None });
+        self.operations.insert(request_id, Operation { goal, name, deadline, next_attempt_at: now, pending: None });
         Ok(request_id)
     }
 
     pub(super) fn is_handover_requested(&self, volume: VolumeId, target: ServerId) -> bool {
-        self.operations.values().any(|operation| {
+        self.trackers.get(&volume).is_some_and(|tracker| tracker.handover.target == Some(target)) || self.operations.values().any(|operation| {
             matches!(operation.goal, Goal::Handover { volume_id, server_id, .. } if (volume_id, server_id) == (volume, target))
         })
     }
@@ -120,6 +144,7 @@ impl Leader {
             command,
             Command::CreateVolume { .. }
                 | Command::DeleteVolume { .. }
+                | Command::SetServerMode { .. }
                 | Command::Detach { .. }
                 | Command::SetRebuildLimits { .. }
         );
@@ -157,7 +182,7 @@ impl Leader {
         if operation.pending.is_some() {
             return Ok(None);
         }
-        match self.choose_step(now, state, &operation.goal, &operation.volume_name)? {
+        match self.choose_step(now, state, &operation.goal, &operation.name)? {
             Step::Finish(reply) => return Ok(Some(reply)),
             _ if now >= operation.deadline => return Err(ApiError::Timeout { condition: operation.describe_goal() }),
             Step::Propose(command, reservations) => {
@@ -212,6 +237,13 @@ impl Leader {
                     _ => Step::Finish(AdminReply::Done),
                 }
             }
+            Goal::SetMode { server_id, mode } => match &state.get_servers()[&server_id] {
+                server if server.mode == mode => Step::Finish(AdminReply::Done),
+                server => Step::Propose(
+                    Command::SetServerMode { server_id, previous_mode_revision: server.mode_revision, mode },
+                    Vec::new(),
+                ),
+            },
             Goal::SetLimits(limits) if state.get_limits() == limits => Step::Finish(AdminReply::Done),
             Goal::SetLimits(limits) => Step::Propose(
                 Command::SetRebuildLimits { previous_version: state.get_limits_version(), limits },
@@ -242,12 +274,13 @@ impl Leader {
 
 impl Operation {
     fn describe_goal(&self) -> String {
-        let name = &self.volume_name;
+        let name = &self.name;
         match &self.goal {
             Goal::Create { .. } => format!("the first primary of volume {name:?}"),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
             Goal::Handover { server_name, .. } => format!("the handover of volume {name:?} to server {server_name:?}"),
             Goal::Detach { .. } => format!("the detachment of volume {name:?}"),
+            Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
             Goal::SetLimits(_) => "the commit of the rebuild limits".into(),
         }
     }

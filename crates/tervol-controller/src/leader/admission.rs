@@ -28,10 +28,15 @@ impl Leader {
             queue
         {
             // Guest I/O waits while there is one survivor, so such a volume must not queue behind ordinary rebuilds.
-            let slot_multiplier = if survivor_count < 2 { 2 } else { 1 };
+            // A planned move leaves half of the slots to the repair of a failure.
+            let scale_slots = |slots: u32| match survivor_count {
+                0 | 1 => u64::from(slots) * 2,
+                2 => u64::from(slots),
+                _ => u64::from(slots).div_ceil(2),
+            };
             let has_slot = |server_id, resource, used_count: u64, slots: Option<u32>| {
                 let used_count = used_count + self.servers.get_observation(server_id).get_reserved_count(resource);
-                slots.is_none_or(|slots| used_count < u64::from(slots) * slot_multiplier)
+                slots.is_none_or(|slots| used_count < scale_slots(slots))
             };
             let (source_load, target_load) = (&state.get_servers()[&source].load, &state.get_servers()[&target].load);
             if (is_preempting || has_slot(source, Resource::SourceSlot, source_load.source_count, limits.source_slots))

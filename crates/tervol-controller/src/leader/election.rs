@@ -44,11 +44,13 @@ impl Election {
         let winner = self.list_electable(view).into_iter().max_by_key(|report| {
             let server_id = view.record.find_server(report.replica_id).expect("a valid report is from a member");
             let server = view.servers.get_observation(server_id);
-            let primary_count = view.state.get_servers()[&server_id].load.primary_count;
+            let record = &view.state.get_servers()[&server_id];
+            let primary_count = record.load.primary_count;
             (
                 server.lost_since.is_none(),
                 Some(report.replica_id) == handover_target,
                 Some(report.replica_id) != deposed_replica,
+                record.mode.allows_primaries() && view.config.retiring_member != Some(report.replica_id),
                 report.position,
                 Reverse(detector.find_deposition_time(report.replica_id)),
                 Reverse(primary_count + server.get_reserved_count(Resource::Primary)),

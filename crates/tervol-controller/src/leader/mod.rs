@@ -7,9 +7,12 @@ mod admin;
 mod admission;
 mod election;
 mod failover;
+mod handover;
+mod maintenance;
 mod outbox;
 mod placement;
 mod progress;
+mod rebalance;
 mod repair;
 mod requests;
 mod servers;
@@ -26,6 +29,7 @@ pub use self::admin::{AdminReply, AdminRequest};
 use self::admission::Candidate;
 use self::election::Election;
 use self::failover::FailureDetector;
+use self::handover::HandoverPlanner;
 use self::outbox::Outbox;
 use self::repair::{Repair, RepairStep};
 use self::servers::{Reservation, ServerTable};
@@ -58,6 +62,7 @@ struct VolumeTracker {
     pending: Option<PendingCommand>,
     detector: FailureDetector,
     election: Election,
+    handover: HandoverPlanner,
     repair: Repair,
 }
 
@@ -134,6 +139,9 @@ impl Leader {
             self.servers.release(&pending.reservations);
             self.dirty_volumes.insert(volume_id);
         }
+        if let Command::SetServerMode { server_id, .. } = command {
+            self.mark_server_dirty(state, *server_id);
+        }
         self.release_operation(command);
         self.is_admission_due |= matches!(command, Command::SetRebuildLimits { .. }) || !applied.changes.is_empty();
         for change in &applied.changes {
@@ -186,12 +194,20 @@ impl Leader {
         }
 
         let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        let mut slow_server = None;
         let proposal = if record.config.primary.is_none() {
             tracker.election.decide(&view, &tracker.detector)
         } else if let Some(cause) = tracker.detector.decide(&view) {
             Some((Command::StartElection { volume_id, epoch: record.config.epoch, cause }, Vec::new()))
         } else {
+            if let Some((primary, command)) = tracker.handover.decide(&view) {
+                self.outbox.send(NodeId::Server(primary), command);
+            }
             match tracker.repair.decide(&view) {
+                Some(RepairStep::RemoveSlowLearner(command, server_id)) => {
+                    slow_server = Some(server_id);
+                    Some((command, Vec::new()))
+                }
                 Some(RepairStep::Propose(command, reservations)) => Some((command, reservations)),
                 Some(RepairStep::Admit(candidate)) => {
                     self.admission_queue.insert(volume_id, candidate);
@@ -204,6 +220,9 @@ impl Leader {
         match proposal {
             Some((command, reservations)) => self.propose_for_volume(now, volume_id, command, reservations),
             None => self.set_timer(volume_id, view.get_wake_time()),
+        }
+        if let Some(server_id) = slow_server {
+            self.servers.mark_slow(now, server_id);
         }
     }
 
@@ -275,6 +294,7 @@ fn find_reconciled_volume(command: &Command) -> Option<VolumeId> {
         Command::Elect { winner, .. } => Some(winner.volume_id),
         Command::StartElection { volume_id, .. }
         | Command::PlaceLearner { volume_id, .. }
+        | Command::StartMove { volume_id, .. }
         | Command::RemoveLearner { volume_id, .. }
         | Command::StartSession { volume_id, .. } => Some(*volume_id),
         _ => None,

@@ -4,6 +4,7 @@ use tervol_protocol::ServerId;
 
 use super::servers::{Resource, ServerTable};
 use crate::ClusterState;
+use crate::api::ServerMode;
 
 /// Volumes are thin, so a server need not have room for all of one.
 const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -22,7 +23,7 @@ pub(super) struct PlacementRequest<'a> {
     pub seed: u64,
 }
 
-fn mix_bits(value: u64) -> u64 {
+pub(super) fn mix_bits(value: u64) -> u64 {
     value.wrapping_mul(0x9E37_79B9_7F4A_7C15)
 }
 
@@ -34,6 +35,7 @@ pub(super) fn choose_server(
 ) -> Result<ServerId, String> {
     let peers: Vec<_> = request.retained_servers.iter().map(|id| &state.get_servers()[id].registration).collect();
     let (mut occupied_count, mut offline_count, mut full_count, mut same_host_count) = (0, 0, 0, 0);
+    let mut inactive_count = 0;
     let mut best = None;
     let mut sample_count = 0;
     // Server IDs are hashes, so consecutive ones are a random sample.
@@ -42,6 +44,8 @@ pub(super) fn choose_server(
         let server = servers.get_observation(*server_id);
         if request.occupied_servers.contains(server_id) {
             occupied_count += 1;
+        } else if record.mode != ServerMode::Active {
+            inactive_count += 1;
         } else if !server.is_online() {
             offline_count += 1;
         } else if server.is_disk_full || server.free_bytes < request.size_bytes.min(MIN_FREE_BYTES) {
@@ -55,6 +59,7 @@ pub(super) fn choose_server(
                 request.avoided_server == Some(*server_id),
                 peers.iter().filter(|peer| peer.rack == record.registration.rack).count(),
                 server.free_bytes < request.size_bytes,
+                server.is_slow(),
                 record.load.learner_count + reserved_count,
                 (u128::from(provisioned_bytes) << 32) / u128::from(server.capacity_bytes.max(1)),
                 mix_bits(server_id.0 ^ request.seed),
@@ -63,7 +68,7 @@ pub(super) fn choose_server(
             if best.is_none_or(|best| cost < best) {
                 best = Some(cost);
             }
-            sample_count += usize::from(matches!(cost, (false, 0, false, ..)));
+            sample_count += usize::from(matches!(cost, (false, 0, false, false, ..)));
             if sample_count == SAMPLE_SIZE {
                 break;
             }
@@ -72,7 +77,7 @@ pub(super) fn choose_server(
     best.map(|(.., server_id)| server_id).ok_or_else(|| {
         format!(
             "of {} registered servers, {occupied_count} already hold a replica, {offline_count} are offline, \
-             {full_count} are full and {same_host_count} share a host with another replica",
+             {inactive_count} are not in the active mode, {full_count} are full and {same_host_count} share a host with another replica",
             state.get_servers().len()
         )
     })

@@ -1,10 +1,13 @@
 //! Restores three replicas: which learner to admit, when to place another, and when to remove one.
 
+mod moves;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tervol_protocol::{
-    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ServerId, Session, SessionEndReason, Timestamp,
+    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason,
+    Timestamp,
 };
 
 use super::admission::Candidate;
@@ -13,6 +16,7 @@ use super::progress::SessionProgress;
 use super::servers::{Reservation, Resource};
 use super::view::VolumeView;
 use crate::Command;
+use crate::api::ServerMode;
 
 /// Consecutive sessions without progress before their target may be replaced.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -20,10 +24,13 @@ const MAX_BACKOFF_TIMEOUTS: u32 = 5;
 /// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
 const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
 const MAX_LEARNER_COUNT: usize = 4;
+/// The least replacement delay of a server in maintenance.
+const MAINTENANCE_DELAY_TIMEOUTS: u32 = 1800;
 
 pub(super) enum RepairStep {
     Propose(Command, Vec<Reservation>),
     Admit(Candidate),
+    RemoveSlowLearner(Command, ServerId),
 }
 
 #[derive(Default)]
@@ -33,6 +40,8 @@ pub(super) struct Repair {
     pub placement_error: Option<String>,
     /// A placement that fails scans all servers, so it is not repeated on every report.
     placement_retry_at: Timestamp,
+    /// The source may be the slow side, so only one learner is given up until the volume has settled.
+    has_removed_slow_learner: bool,
     mismatches: Option<Mismatches>,
 }
 
@@ -55,11 +64,11 @@ struct SessionFailures {
 }
 
 impl Repair {
-    pub fn record_report(&mut self, now: Timestamp, report: &RebuildReport) {
-        match self.progress.as_mut().filter(|progress| progress.report.session == report.session) {
-            Some(progress) => progress.record_report(now, report.clone()),
-            None => self.progress = Some(Box::new(SessionProgress::new(now, report.clone()))),
-        }
+    pub fn record_report(&mut self, now: Timestamp, report: &RebuildReport) -> &SessionProgress {
+        self.progress.take_if(|progress| progress.report.session != report.session);
+        let progress = self.progress.get_or_insert_with(|| Box::new(SessionProgress::new(now, report.clone())));
+        progress.record_report(now, report.clone());
+        progress
     }
 
     pub fn find_progress(&self, session: Session) -> Option<&SessionProgress> {
@@ -101,8 +110,7 @@ impl Repair {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
         if view.count_in_sync() >= REPLICA_COUNT {
-            *self = Self::default();
-            return config.learners.first().map(|learner| build_removal(view, learner));
+            return self.decide_move(view);
         }
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.
         if !view.is_primary_online() {
@@ -117,6 +125,11 @@ impl Repair {
             return None;
         }
         if let Some(active) = config.learners.iter().find(|learner| learner.session_id.is_some()) {
+            if survivor_count >= 2
+                && let Some(step) = self.remove_slow_learner(view, active, &retained_servers)
+            {
+                return Some(step);
+            }
             return self
                 .find_preempting_learner(view, active)
                 .and_then(|learner| build_admission(view, learner, survivor_count));
@@ -146,7 +159,8 @@ impl Repair {
     fn is_learner_expired(&self, view: &VolumeView, learner: &Learner, delay: Duration) -> bool {
         let server = view.get_server(&learner.location);
         server.is_disk_full
-            || server.lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay))
+            || view.get_mode(&learner.location) == ServerMode::Removed
+            || is_outage_expired(view, &learner.location, delay)
             || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
                 failures.is_disk_full
                     || (failures.failure_count >= MAX_FAILURE_COUNT
@@ -213,24 +227,37 @@ impl Repair {
 /// member by itself, and the delay then applies to it as a learner.
 fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize, delay: Duration) -> bool {
     let is_failed = !member.has_vote || view.is_reported_unreachable(&member.location);
-    let lost_since = view.get_server(&member.location).lost_since;
-    let is_expired = is_failed && lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay));
+    let is_expired = is_failed && is_outage_expired(view, &member.location, delay);
     !is_expired && (member.has_vote || survivor_count >= 2)
+}
+
+fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
+    let delay = match view.get_mode(location) {
+        ServerMode::Removed => Duration::ZERO,
+        ServerMode::Maintenance if !delay.is_zero() => {
+            delay.max(view.options.failure_timeout * MAINTENANCE_DELAY_TIMEOUTS)
+        }
+        _ => delay,
+    };
+    view.get_server(location).lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay))
 }
 
 fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {
     let server = view.get_server(&learner.location);
-    server.is_online() && !server.is_disk_full
+    server.is_online() && !server.is_disk_full && view.get_mode(&learner.location) != ServerMode::Removed
 }
 
 fn was_member(view: &VolumeView, learner: &Learner) -> bool {
     view.record.replicas[&learner.location.replica_id].joined_revision.is_some()
 }
 
-fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {
+fn build_removal_command(view: &VolumeView, learner: &Learner) -> Command {
     let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
-    let command = Command::RemoveLearner { volume_id, config_version, replica_id: learner.location.replica_id };
-    RepairStep::Propose(command, Vec::new())
+    Command::RemoveLearner { volume_id, config_version, replica_id: learner.location.replica_id }
+}
+
+fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {
+    RepairStep::Propose(build_removal_command(view, learner), Vec::new())
 }
 
 fn build_admission(view: &VolumeView, learner: &Learner, survivor_count: usize) -> Option<RepairStep> {

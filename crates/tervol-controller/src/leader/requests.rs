@@ -46,14 +46,22 @@ impl Leader {
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;
             };
-            let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
+            self.dirty_volumes.insert(report.volume_id);
             for rebuild in &report.rebuilds {
                 if record.is_session_current(rebuild.replica_id, rebuild.session) {
-                    repair.record_report(now, rebuild);
+                    let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
+                    let rate = repair.record_report(now, rebuild).transfer_rate;
                     if rebuild.phase != RebuildPhase::Starting {
                         detector.record_rebuild_state(rebuild.session.epoch, false);
                     }
+                    let is_measured = rebuild.phase == RebuildPhase::Copying && rate >= 1.0;
+                    if let Some(target_id) = record.find_server(rebuild.replica_id).filter(|_| is_measured) {
+                        self.servers.record_rebuild_rate(target_id, rate as u64);
+                    }
                 }
+            }
+            for slow_id in report.slow_members.iter().filter_map(|replica_id| record.find_server(*replica_id)) {
+                self.servers.mark_slow(now, slow_id);
             }
         }
         if self.servers.record_heartbeat(now, server_id, heartbeat) {
@@ -207,7 +215,7 @@ impl Leader {
         }
     }
 
-    fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
+    pub(super) fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
         self.dirty_volumes.insert(volume_id);
         self.trackers.entry(volume_id).or_default()
     }

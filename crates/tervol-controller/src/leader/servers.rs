@@ -12,6 +12,8 @@ const SILENCE_TIMEOUTS: f64 = 1.5;
 /// Time for every server to find a new leader.
 const LEADER_GRACE_TIMEOUTS: u32 = 3;
 const WAL_BATCH_TIMEOUTS: u32 = 5;
+/// How long placement avoids a server that was found slow.
+const SLOWNESS_TIMEOUTS: u32 = 600;
 
 /// A resource that a proposed command takes once it is applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +35,11 @@ pub(super) struct ServerObservation {
     pub lost_since: Option<Timestamp>,
     /// The connection was reset or the server is silent.
     pub is_unreachable: bool,
+    pub online_since: Timestamp,
     pub last_outage: Duration,
+    slow_until: Option<Timestamp>,
+    /// Bytes per second, in the last rebuild that the server received.
+    rebuild_rate: Option<u64>,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
     pub capacity_bytes: u64,
@@ -48,11 +54,18 @@ impl ServerObservation {
         self.heard_at.is_some() && self.lost_since.is_none()
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.slow_until.is_some()
+    }
+
     pub fn get_reserved_count(&self, resource: Resource) -> u64 {
         self.reserved_counts[resource as usize]
     }
 
     fn record_contact(&mut self, now: Timestamp, is_disk_stalled: bool) {
+        if !self.is_online() {
+            self.online_since = now;
+        }
         self.heard_at = Some(now);
         self.is_unreachable = false;
         self.is_disk_stalled = is_disk_stalled;
@@ -78,6 +91,8 @@ pub(super) struct ServerTable {
     next_sweep_at: Timestamp,
     next_wal_batch_at: Timestamp,
     observations: BTreeMap<ServerId, ServerObservation>,
+    /// The upper median of the servers' rebuild rates at the last sweep.
+    pub typical_rebuild_rate: Option<u64>,
     /// The only (boot, nonce) that each server may register with.
     pub challenges: BTreeMap<ServerId, (BootId, u64)>,
 }
@@ -91,6 +106,7 @@ impl ServerTable {
             next_sweep_at: now,
             next_wal_batch_at: now + failure_timeout,
             observations: state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect(),
+            typical_rebuild_rate: None,
             challenges: BTreeMap::new(),
         }
     }
@@ -122,6 +138,7 @@ impl ServerTable {
         self.challenges.remove(&server_id);
         let server = self.observations.entry(server_id).or_default();
         server.record_contact(now, false);
+        server.online_since = now;
         server.is_disk_full = false;
         server.capacity_bytes = registration.capacity_bytes;
         server.free_bytes = registration.free_bytes;
@@ -142,6 +159,15 @@ impl ServerTable {
         previous_availability != (server.is_online(), server.is_disk_full)
     }
 
+    pub fn mark_slow(&mut self, now: Timestamp, server_id: ServerId) {
+        self.observations.entry(server_id).or_default().slow_until =
+            Some(now + self.failure_timeout * SLOWNESS_TIMEOUTS);
+    }
+
+    pub fn record_rebuild_rate(&mut self, server_id: ServerId, bytes_per_second: u64) {
+        self.observations.entry(server_id).or_default().rebuild_rate = Some(bytes_per_second);
+    }
+
     /// Returns whether the server was reachable before.
     pub fn record_disconnect(&mut self, now: Timestamp, server_id: ServerId) -> bool {
         let server = self.observations.get_mut(&server_id).filter(|server| !server.is_unreachable);
@@ -159,11 +185,15 @@ impl ServerTable {
             self.grace_deadline = self.grace_deadline.max(now + silence_timeout);
         }
         self.next_sweep_at = now + self.failure_timeout / 4;
+        let mut rates: Vec<_> = self.iter_observations().filter_map(|server| server.rebuild_rate).collect();
+        let median_index = rates.len() / 2;
+        self.typical_rebuild_rate = (!rates.is_empty()).then(|| *rates.select_nth_unstable(median_index).1);
         if now < self.grace_deadline {
             return Vec::new();
         }
         let mut silent_servers = Vec::new();
         for (server_id, server) in &mut self.observations {
+            server.slow_until.take_if(|slow_until| *slow_until <= now);
             let heard_at = server.heard_at.unwrap_or(self.started_at);
             if !server.is_unreachable && now - heard_at >= silence_timeout {
                 server.mark_unreachable(heard_at);

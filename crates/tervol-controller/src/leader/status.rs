@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 
-use tervol_protocol::{Learner, RebuildPhase, ReplicaLocation, Session, Timestamp};
+use tervol_protocol::{Learner, RebuildPhase, ReplicaLocation, ServerId, Session, Timestamp};
 
 use super::Leader;
+use super::maintenance::find_stop_blocker;
 use super::view::VolumeView;
 use crate::api::{
     ApiError, AttachmentStatus, ClusterStatus, Event, Health, RebuildLimits, RebuildStatus, ReplicaState,
-    ReplicaStatus, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
+    ReplicaStatus, ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
 };
-use crate::{ClusterState, VolumeRecord};
+use crate::{ClusterState, ServerRecord, VolumeRecord};
 
 const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -32,7 +33,7 @@ impl<'a> StatusReader<'a> {
         let mut online_server_count = 0;
         for (record, server) in self.state.get_servers().values().zip(self.leader.servers.iter_observations()) {
             if server.is_online() {
-                online_server_count += 1;
+                online_server_count += usize::from(is_listed(record));
                 volume_ids.extend(server.reports.keys());
             } else {
                 volume_ids.extend(&record.load.volumes);
@@ -52,7 +53,7 @@ impl<'a> StatusReader<'a> {
             health: volumes.first().map_or(Health::Healthy, |(health, ..)| *health),
             leader: String::new(),
             controllers: Vec::new(),
-            server_count: self.state.get_servers().len(),
+            server_count: self.state.get_servers().values().filter(|record| is_listed(record)).count(),
             online_server_count,
             volume_count: self.state.get_volumes().len(),
             degraded_volume_count: count_volumes(Health::Degraded),
@@ -65,26 +66,55 @@ impl<'a> StatusReader<'a> {
         }
     }
 
-    /// Returns all registered servers, sorted by name.
-    pub fn list_servers(&self) -> Vec<ServerStatus> {
-        let mut servers: Vec<_> = (self.state.get_servers().values().zip(self.leader.servers.iter_observations()))
-            .map(|(record, server)| ServerStatus {
-                name: record.registration.name.clone(),
-                address: record.registration.address.clone(),
-                host: record.registration.host.clone(),
-                rack: record.registration.rack.clone(),
-                is_online: server.is_online(),
-                is_disk_full: server.is_disk_full,
-                is_disk_stalled: server.is_disk_stalled,
-                capacity_bytes: server.capacity_bytes,
-                free_bytes: server.free_bytes,
-                provisioned_bytes: record.load.provisioned_bytes,
-                replica_count: record.load.volumes.len(),
-                primary_count: record.load.primary_count as usize,
-            })
+    pub fn list_servers(&self, after: &str, limit: usize) -> ServerPage {
+        let mut records: Vec<_> = (self.state.get_servers().iter())
+            .filter(|(_, record)| is_listed(record) && record.registration.name.as_str() > after)
             .collect();
-        servers.sort_by(|left, right| left.name.cmp(&right.name));
-        servers
+        records.sort_unstable_by_key(|(_, record)| &record.registration.name);
+        let page = records.iter().take(limit.clamp(1, MAX_PAGE_SIZE));
+        let servers: Vec<_> = page.map(|(server_id, record)| self.describe_server(**server_id, record)).collect();
+        let next_after = records.get(servers.len()).and(servers.last()).map(|server| server.name.clone());
+        ServerPage { servers, next_after }
+    }
+
+    pub fn get_server(&self, name: &str) -> Result<ServerDetails, ApiError> {
+        let server_id = ServerId::from_name(name);
+        let record =
+            self.state.get_servers().get(&server_id).ok_or_else(|| ApiError::UnknownServer { name: name.into() })?;
+        let volume_ids = &record.load.volumes;
+        let stop_blocker = if record.mode == ServerMode::Maintenance || volume_ids.is_empty() {
+            volume_ids
+                .iter()
+                .find_map(|id| find_stop_blocker(&self.build_view(&self.state.get_volumes()[id]), server_id))
+        } else {
+            Some(format!("the server has replica_count={} and is not in maintenance", volume_ids.len()))
+        };
+        let placement_error = volume_ids.iter().find_map(|volume_id| {
+            let reason = self.leader.trackers.get(volume_id)?.repair.placement_error.clone()?;
+            let name = self.state.get_volumes()[volume_id].config.name.clone();
+            Some(ApiError::PlacementImpossible { name, reason }.to_string())
+        });
+        Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error })
+    }
+
+    fn describe_server(&self, server_id: ServerId, record: &ServerRecord) -> ServerStatus {
+        let server = self.leader.servers.get_observation(server_id);
+        ServerStatus {
+            name: record.registration.name.clone(),
+            mode: record.mode,
+            address: record.registration.address.clone(),
+            host: record.registration.host.clone(),
+            rack: record.registration.rack.clone(),
+            is_online: server.is_online(),
+            is_disk_full: server.is_disk_full,
+            is_disk_stalled: server.is_disk_stalled,
+            is_slow: server.is_slow(),
+            capacity_bytes: server.capacity_bytes,
+            free_bytes: server.free_bytes,
+            provisioned_bytes: record.load.provisioned_bytes,
+            replica_count: record.load.volumes.len(),
+            primary_count: record.load.primary_count as usize,
+        }
     }
 
     pub fn get_volume(&self, name: &str) -> Result<VolumeStatus, ApiError> {
@@ -178,4 +208,9 @@ impl<'a> StatusReader<'a> {
             is_guest_paced: report.is_some_and(|report| report.is_guest_paced),
         })
     }
+}
+
+/// A removed server keeps its record, so that its name stays unusable until the operator activates it again.
+fn is_listed(record: &ServerRecord) -> bool {
+    record.mode != ServerMode::Removed || !record.load.volumes.is_empty()
 }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use tervol_protocol::{Member, REPLICA_COUNT, ReplicaLocation, Timestamp, VolumeConfig, VolumeReport};
 
 use super::servers::{ServerObservation, ServerTable};
-use crate::api::Health;
+use crate::api::{Health, ServerMode};
 use crate::{ClusterState, ControllerOptions, VolumeRecord};
 
 pub(super) struct VolumeView<'a> {
@@ -43,6 +43,10 @@ impl<'a> VolumeView<'a> {
 
     pub fn get_server(&self, location: &ReplicaLocation) -> &'a ServerObservation {
         self.servers.get_observation(location.server_id)
+    }
+
+    pub fn get_mode(&self, location: &ReplicaLocation) -> ServerMode {
+        self.state.get_servers()[&location.server_id].mode
     }
 
     pub fn iter_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> + use<'a> {

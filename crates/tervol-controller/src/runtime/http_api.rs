@@ -15,7 +15,7 @@ use tervol_transport::{Identity, Role};
 use tokio::sync::oneshot;
 
 use super::Context;
-use crate::api::{ApiError, ControllerStatus, CreateVolumeRequest, RebuildLimits, SetPrimaryRequest};
+use crate::api::{ApiError, ControllerStatus, CreateVolumeRequest, RebuildLimits, SetModeRequest, SetPrimaryRequest};
 use crate::{AdminReply, AdminRequest, StatusReader};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
@@ -26,7 +26,7 @@ type ApiResult = Result<Response, ApiError>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct VolumeQuery {
+struct PageQuery {
     #[serde(default)]
     after: String,
     limit: Option<usize>,
@@ -45,6 +45,9 @@ pub(super) fn build_router() -> Router<Arc<Context>> {
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/servers", get(list_servers))
+        .route("/v1/servers/{name}", get(get_server))
+        .route("/v1/servers/{name}/mode", put(set_server_mode))
+        .route("/v1/rebalance", post(run_rebalance_round))
         .route("/v1/volumes", get(list_volumes).post(create_volume))
         .route("/v1/volumes/{name}", get(get_volume).delete(delete_volume))
         .route("/v1/volumes/{name}/primary", put(set_primary))
@@ -78,12 +81,15 @@ impl IntoResponse for ApiError {
         let status = match self {
             Self::NotLeader | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
             Self::Forbidden => StatusCode::FORBIDDEN,
-            Self::UnknownVolume { .. } | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
+            Self::UnknownVolume { .. } | Self::UnknownServer { .. } | Self::UnknownVerification { .. } => {
+                StatusCode::NOT_FOUND
+            }
             Self::InvalidName { .. }
             | Self::InvalidSize { .. }
             | Self::InvalidLimit { .. }
             | Self::MalformedRequest { .. } => StatusCode::BAD_REQUEST,
             Self::VolumeExists { .. }
+            | Self::ServerInUse { .. }
             | Self::VolumeAttached { .. }
             | Self::PlacementImpossible { .. }
             | Self::NotInSync { .. }
@@ -125,6 +131,7 @@ async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult 
     Ok(match receiver.await.map_err(|_| ApiError::NotLeader)?? {
         AdminReply::Done => Json(()).into_response(),
         AdminReply::Volume(volume) => Json(volume).into_response(),
+        AdminReply::Rebalance(status) => Json(status).into_response(),
         AdminReply::Verify(status) => Json(status).into_response(),
     })
 }
@@ -155,11 +162,28 @@ async fn get_status(State(context): SharedContext) -> ApiResult {
     .await
 }
 
-async fn list_servers(State(context): SharedContext) -> ApiResult {
-    read_status(&context, |reader| Ok(reader.list_servers())).await
+async fn list_servers(State(context): SharedContext, Query(query): Query<PageQuery>) -> ApiResult {
+    read_status(&context, |reader| Ok(reader.list_servers(&query.after, query.limit.unwrap_or(DEFAULT_PAGE_SIZE))))
+        .await
 }
 
-async fn list_volumes(State(context): SharedContext, Query(query): Query<VolumeQuery>) -> ApiResult {
+async fn get_server(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    read_status(&context, |reader| reader.get_server(&name)).await
+}
+
+async fn set_server_mode(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<SetModeRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::SetServerMode { name, mode: request.mode }).await
+}
+
+async fn run_rebalance_round(State(context): SharedContext) -> ApiResult {
+    execute_request(&context, AdminRequest::Rebalance).await
+}
+
+async fn list_volumes(State(context): SharedContext, Query(query): Query<PageQuery>) -> ApiResult {
     read_status(&context, |reader| Ok(reader.list_volumes(&query.after, query.limit.unwrap_or(DEFAULT_PAGE_SIZE))))
         .await
 }

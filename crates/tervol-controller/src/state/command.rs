@@ -6,7 +6,7 @@ use tervol_protocol::{
     ReplicaId, Revision, SealReport, ServerId, Session, SessionEndReason, VolumeId,
 };
 
-use crate::api::RebuildLimits;
+use crate::api::{RebuildLimits, ServerMode};
 
 /// Each command names the state that it was based on, so a stale or duplicate one has no effect.
 ///
@@ -94,6 +94,19 @@ pub enum Command {
     InitializeCluster {
         cluster_id: ClusterId,
     },
+    SetServerMode {
+        server_id: ServerId,
+        previous_mode_revision: Revision,
+        mode: ServerMode,
+    },
+    /// Places a learner on `server_id` that will replace the member `replica_id`.
+    StartMove {
+        volume_id: VolumeId,
+        config_version: ConfigVersion,
+        replica_id: ReplicaId,
+        server_id: ServerId,
+        cause: MoveCause,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
@@ -114,4 +127,14 @@ pub enum ElectionCause {
     Silent,
     #[display("handover to replica_id={target}")]
     Handover { target: ReplicaId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+pub enum MoveCause {
+    #[display("the server is drained")]
+    Drain,
+    #[display("capacity is rebalanced")]
+    Rebalance,
+    #[display("the backup stays slow")]
+    SlowBackup,
 }

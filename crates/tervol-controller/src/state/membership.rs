@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Learner, Member, MembershipProposal, ReplicaId, Revision, ServerId, Session, SessionEndReason, SessionId, VolumeId,
+    Learner, Member, MembershipProposal, REPLICA_COUNT, ReplicaId, Revision, ServerId, Session, SessionEndReason,
+    SessionId, VolumeId,
 };
 
-use super::{ReplicaRecord, Transaction, VolumeRecord};
+use super::{MoveCause, ReplicaRecord, Transaction, VolumeRecord};
 use crate::api::{EventKind, ProofRecord};
 
 /// A learner with this many digest mismatches is removed, so that a new replica starts from nothing.
@@ -43,6 +44,9 @@ fn validate_proposal(record: &VolumeRecord, sender: ServerId, proposal: &Members
     }
     if proposal.members.iter().collect::<BTreeSet<_>>().len() != proposal.members.len() {
         return Err("a member is listed twice".into());
+    }
+    if proposal.members.len() > config.get_max_member_count() {
+        return Err(format!("member_count={} exceeds {}", proposal.members.len(), config.get_max_member_count()));
     }
     for &replica_id in proposal.members.iter().filter(|id| config.find_member(**id).is_none()) {
         if config.find_learner(replica_id).is_none() {
@@ -88,8 +92,15 @@ impl Transaction<'_> {
     fn evict_members(&mut self, record: &mut VolumeRecord, proposal: &MembershipProposal) {
         let is_evicted = |member: &mut Member| !proposal.members.contains(&member.location.replica_id);
         let evicted_members: Vec<_> = record.config.members.extract_if(.., is_evicted).collect();
+        // An eviction ends a move. If it is not that of the retiring member, the move's learner repairs the set.
+        let is_move_ended = !evicted_members.is_empty() && proposal.members.len() <= REPLICA_COUNT;
+        let retiring_member = record.config.retiring_member.take_if(|_| is_move_ended);
         for Member { location, .. } in evicted_members {
             let detail = format!("epoch={} replica_id={}", proposal.epoch, location.replica_id);
+            if retiring_member == Some(location.replica_id) && proposal.members.len() == REPLICA_COUNT {
+                self.log_event(EventKind::Retirement, Some(&record.config.name), Some(location.server_id), detail);
+                continue;
+            }
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
                 record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
@@ -129,6 +140,23 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
+    pub(super) fn start_move(
+        &mut self,
+        mut record: VolumeRecord,
+        replica_id: ReplicaId,
+        server_id: ServerId,
+        cause: MoveCause,
+    ) -> Option<()> {
+        let is_target_valid = record.find_replica(server_id).is_none() && self.state.servers.contains_key(&server_id);
+        if !record.is_settled() || !record.has_vote(replica_id) || !is_target_valid {
+            return None;
+        }
+        record.config.retiring_member = Some(replica_id);
+        let detail = format!("replica_id={replica_id} target={}: {cause}", self.state.get_server_name(server_id));
+        self.log_replica_event(EventKind::MoveStarted, &record, replica_id, detail);
+        self.place_learner(record, server_id)
+    }
+
     pub(super) fn remove_learner(
         &mut self,
         mut record: VolumeRecord,
@@ -139,6 +167,9 @@ impl Transaction<'_> {
         let detail = format!("replica_id={replica_id}: {reason}");
         self.log_replica_event(EventKind::LearnerRemoved, &record, replica_id, detail);
         record.config.learners.retain(|learner| learner.location.replica_id != replica_id);
+        if record.config.learners.is_empty() && record.config.members.len() <= REPLICA_COUNT {
+            record.config.retiring_member = None;
+        }
         record.increment_config_version();
         self.publish_volume(record)
     }

@@ -17,11 +17,11 @@ use tervol_protocol::{
 };
 
 use self::attachment::AttachRequest;
-pub use self::command::{Command, ElectionCause};
+pub use self::command::{Command, ElectionCause, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::membership::is_proposal_resolved;
 pub(crate) use self::volume::{validate_name, validate_volume};
-use crate::api::{Event, EventKind, RebuildLimits};
+use crate::api::{Event, EventKind, RebuildLimits, ServerMode};
 
 const EVENT_CAPACITY: usize = 10_000;
 
@@ -48,6 +48,9 @@ pub struct ServerRecord {
     /// The current boot's registration. Heartbeats advance its `wal_position`.
     pub registration: Registration,
     pub load: ServerLoad,
+    pub mode: ServerMode,
+    /// When `mode` was set.
+    pub mode_revision: Revision,
 }
 
 /// An index over the configs that name a server.
@@ -185,7 +188,7 @@ impl VolumeRecord {
         self.config.config_version.0 += 1;
     }
 
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         let config = &self.config;
         config.primary.is_some()
             && config.learners.is_empty()
@@ -207,6 +210,12 @@ impl Transaction<'_> {
             Command::InitializeCluster { cluster_id } => {
                 self.state.cluster_id.get_or_insert(*cluster_id);
                 Some(())
+            }
+            Command::SetServerMode { server_id, previous_mode_revision, mode } => {
+                self.set_server_mode(*server_id, *previous_mode_revision, *mode)
+            }
+            Command::StartMove { volume_id, config_version, replica_id, server_id, cause } => {
+                self.start_move(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *server_id, *cause)
             }
             Command::SetClock { unix_milliseconds } => {
                 self.state.unix_milliseconds = *unix_milliseconds;
@@ -293,7 +302,7 @@ impl Transaction<'_> {
         let session_count = config.learners.iter().filter(|learner| learner.session_id.is_some()).count() as u64;
         let adjust = |total: &mut u64, amount: u64| if is_added { *total += amount } else { *total -= amount };
         for location in config.iter_locations() {
-            let load = &mut self.state.servers.get_mut(&location.server_id).expect("servers are never removed").load;
+            let load = &mut self.state.servers.get_mut(&location.server_id).expect("a server keeps its record").load;
             if is_added {
                 load.volumes.insert(config.volume_id);
             } else {

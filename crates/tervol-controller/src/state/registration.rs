@@ -4,7 +4,7 @@ use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{BootId, Registration, ReplicaId, Revision, ServerId, VolumeId};
 
 use super::{ElectionCause, ServerRecord, Transaction, VolumeRecord};
-use crate::api::EventKind;
+use crate::api::{EventKind, ServerMode};
 
 #[derive(Clone, Copy, PartialEq, Eq, derive_more::Display)]
 enum DiskState {
@@ -52,9 +52,13 @@ impl Transaction<'_> {
             .filter(|_| !mutation::is_enabled(Mutation::SkipOldDiskCheck))
             .map_or(DiskState::Current, |recorded| classify_disk(recorded, previous_wal_position, registration));
 
-        let load = self.state.servers.remove(&server_id).map(|server| server.load).unwrap_or_default();
+        let previous = self.state.servers.remove(&server_id);
+        let (load, mode, mode_revision) =
+            previous.map(|server| (server.load, server.mode, server.mode_revision)).unwrap_or_default();
         let volume_ids = load.volumes.clone();
-        self.state.servers.insert(server_id, ServerRecord { registration: registration.clone(), load });
+        self.state
+            .servers
+            .insert(server_id, ServerRecord { registration: registration.clone(), load, mode, mode_revision });
         self.allocate_id();
         self.applied.registered_server = Some(server_id);
         let detail = format!("boot_generation={}: {disk_state}", registration.boot_generation);
@@ -62,6 +66,20 @@ impl Transaction<'_> {
         for volume_id in volume_ids {
             self.restart_replica(volume_id, server_id, &registration.address, disk_state);
         }
+        Some(())
+    }
+
+    pub(super) fn set_server_mode(
+        &mut self,
+        server_id: ServerId,
+        previous_mode_revision: Revision,
+        mode: ServerMode,
+    ) -> Option<()> {
+        self.state.servers.get(&server_id).filter(|server| server.mode_revision == previous_mode_revision)?;
+        let revision = Revision(self.allocate_id());
+        let server = self.state.servers.get_mut(&server_id)?;
+        (server.mode, server.mode_revision) = (mode, revision);
+        self.log_event(EventKind::ServerModeChanged, None, Some(server_id), format!("mode={mode}"));
         Some(())
     }
 

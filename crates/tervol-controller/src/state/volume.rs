@@ -67,6 +67,7 @@ impl Transaction<'_> {
                 config_version: ConfigVersion(1),
                 primary: None,
                 is_new: true,
+                retiring_member: None,
                 members,
                 learners: Vec::new(),
                 attachment: None,

@@ -310,6 +310,7 @@ impl Fixture {
             epoch: config.epoch,
             is_serving: true,
             unreachable_members,
+            slow_members: Vec::new(),
             rebuilds,
         };
         self.get_server(self.find_primary().unwrap()).reports = vec![report];

@@ -5,6 +5,7 @@ mod election;
 mod failover;
 mod fixture;
 mod membership;
+mod operations;
 mod registration;
 mod repair;
 mod replay;

@@ -161,6 +161,7 @@ fn admit_fewest_survivors_first_within_slots() {
         epoch: critical.epoch,
         is_serving: false,
         unreachable_members: vec![replica_id],
+        slow_members: Vec::new(),
         rebuilds: Vec::new(),
     };
     fixture.get_server(critical.find_primary_location().unwrap().server_id).reports = vec![report];

@@ -37,6 +37,7 @@ impl MockCluster {
             config_version: ConfigVersion(1),
             primary: Some(Primary { replica_id: ReplicaId(0), boot_id: BootId(0) }),
             is_new: false,
+            retiring_member: None,
             cluster_id: Default::default(),
             members: (0..3).map(create_member).collect(),
             learners: Vec::new(),

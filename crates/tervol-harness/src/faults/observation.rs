@@ -21,6 +21,7 @@ pub enum EventKind {
     SessionStarted,
     SessionEnded,
     ServerRegistered,
+    Retirement,
     #[serde(other)]
     Other,
 }

@@ -14,6 +14,7 @@ mod late_messages;
 mod messages;
 mod nbd_edges;
 mod old_disks;
+mod operations;
 mod partitions;
 mod power_loss;
 mod rebuild_interruptions;

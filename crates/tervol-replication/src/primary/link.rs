@@ -159,6 +159,11 @@ impl Link {
         self.sent_appends.front().is_some_and(|append| server.now - append.send_time > server.failure_timeout / 20)
     }
 
+    /// Returns how long the oldest unacknowledged append has been in flight.
+    pub fn get_append_delay(&self, server: &ServerState) -> std::time::Duration {
+        self.sent_appends.front().map(|append| server.now - append.send_time).unwrap_or_default()
+    }
+
     pub fn get_lag_bytes(&self, log: &Log) -> u64 {
         log.count_bytes(self.acknowledged_lsn, log.get_commit_lsn())
     }

@@ -109,7 +109,15 @@ impl Membership {
         if !change.is_proposed {
             let own_lsn = local.log.get_acknowledged_lsn().0;
             let get_lsn = |id| get_vote(local, peers, id, own_lsn, &|link| link.acknowledged_lsn.0);
-            if compute_set_quorum(&change.members, get_lsn) < change.required_lsn.0 {
+            // Nothing forces a healthy member out, so it waits until all the others hold what it holds.
+            let is_retirement = peers.iter().any(|peer| {
+                peer.is_healthy_backup(server)
+                    && Some(peer.link.endpoint.replica_id) == local.config.retiring_member
+                    && !change.members.contains(&peer.link.endpoint.replica_id)
+            });
+            if compute_set_quorum(&change.members, get_lsn) < change.required_lsn.0
+                || (is_retirement && change.members.iter().any(|id| get_lsn(*id) < change.required_lsn.0))
+            {
                 return;
             }
             change.is_proposed = true;
@@ -139,12 +147,17 @@ impl Membership {
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
         let has_failed = |peer: &&Peer| !peer.has_vote || peer.link.has_failed(server);
         if let Some(proof) = iter_rebuilds().find_map(|rebuild| rebuild.get_proof())
-            && self.members.len() < REPLICA_COUNT
+            && self.members.len() < local.config.get_max_member_count()
             && iter_backups().all(|peer| !has_failed(&peer))
         {
             return Some(([&self.members[..], &[proof.replica_id]].concat(), Some(proof)));
         }
-        iter_backups().find(has_failed)?;
+        if iter_backups().find(has_failed).is_none() {
+            // A retiring primary stays until the controller has handed its role over.
+            let retiring_id = local.config.retiring_member.filter(|id| *id != local.replica_id)?;
+            let members: Vec<_> = self.members.iter().copied().filter(|id| *id != retiring_id).collect();
+            return (members.len() >= REPLICA_COUNT).then_some((members, None));
+        }
         let mut members: Vec<_> =
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
         // Losing a sole member needs forced recovery, so the set shrinks that far only when it blocks a rebuild.

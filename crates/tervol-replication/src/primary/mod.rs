@@ -5,6 +5,7 @@ mod frontend;
 pub(crate) mod link;
 mod membership;
 mod reads;
+mod slow_backups;
 pub(crate) mod stream;
 mod verify;
 mod writes;
@@ -18,6 +19,7 @@ use tervol_protocol::{
 use self::frontend::Frontend;
 use self::link::{Announcement, Link, LinkState};
 use self::membership::Membership;
+use self::slow_backups::SlowBackups;
 use self::verify::Verification;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
@@ -49,6 +51,7 @@ pub(crate) struct Primary {
     saved_lsn: Lsn,
     peers: Vec<Peer>,
     membership: Membership,
+    slow_backups: SlowBackups,
     frontend: Frontend,
     verification: Option<Verification>,
     handover: Option<Handover>,
@@ -78,6 +81,7 @@ impl Primary {
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
             membership: Membership::default(),
+            slow_backups: SlowBackups::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
             verification: None,
             handover: None,
@@ -238,6 +242,9 @@ impl Primary {
 
     pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
+        if is_heartbeat {
+            self.slow_backups.record_sample(&self.peers, context.server);
+        }
         self.membership.advance(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
@@ -363,6 +370,7 @@ impl Primary {
                 && self.membership.is_redundant()
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
+            slow_members: self.slow_backups.list_slow_members(),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
     }

@@ -325,6 +325,7 @@ impl<'a> Generator<'a> {
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
         let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
         let config = VolumeConfig {
+            retiring_member: None,
             cluster_id: Default::default(),
             volume_id: VOLUME_ID,
             name: "volume".into(),

@@ -181,6 +181,7 @@ impl Simulation {
         }
         match command {
             Command::Elect { winner, reports } => {
+                self.statistics.add_count("elections_among_four_members", u64::from(config.members.len() == 4));
                 self.statistics.add_count("elections_by_one_report", u64::from(reports.len() == 1));
                 let ledger = self.get_ledger(volume_id);
                 ledger.record_election(winner.epoch, winner.position);

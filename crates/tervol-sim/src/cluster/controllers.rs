@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use tervol_controller::api::ServerMode;
 use tervol_controller::{AdminRequest, ClusterState, Command, ControllerCore, ControllerOptions};
 use tervol_protocol::{NodeId, ReplicaLocation, Timestamp, VolumeConfig};
 
 use super::{Event, Input, Simulation, advance_node, get_volume_name};
-use crate::Address;
 use crate::config::choose;
 use crate::scheduler::sample_duration;
+use crate::{Address, Violation};
 
 #[derive(Default)]
 pub(super) struct ControllerGroup {
@@ -26,6 +27,8 @@ pub(super) struct ControllerGroup {
     /// Entries in some controller's log, which the next leader may commit.
     uncommitted: Vec<Command>,
     last_commit_time: Duration,
+    /// A server is, or may yet become, inactive.
+    has_mode_request: bool,
 }
 
 impl Simulation {
@@ -71,6 +74,31 @@ impl Simulation {
     pub fn request_handover(&mut self, volume: usize, server: usize) -> bool {
         let (name, server) = (get_volume_name(volume), Address::Server(server).to_string());
         self.submit_admin_request(AdminRequest::SetPrimary { name, server })
+    }
+
+    pub fn request_server_mode(&mut self, server: usize, mode: ServerMode) -> bool {
+        self.controllers.has_mode_request |= mode != ServerMode::Active;
+        self.submit_admin_request(AdminRequest::SetServerMode { name: Address::Server(server).to_string(), mode })
+    }
+
+    /// Makes every server active, since healing may need all of them. No fault may be active.
+    pub(super) fn activate_servers(&mut self) -> Result<(), Violation> {
+        // A request whose command was lost repeats it after one timeout.
+        let mut quiet_count = if std::mem::take(&mut self.controllers.has_mode_request) { 0 } else { 3 };
+        for _ in 0..60 {
+            if quiet_count == 3 {
+                break;
+            }
+            let servers = self.get_cluster_state().get_servers().values();
+            let inactive = servers.filter(|server| server.mode != ServerMode::Active);
+            let names: Vec<_> = inactive.map(|server| server.registration.name.clone()).collect();
+            quiet_count = if names.is_empty() { quiet_count + 1 } else { 0 };
+            for name in names {
+                self.submit_admin_request(AdminRequest::SetServerMode { name, mode: ServerMode::Active });
+            }
+            self.run_for(self.config.failure_timeout)?;
+        }
+        Ok(())
     }
 
     pub fn request_verification(&mut self, volume: usize) -> bool {

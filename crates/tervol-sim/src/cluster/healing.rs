@@ -100,6 +100,7 @@ impl Simulation {
 
     /// Waits until all volumes have been healthy, without a config change, for longer than failure detection takes.
     pub(crate) fn wait_until_stable(&mut self) -> Result<(), Violation> {
+        self.activate_servers()?;
         let timeout = self.config.failure_timeout;
         let list_versions =
             |simulation: &Self| -> Vec<_> { simulation.iter_configs().map(|config| config.config_version).collect() };

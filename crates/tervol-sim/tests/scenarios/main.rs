@@ -21,6 +21,7 @@ macro_rules! define_tests {
 mod elections;
 mod fencing;
 mod learner_log;
+mod moves;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod old_disks;

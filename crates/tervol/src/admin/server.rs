@@ -1,27 +1,106 @@
-//! The subcommands of `tervol server`.
+//! The subcommands of `tervol server`, and `tervol rebalance`.
 
-use anyhow::Result;
-use tervol_controller::api::ServerStatus;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tervol_controller::api::{RebalanceStatus, ServerDetails, ServerMode, ServerStatus};
 
 use super::Client;
-use crate::output::{Format, format_bytes, format_table};
+use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A target may be missing only because a server restarts.
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+const TABLE_HEADER: &str = "NAME\tSTATE\tMODE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES";
 
 #[derive(clap::Subcommand)]
 pub enum ServerCommand {
     /// List the registered servers
     List(Format),
+    /// Show one server, and whether it is safe to stop
+    Show {
+        server: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Place no new replicas on a server
+    Cordon { server: String },
+    /// Return a server to normal use, from any mode
+    #[command(visible_alias = "uncordon")]
+    Activate { server: String },
+    /// Hand over a server's primaries, and return when it is safe to stop
+    Maintenance { server: String },
+    /// Move all replicas away from a server, and return when it has none
+    Drain { server: String },
+    /// Replace a dead server's replicas without delay, and return when it has none
+    Remove { server: String },
 }
 
 impl ServerCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
-        let Self::List(format) = self;
-        format.print_value(&client.api.list_servers().await?, |servers| {
-            format_table(
-                "NAME\tSTATE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES",
-                servers.iter().map(format_server),
-            )
-        })
+        match self {
+            Self::List(format) => format.print_value(&client.api.list_servers().await?, |servers| {
+                format_table(TABLE_HEADER, servers.iter().map(format_server))
+            }),
+            Self::Show { server, format } => format.print_value(&client.api.get_server(&server).await?, format_details),
+            Self::Cordon { server } => Ok(client.api.set_server_mode(&server, ServerMode::Cordoned).await?),
+            Self::Activate { server } => Ok(client.api.set_server_mode(&server, ServerMode::Active).await?),
+            Self::Maintenance { server } => enter_mode(client, &server, ServerMode::Maintenance).await,
+            Self::Drain { server } => enter_mode(client, &server, ServerMode::Draining).await,
+            Self::Remove { server } => enter_mode(client, &server, ServerMode::Removed).await,
+        }
     }
+}
+
+/// Returns when the server is safe to stop. The controllers continue if this process is interrupted.
+async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()> {
+    client.api.set_server_mode(name, mode).await?;
+    let spinner = create_spinner("");
+    let mut placeable_at = Instant::now();
+    loop {
+        let ServerDetails { status, stop_blocker, placement_error } = client.api.get_server(name).await?;
+        if status.mode != mode {
+            bail!("server {name:?} changed to mode={} while waiting in mode={mode}", status.mode);
+        }
+        let Some(stop_blocker) = stop_blocker else { break };
+        match placement_error {
+            Some(error) if placeable_at.elapsed() > PLACEMENT_TIMEOUT => {
+                bail!("{error}; server {name:?} stays in mode={mode} until `tervol server activate`")
+            }
+            Some(_) => {}
+            None => placeable_at = Instant::now(),
+        }
+        spinner.set_message(match mode {
+            ServerMode::Maintenance => stop_blocker,
+            _ => format!("{} replicas left on {name}", status.replica_count),
+        });
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    drop(spinner);
+    print_line(match mode {
+        ServerMode::Maintenance => format!("{name} is safe to stop"),
+        _ => format!("{name} has no replicas"),
+    })
+}
+
+pub async fn rebalance_cluster(client: &Client) -> Result<()> {
+    let spinner = create_spinner("");
+    loop {
+        let RebalanceStatus { move_count, handover_count } = client.api.run_rebalance_round().await?;
+        if move_count + handover_count == 0 {
+            return Ok(());
+        }
+        spinner.set_message(format!("{move_count} moves and {handover_count} handovers in progress"));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn format_details(details: &ServerDetails) -> String {
+    let safety = details.stop_blocker.as_ref().map_or("yes".into(), |blocker| format!("no, {blocker}"));
+    let mut lines =
+        vec![format_table(TABLE_HEADER, [format_server(&details.status)]), format!("\nSafe to stop: {safety}")];
+    lines.extend(details.placement_error.clone());
+    lines.join("\n")
 }
 
 fn format_server(server: &ServerStatus) -> String {
@@ -29,9 +108,10 @@ fn format_server(server: &ServerStatus) -> String {
         ServerStatus { is_online: false, .. } => "offline",
         ServerStatus { is_disk_stalled: true, .. } => "disk stalled",
         ServerStatus { is_disk_full: true, .. } => "disk full",
+        ServerStatus { is_slow: true, .. } => "slow",
         _ => "online",
     };
-    let ServerStatus { name, address, host, rack, replica_count, primary_count, .. } = server;
+    let ServerStatus { name, mode, address, host, rack, replica_count, primary_count, .. } = server;
     let free_space = format_bytes(server.free_bytes);
-    format!("{name}\t{state}\t{address}\t{host}\t{rack}\t{free_space}\t{replica_count}\t{primary_count}")
+    format!("{name}\t{state}\t{mode}\t{address}\t{host}\t{rack}\t{free_space}\t{replica_count}\t{primary_count}")
 }

@@ -18,6 +18,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
         ),
         format!("Rebuilds:\t{}", status.rebuild_count),
     ];
+    let lagging = status.controllers.iter().filter(|controller| controller.is_reachable && !controller.is_caught_up);
+    lines.extend(lagging.map(|controller| format!("Catching up:\t{}", controller.name)));
     if !status.degraded_volumes.is_empty() {
         lines.push(format!("\n{}\n", format_volume_table(&status.degraded_volumes)));
     }

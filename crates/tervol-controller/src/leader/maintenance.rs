@@ -1,0 +1,38 @@
+//! Decides whether a server is safe to stop.
+
+use tervol_protocol::{Member, ServerId};
+
+use super::view::VolumeView;
+use crate::api::{Health, ServerMode};
+
+/// A member that has just come back counts once its primary has had time to report or evict it.
+const MIN_ONLINE_TIMEOUTS: u32 = 2;
+
+/// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
+pub(super) fn find_stop_blocker(view: &VolumeView, server_id: ServerId) -> Option<String> {
+    let (servers, name) = (view.state.get_servers(), &view.config.name);
+    if view.compute_health() == Health::Unavailable {
+        return Some(format!("volume {name:?} is unavailable"));
+    }
+    // Of two servers in maintenance, the earlier one may stop at any time, and the later one waits for it.
+    let may_stop = |other_id: ServerId| {
+        let other = &servers[&other_id];
+        other.mode == ServerMode::Maintenance && other.mode_revision <= servers[&server_id].mode_revision
+    };
+    if let Some(primary_id) = view.record.find_primary_server().filter(|primary_id| may_stop(*primary_id)) {
+        return Some(format!("volume {name:?} has its primary on server {:?}", view.state.get_server_name(primary_id)));
+    }
+    let min_online_duration = view.options.failure_timeout * MIN_ONLINE_TIMEOUTS;
+    let is_remaining = |member: &&Member| {
+        view.is_in_sync(member)
+            && !may_stop(member.location.server_id)
+            && view.now - view.get_server(&member.location).online_since >= min_online_duration
+    };
+    let remaining_count = view.config.members.iter().filter(is_remaining).count();
+    // The retiring member is about to leave, and a set of four tolerates only one failure at an election.
+    if view.config.retiring_member.is_some() {
+        return Some(format!("a replica of volume {name:?} is being moved"));
+    }
+    (remaining_count < 2)
+        .then(|| format!("volume {name:?} would be left with in_sync_count={remaining_count}, expected at least 2"))
+}

@@ -1,0 +1,160 @@
+//! Planned operations on a cluster with six volumes under load. Each test prints the guests' longest stall.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use tervol_harness::faults::{EventKind, FaultOptions};
+use tervol_harness::{CheckedVolume, Load, LoadOptions};
+
+use crate::scenario::*;
+
+struct LoadedCluster {
+    load: Load,
+    volumes: Vec<CheckedVolume>,
+    first_event: u64,
+    scenario: Scenario,
+}
+
+impl LoadedCluster {
+    fn start(server_count: usize) -> Result<Self> {
+        let replacement_delay = Duration::from_secs(600);
+        let scenario = Scenario::start(FaultOptions { server_count, replacement_delay, ..FaultOptions::default() })?;
+        let create_volume = |index| scenario.create_volume(&format!("extra-{index}"), 32 * MIB);
+        let volumes = (0..5).map(create_volume).collect::<Result<Vec<_>>>()?;
+        let options =
+            LoadOptions { requests_per_second: Some(500.0), drain_timeout: TIMEOUT, ..LoadOptions::create_mixed() };
+        let load = Load::start(&volumes, options)?;
+        load.wait_for_progress(100, TIMEOUT)?;
+        Ok(Self { load, volumes, first_event: scenario.mark_events()?, scenario })
+    }
+
+    fn run_server_command(&self, command: &str, server: &str) -> Result<String> {
+        self.scenario.run_tervol(&["server", command, server])
+    }
+
+    /// Returns `field` of each server, in name order.
+    fn list_counts(&self, field: &str) -> Result<Vec<u64>> {
+        let servers: Vec<Value> = serde_json::from_str(&self.scenario.run_tervol(&["server", "list", "--json"])?)?;
+        servers.iter().map(|server| server[field].as_u64().context("the field is a count")).collect()
+    }
+
+    fn count_events(&self, kind: EventKind) -> Result<usize> {
+        Ok(self.scenario.find_events(self.first_event, kind, None)?.len())
+    }
+
+    fn finish(self, operation: &str) -> Result<()> {
+        self.load.wait_for_progress(100, TIMEOUT)?;
+        let report = self.load.stop();
+        eprintln!("{operation}: longest_stall={:?}", report.compute_longest_stall());
+        report.check_no_wrong_blocks()?;
+        report.check_no_errors()?;
+        for volume in &self.volumes {
+            self.scenario.wait_until_healthy(&volume.name, TIMEOUT)?;
+            volume.read_back()?;
+            self.scenario.run_tervol(&["volume", "verify", &volume.name])?;
+        }
+        self.scenario.finish()
+    }
+}
+
+#[test]
+fn drain_server_across_controller_leader_change() -> Result<()> {
+    let cluster = LoadedCluster::start(4)?;
+    let (scenario, server) = (&cluster.scenario, cluster.scenario.primary.as_str());
+    let replica_count = scenario.list_volume_statuses()?.iter().filter(|status| status.is_in_sync_on(server)).count();
+    scenario.limit_rebuild_rate(Some(STALLED_REBUILD_RATE))?;
+    std::thread::scope(|scope| -> Result<()> {
+        let drain = scope.spawn(|| scenario.run_tervol(&["server", "drain", server]));
+        wait_for_condition("a move has started", || Ok(cluster.count_events(EventKind::SessionStarted)? > 0))?;
+        scenario.restart_node(&scenario.find_controller_leader()?)?;
+        scenario.limit_rebuild_rate(None)?;
+        drain.join().expect("the thread does not panic").map(drop)
+    })?;
+    assert!(scenario.list_volume_statuses()?.iter().all(|status| status.is_healthy_without(server)));
+    // Only an eviction can take a set below three members.
+    assert_eq!(cluster.count_events(EventKind::Retirement)?, replica_count);
+    assert_eq!(cluster.count_events(EventKind::Eviction)?, 0);
+    scenario.kill_node(server)?;
+    cluster.run_server_command("remove", server)?;
+    assert_eq!(cluster.list_counts("replica_count")?, [6, 6, 6]);
+    cluster.finish("drain")
+}
+
+#[test]
+fn rebalance_onto_added_servers() -> Result<()> {
+    let cluster = LoadedCluster::start(3)?;
+    let error = cluster.run_server_command("drain", "server-1").expect_err("no server can take the replicas");
+    assert!(format!("{error:#}").contains("3 already hold a replica"), "error={error:#}");
+    cluster.run_server_command("uncordon", "server-1")?;
+
+    let directory = cluster.scenario.get_cluster_directory();
+    let directory = directory.to_str().context("the directory is UTF-8")?;
+    cluster.scenario.run_tervol(&["cluster", "up", "--directory", directory, "--servers", "7"])?;
+    cluster.run_server_command("cordon", "server-7")?;
+    cluster.scenario.run_tervol(&["rebalance"])?;
+    assert_eq!(cluster.list_counts("replica_count")?, [3, 3, 3, 3, 3, 3, 0]);
+    assert!(cluster.list_counts("primary_count")?.iter().all(|count| *count <= 2));
+    assert_eq!(cluster.count_events(EventKind::Eviction)?, 0);
+    cluster.finish("rebalance")
+}
+
+#[test]
+fn remove_dead_server_without_waiting_for_replacement_delay() -> Result<()> {
+    let cluster = LoadedCluster::start(4)?;
+    let server = cluster.scenario.primary.as_str();
+    let error = cluster.run_server_command("remove", server).expect_err("the server is online");
+    assert!(format!("{error:#}").contains("drain it first"), "error={error:#}");
+    cluster.scenario.kill_node(server)?;
+    cluster.scenario.wait_for_failover(server)?;
+    cluster.run_server_command("remove", server)?;
+    assert_eq!(cluster.list_counts("replica_count")?, [6, 6, 6]);
+    cluster.finish("removal")
+}
+
+fn wait_for_controllers(scenario: &Scenario) -> Result<()> {
+    wait_for_condition("all controllers have caught up", || {
+        let status: Value = serde_json::from_str(&scenario.run_tervol(&["status", "--json"])?)?;
+        let controllers = status["controllers"].as_array().context("the status lists controllers")?;
+        Ok(controllers.iter().all(|member| member["is_reachable"] == true && member["is_caught_up"] == true))
+    })
+}
+
+#[test]
+fn replace_every_controller() -> Result<()> {
+    let cluster = LoadedCluster::start(3)?;
+    for controller in cluster.scenario.list_node_names("controller")? {
+        cluster.scenario.kill_node(&controller)?;
+        cluster.scenario.wipe_node(&controller)?;
+        // The status must not show the earlier process.
+        std::thread::sleep(OBSERVATION_DURATION);
+        cluster.scenario.start_node(&controller)?;
+        wait_for_controllers(&cluster.scenario)?;
+    }
+    cluster.finish("controller replacement")
+}
+
+#[test]
+fn restart_servers_and_controllers_in_turn() -> Result<()> {
+    let cluster = LoadedCluster::start(4)?;
+    let scenario = &cluster.scenario;
+    for (index, server) in scenario.list_node_names("server")?.iter().enumerate() {
+        cluster.run_server_command("maintenance", server)?;
+        assert_eq!(cluster.list_counts("primary_count")?[index], 0);
+        scenario.kill_node(server)?;
+        // Every second server stays away until it is evicted.
+        if index % 2 == 1 {
+            scenario.wait_for_event(cluster.first_event, EventKind::Eviction, server)?;
+        }
+        scenario.start_node(server)?;
+        cluster.run_server_command("activate", server)?;
+    }
+    for controller in scenario.list_node_names("controller")? {
+        scenario.restart_node(&controller)?;
+        wait_for_controllers(scenario)?;
+    }
+    let elections = scenario.find_events(cluster.first_event, EventKind::ElectionStarted, None)?;
+    assert!(elections.iter().all(|event| event.detail.contains("handover")), "elections={elections:?}");
+    assert_eq!(cluster.count_events(EventKind::LearnerPlaced)?, 0);
+    cluster.finish("rolling restart")
+}
