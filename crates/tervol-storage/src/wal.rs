@@ -206,12 +206,22 @@ fn get_batch_bytes(entry_bytes: u64) -> u64 {
 impl Engine {
     pub fn log_entry(&self, replica_id: ReplicaId, entry: WalEntry) -> WalTicket {
         let mut wal = self.wal.borrow_mut();
+        // With the marker first, a recovery finds no more unapplied records than the replica had at this append.
+        if matches!(entry, WalEntry::Append(_)) && wal.unmarked_replicas.remove(&replica_id) {
+            self.push_commit_marker(&mut wal, replica_id);
+        }
         let entry_bytes = wal.push_entry(replica_id, entry);
         if entry_bytes > wal.capacity_bytes / 2 {
             self.report_fatal_error(StoreError::EntryTooLarge { entry_bytes, wal_bytes: wal.capacity_bytes });
         }
         self.has_foreground_request.set(true);
         wal.last_ticket
+    }
+
+    fn push_commit_marker(&self, wal: &mut Wal, replica_id: ReplicaId) {
+        if let Some(replica) = self.find_replica(replica_id) {
+            wal.push_entry(replica_id, WalEntry::Commit { lsn: replica.state.borrow().metadata.applied.lsn });
+        }
     }
 
     /// Adds commit markers to the queued entries and submits them. Once the log is idle, one last batch carries the
@@ -221,9 +231,7 @@ impl Engine {
         let is_idle = wal.submitted_batches.is_empty() && self.is_foreground_idle();
         if is_idle || !wal.queue.is_empty() {
             while let Some(replica_id) = wal.unmarked_replicas.pop_first() {
-                if let Some(replica) = self.find_replica(replica_id) {
-                    wal.push_entry(replica_id, WalEntry::Commit { lsn: replica.state.borrow().metadata.applied.lsn });
-                }
+                self.push_commit_marker(&mut wal, replica_id);
             }
         }
         if is_idle && wal.needs_witness {

@@ -50,6 +50,7 @@ pub(super) struct Repair {
 struct Mismatches {
     server_id: ServerId,
     count: u32,
+    last_session: Session,
     last_time: Timestamp,
 }
 
@@ -75,10 +76,11 @@ impl Repair {
         self.progress.as_deref().filter(|progress| progress.report.session == session)
     }
 
-    pub fn record_mismatch(&mut self, now: Timestamp, server_id: ServerId) {
+    /// A primary repeats its report until the session's end commits, so each session counts once.
+    pub fn record_mismatch(&mut self, now: Timestamp, server_id: ServerId, session: Session) {
         let previous = self.mismatches.filter(|mismatches| mismatches.server_id == server_id);
-        let count = previous.map_or(1, |previous| previous.count + 1);
-        self.mismatches = Some(Mismatches { server_id, count, last_time: now });
+        let count = previous.map_or(1, |previous| previous.count + u32::from(previous.last_session != session));
+        self.mismatches = Some(Mismatches { server_id, count, last_session: session, last_time: now });
     }
 
     pub fn record_session_end(

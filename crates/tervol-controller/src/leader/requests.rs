@@ -151,7 +151,7 @@ impl Leader {
                 let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
                 self.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
                 if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
-                    self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?);
+                    self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?, session);
                 }
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }

@@ -6,6 +6,7 @@ use tervol_controller::AdminRequest;
 use tervol_controller::api::CreateVolumeRequest;
 use tervol_protocol::{ControlRequest, Message};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
 
@@ -21,6 +22,8 @@ define_tests!(
     member_that_misses_the_first_election_blocks_no_later_one,
     late_config_does_not_revive_a_deleted_replica,
     gateway_limits_its_streams_on_a_lossy_path,
+    repeated_mismatch_report_counts_once,
+    recovered_log_stays_within_its_bound,
 );
 
 /// Every change is merged into the table, and no ack is audited while the injected damage exists.
@@ -136,5 +139,38 @@ fn gateway_limits_its_streams_on_a_lossy_path(seed: u64) -> Outcome {
     simulation.run_for(Duration::from_secs(1))?;
     let stream_count = simulation.get_count("gateway.opened_streams");
     assert!((10..=102).contains(&stream_count), "stream_count={stream_count}");
+    simulation.finish().map(drop)
+}
+
+fn repeated_mismatch_report_counts_once(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, _, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    simulation.isolate_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    simulation.write_blocks(client, INITIAL_BLOCKS)?;
+    simulation.fail_next_reads(c, u32::MAX);
+    simulation.reconnect_node(Address::Server(c));
+    let report = simulation.wait_for_message(TIMEOUT, is_digest_mismatch)?;
+    (0..40).for_each(|_| simulation.deliver_message(report.clone()));
+    simulation.wait_until(TIMEOUT, "the learner is removed", |simulation| simulation.list_learners(0).is_empty())?;
+    simulation.finish().map(drop)
+}
+
+fn recovered_log_stays_within_its_bound(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.store.wal_bytes = 2 << 20;
+    (config.replication_limits.volume_retention_bytes, config.replication_limits.window_bytes) = (64 << 10, 16 << 10);
+    let (mut simulation, client, [a, ..]) = start_cluster(config)?;
+    let first_write = simulation.submit_write(client, 0..300 << 10);
+    simulation.wait_for_success(TIMEOUT, first_write)?;
+    simulation.run_for(Duration::from_millis(20))?;
+    // A batch that holds only a commit marker is lost.
+    simulation.stall_disk(
+        a,
+        |operation| matches!(operation, DiskOperation::Write { file: FileName::Wal, data, .. } if data.len() == 4096),
+    );
+    simulation.submit_write(client, 0..300 << 10);
+    simulation.run_for(Duration::from_millis(20))?;
+    simulation.crash_server(a, CrashKind::PowerLoss);
     simulation.finish().map(drop)
 }
