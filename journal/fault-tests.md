@@ -46,3 +46,7 @@ so, and nothing could elect either again.
 
 - An index log also holds the records that are unapplied at each checkpoint. With a 16 MiB WAL and 1 MiB writes, a
   16 MiB replica had an index log of 3 to 11 MiB. The rewrite at 64 MiB bounds it.
+- Servers grew by 39 to 53 MB over 300 aborted rebuilds, which looked like a leak. With aborts but no load they did not
+  grow, and with load but no aborts they grew by 11 to 49 MiB in 55 s. With mimalloc's huge pages and purge delay off,
+  they grew by at most 2 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64. Where the
+  default allocator's growth levels off was not measured.

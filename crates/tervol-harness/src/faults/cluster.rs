@@ -28,6 +28,8 @@ pub struct FaultOptions {
     /// Whether every server and controller has a `FaultyDisk`.
     pub has_faulty_disks: bool,
     pub has_proxy: bool,
+    /// Environment variables of every node.
+    pub environment: Vec<(String, String)>,
 }
 
 impl Default for FaultOptions {
@@ -39,6 +41,7 @@ impl Default for FaultOptions {
             wal_bytes: 16 << 20,
             has_faulty_disks: false,
             has_proxy: false,
+            environment: Vec::new(),
         }
     }
 }
@@ -67,7 +70,7 @@ impl FaultCluster {
                 format!("--gateways={}", options.gateway_count),
                 format!("--wal-size={}", options.wal_bytes),
             ],
-            ..ClusterOptions::default()
+            environment: options.environment.clone(),
         })?;
         let mut cluster = Self { cluster, disks: BTreeMap::new(), proxy: None };
         if options.has_faulty_disks || options.has_proxy {

@@ -113,7 +113,9 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     const VOLUME_BYTES: u64 = 16 * MIB;
     const WARM_UP_ROUND_COUNT: usize = 5;
     const ROUND_COUNT: usize = 35;
-    let cluster = FaultOptions { server_count: 3, has_proxy: true, ..FaultOptions::default() };
+    // The allocator then returns freed memory at once, so the resident size follows the live allocations.
+    let environment = ["MIMALLOC_ALLOW_THP", "MIMALLOC_PURGE_DELAY"].map(|name| (name.into(), "0".into())).into();
+    let cluster = FaultOptions { server_count: 3, has_proxy: true, environment, ..FaultOptions::default() };
     let wal_bytes = cluster.wal_bytes;
     let scenario = Scenario::start(Setup { cluster, checked_bytes: VOLUME_BYTES, ..Setup::default() })?;
     let create_volume = |index| scenario.create_volume(&format!("idle-{index}"), VOLUME_BYTES);
@@ -155,7 +157,7 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
         // Each replica opens its data and index files at its first checkpoint.
         assert!(after.descriptor_count <= before.descriptor_count + 2 * VOLUME_COUNT);
         // An aborted session that kept its read buffers would hold 4 MiB.
-        assert!(after.resident_bytes <= before.resident_bytes + 64 * MIB);
+        assert!(after.resident_bytes <= before.resident_bytes + 16 * MIB);
     }
 
     scenario.limit_rebuild_rate(None)?;
