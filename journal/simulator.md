@@ -22,7 +22,7 @@ script in `tests/scenarios/regressions.rs`, except the first, and each script fa
 
 ## Defects
 
-No run lost an acknowledged write or returned a stale read. All findings concern availability or repair.
+No run lost an acknowledged write or returned a stale read. All findings concern availability, repair or resource bounds.
 
 | Defect | Seen as | Fix |
 |---|---|---|
@@ -34,6 +34,8 @@ No run lost an acknowledged write or returned a stale read. All findings concern
 | A late repair reply replaced a newer block when its table page was unreadable at that moment | Found by reading the code for the fixes above; the script shows a guest EIO | Blocks that the log changes after the damage was found are excluded from the repair |
 | A member that missed a new volume's first election could not create its replica and lost its vote. One more failure blocked all elections | 2 of 10,000 seeds never healed | The first election makes absent members learners |
 | On a path that lost a request of every stream, the gateway reopened the stream and resent everything once per round trip | 19,000 streams in about a second, in 1 of 30,000 seeds | At most 100 streams per failure timeout |
+| Retransmissions of one digest mismatch each counted, which raised the placement backoff to 600 failure timeouts | 1 of 100,000 seeds did not heal in time | A session counts once |
+| A commit marker followed the next record in the WAL, so a recovery could find two windows of unapplied records | The log bound, in 1 of 100,000 seeds | The marker precedes the record |
 
 ## Open: latent damage on a replica that becomes the sole member
 

@@ -164,10 +164,10 @@ fn recovered_log_stays_within_its_bound(seed: u64) -> Outcome {
     let first_write = simulation.submit_write(client, 0..300 << 10);
     simulation.wait_for_success(TIMEOUT, first_write)?;
     simulation.run_for(Duration::from_millis(20))?;
-    // A batch that holds only a commit marker is lost.
+    // Only the record becomes durable: neither a later batch with a commit marker, nor a checkpoint.
     simulation.stall_disk(
         a,
-        |operation| matches!(operation, DiskOperation::Write { file: FileName::Wal, data, .. } if data.len() == 4096),
+        |operation| !matches!(operation, DiskOperation::Write { file: FileName::Wal, data, .. } if data.len() > 4096),
     );
     simulation.submit_write(client, 0..300 << 10);
     simulation.run_for(Duration::from_millis(20))?;
