@@ -41,6 +41,6 @@ No run lost an acknowledged write or returned a stale read. All findings concern
 
 The set shrinks to one member when both backups are away for a few timeouts. If that member already has an unnoticed flipped
 bit in its table, index log, WAL or manifest, or in a block that no learner holds, the volume stays unavailable, although
-evicted replicas often hold everything. The simulator flips bits in metadata as often as in data, so it reaches this in about
-0.2% of its runs. Those runs are counted, not hidden among the healed ones. Two remedies were not built: a scan of the table
+evicted replicas often hold everything. The simulator flips bits in metadata as often as in data, so it reaches this in 117
+of 100,000 runs. Those runs are counted, not hidden among the healed ones. Two remedies were not built: a scan of the table
 and a rewrite of the index log before the shrink, and forced recovery from an evicted replica.
