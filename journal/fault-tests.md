@@ -27,6 +27,7 @@ None lost a write or returned a wrong block.
 | A repair was not flushed. A power loss brought the damage back, unnoticed until the next scrub | The campaign: a bit flip, then a power loss one round later | A checkpoint follows each repair |
 | With a rate limit, the lane of the lowest volume ID took all of it. Ten rebuilds ran one after another while all held slots | The leak test, which needs ten lanes with progress | Each lane waits for the time that its own chunk reserved |
 | `cluster start-node` reported success before recovery, also for a server that then exited | The damaged-WAL test | Scrapes wait until the store is open |
+| A server in a crash loop kept getting sessions for the whole replacement delay. A registration that committed after its server had exited also marked it online, and a session ended by a restart counted as no failure | Five sessions in one run of `replace_disk_that_fails_only_data_writes` | A disconnect cancels the contact of a pending registration. Three failed sessions with two restarts end the delay |
 | A backup that sent a base lane dropped stale replies without counting them | `late_messages` | They are counted |
 
 An unreadable disk does not give up its vote in a degraded volume. Two members with one bad sector each would both do
@@ -48,5 +49,5 @@ so, and nothing could elect either again.
   16 MiB replica had an index log of 3 to 11 MiB. The rewrite at 64 MiB bounds it.
 - Servers grew by 39 to 53 MB over 300 aborted rebuilds, which looked like a leak. With aborts but no load they did not
   grow, and with load but no aborts they grew by 11 to 49 MiB in 55 s. With mimalloc's huge pages and purge delay off,
-  they grew by at most 2 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64. Where the
+  they grew by at most 5 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64, which a run on two cores exceeded. Where the
   default allocator's growth levels off was not measured.

@@ -22,7 +22,9 @@ mod view;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tervol_protocol::{ControlCommand, NetworkOutput, NodeId, ServerId, Timestamp, VolumeConfig, VolumeId};
+use tervol_protocol::{
+    ControlCommand, NetworkOutput, NodeId, ServerId, Session, SessionEndReason, Timestamp, VolumeConfig, VolumeId,
+};
 
 use self::admin::Operation;
 pub use self::admin::{AdminReply, AdminRequest};
@@ -117,6 +119,7 @@ impl Leader {
     pub fn handle_applied(&mut self, now: Timestamp, state: &ClusterState, command: &Command, applied: Applied) {
         if let Some(server_id) = applied.registered_server {
             self.servers.record_registration(now, server_id, &state.get_servers()[&server_id].registration);
+            self.record_learner_restarts(now, state, server_id, &applied.changes);
             self.send_assignments(state, server_id);
             self.mark_server_dirty(state, server_id);
         }
@@ -242,6 +245,35 @@ impl Leader {
         self.servers.reserve(&reservations);
         self.outbox.propose(command.clone());
         PendingCommand { command, deadline: now + self.options.failure_timeout, reservations }
+    }
+
+    /// A session that the restart itself ended counts as failed, like one that the primary ended.
+    fn record_learner_restarts(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        server_id: ServerId,
+        changes: &[VolumeChange],
+    ) {
+        for config in changes.iter().filter_map(|change| change.previous_config.as_ref()) {
+            let learner = config.learners.iter().find(|learner| learner.location.server_id == server_id);
+            let Some((replica_id, id)) =
+                learner.and_then(|learner| Some((learner.location.replica_id, learner.session_id?)))
+            else {
+                continue;
+            };
+            let repair = &mut self.trackers.entry(config.volume_id).or_default().repair;
+            let progress = repair.find_progress(Session { epoch: config.epoch, id });
+            let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+            let reason = SessionEndReason::Interrupted;
+            repair.record_session_end(now, self.options.failure_timeout, replica_id, &reason, has_progressed);
+        }
+        for volume_id in &state.get_servers()[&server_id].load.volumes {
+            let replica_id = state.get_volumes()[volume_id].find_replica(server_id);
+            if let Some((tracker, replica_id)) = self.trackers.get_mut(volume_id).zip(replica_id) {
+                tracker.repair.record_restart(now, replica_id);
+            }
+        }
     }
 
     fn set_timer(&mut self, volume_id: VolumeId, wake_at: Option<Timestamp>) {

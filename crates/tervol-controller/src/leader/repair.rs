@@ -20,6 +20,8 @@ use crate::api::ServerMode;
 
 /// Consecutive sessions without progress before their target may be replaced.
 const MAX_FAILURE_COUNT: u32 = 3;
+/// Restarts among those sessions that show a crash loop, which no delay is expected to end.
+const MAX_RESTART_COUNT: u32 = 2;
 const MAX_BACKOFF_TIMEOUTS: u32 = 5;
 /// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
 const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
@@ -59,6 +61,7 @@ struct SessionFailures {
     first_failure_at: Timestamp,
     /// Excludes failures of the source.
     failure_count: u32,
+    restart_count: u32,
     is_disk_full: bool,
     backoff: Duration,
     retry_at: Timestamp,
@@ -77,6 +80,13 @@ impl Repair {
     }
 
     /// A primary repeats its report until the session's end commits, so each session counts once.
+    /// A restarted learner is tried at once.
+    pub fn record_restart(&mut self, now: Timestamp, replica_id: ReplicaId) {
+        if let Some(failures) = self.failures.get_mut(&replica_id) {
+            (failures.restart_count, failures.retry_at) = (failures.restart_count + 1, now);
+        }
+    }
+
     pub fn record_mismatch(&mut self, now: Timestamp, server_id: ServerId, session: Session) {
         let previous = self.mismatches.filter(|mismatches| mismatches.server_id == server_id);
         let count = previous.map_or(1, |previous| previous.count + u32::from(previous.last_session != session));
@@ -98,6 +108,7 @@ impl Repair {
         let failures = self.failures.entry(replica_id).or_insert(SessionFailures {
             first_failure_at: now,
             failure_count: 0,
+            restart_count: 0,
             is_disk_full,
             backoff: Duration::ZERO,
             retry_at: now,
@@ -166,7 +177,8 @@ impl Repair {
             || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
                 failures.is_disk_full
                     || (failures.failure_count >= MAX_FAILURE_COUNT
-                        && view.has_passed(failures.first_failure_at + delay))
+                        && (failures.restart_count >= MAX_RESTART_COUNT
+                            || view.has_passed(failures.first_failure_at + delay)))
             })
     }
 

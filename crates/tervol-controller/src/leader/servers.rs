@@ -135,9 +135,12 @@ impl ServerTable {
     }
 
     pub fn record_registration(&mut self, now: Timestamp, server_id: ServerId, registration: &Registration) {
-        self.challenges.remove(&server_id);
+        // The server may have disconnected while its registration was being committed.
+        let is_connected = self.challenges.remove(&server_id).is_some();
         let server = self.observations.entry(server_id).or_default();
-        server.record_contact(now, false);
+        if is_connected {
+            server.record_contact(now, false);
+        }
         server.online_since = now;
         server.is_disk_full = false;
         server.capacity_bytes = registration.capacity_bytes;
@@ -170,6 +173,7 @@ impl ServerTable {
 
     /// Returns whether the server was reachable before.
     pub fn record_disconnect(&mut self, now: Timestamp, server_id: ServerId) -> bool {
+        self.challenges.remove(&server_id);
         let server = self.observations.get_mut(&server_id).filter(|server| !server.is_unreachable);
         server.map(|server| server.mark_unreachable(now)).is_some()
     }
