@@ -11,6 +11,7 @@ mod link;
 mod listener;
 mod metrics;
 mod network;
+mod polling;
 mod tls;
 mod wakeups;
 

@@ -21,6 +21,7 @@ use crate::frame::Frame;
 use crate::handshake::{Endpoint, Established};
 use crate::link::Link;
 use crate::listener::accept_connections;
+use crate::polling::Poller;
 use crate::wakeups::Wakeups;
 use crate::{Credentials, Role};
 
@@ -97,6 +98,7 @@ pub struct Network {
     _listener_task: JoinSet<()>,
     leader_check: Interval,
     must_yield: bool,
+    poller: Option<Poller>,
     /// Transferred since the bulk lanes were last served.
     foreground_bytes: usize,
     read_buffer: Vec<u8>,
@@ -150,6 +152,7 @@ impl Network {
             _listener_task: listener_task,
             leader_check,
             must_yield: false,
+            poller: None,
             foreground_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_frames: Vec::new(),
@@ -159,6 +162,11 @@ impl Network {
 
     pub fn get_local_address(&self) -> Option<SocketAddr> {
         self.local_address
+    }
+
+    /// Under a latency-bound load, keeps the runtime's thread awake for `poll_duration` after each foreground transfer.
+    pub fn enable_polling(&mut self, poll_duration: Duration) {
+        self.poller = Poller::start(poll_duration);
     }
 
     /// A controller passes whether it is the leader. `false` closes all connections.
@@ -239,6 +247,9 @@ impl Network {
         for _ in 0..self.foreground.readers.len() {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
             self.foreground_bytes += self.read_link(index, FOREGROUND_BATCH_BYTES, events);
+        }
+        if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
+            poller.record_transfer(self.foreground_bytes);
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };

@@ -80,7 +80,8 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         controller_addresses: validate_controllers(config.controllers)?,
         failure_timeout,
     });
-    let network = network.await?;
+    let mut network = network.await?;
+    network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     let metrics = start_metrics(config.metrics_address, "tervol_server").await?;
     let data_directory = directory.join(config.data_directory);
     let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
@@ -105,7 +106,8 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         controller_addresses: validate_controllers(config.controllers)?,
         failure_timeout,
     });
-    let network = network.await?;
+    let mut network = network.await?;
+    network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?;
     let (counter_sender, counters) = tokio::sync::watch::channel(Default::default());
     tokio::task::spawn_local(async move {

@@ -97,6 +97,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 host: Some(node.name.clone()),
                 rack: None,
                 failure_timeout,
+                poll_duration: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),
             };
             write_config(&node.config_file, &config)
@@ -109,6 +110,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 metrics_address,
                 controllers,
                 failure_timeout,
+                poll_duration: None,
                 force_attach: false,
             };
             write_config(&node.config_file, &config)

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const DEFAULT_POLL_DURATION: Duration = Duration::from_micros(500);
 pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub struct ServerConfig {
     pub rack: Option<String>,
     #[serde(default, with = "humantime_serde")]
     pub failure_timeout: Option<Duration>,
+    /// How long to poll for the next message under a latency-bound load. Zero disables polling.
+    #[serde(default, with = "humantime_serde")]
+    pub poll_duration: Option<Duration>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
 }
@@ -59,6 +63,9 @@ pub struct GatewayConfig {
     pub controllers: Vec<String>,
     #[serde(default, with = "humantime_serde")]
     pub failure_timeout: Option<Duration>,
+    /// How long to poll for the next message under a latency-bound load. Zero disables polling.
+    #[serde(default, with = "humantime_serde")]
+    pub poll_duration: Option<Duration>,
     /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
     #[serde(default)]
     pub force_attach: bool,
