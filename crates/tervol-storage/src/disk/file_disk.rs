@@ -48,7 +48,11 @@ impl FileDisk {
         let mut disk = Self::open_without_io_uring(directory)?;
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let register_ring = |ring: IoUring| Ok(unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?);
-        disk.ring = IoUring::new(RING_ENTRY_COUNT)
+        // The event loop enters the kernel in every iteration, so a completion need not interrupt it. Needs Linux 5.19.
+        disk.ring = IoUring::builder()
+            .setup_coop_taskrun()
+            .build(RING_ENTRY_COUNT)
+            .or_else(|_| IoUring::new(RING_ENTRY_COUNT))
             .and_then(register_ring)
             .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable; disk I/O uses a thread pool"))
             .ok();
