@@ -46,7 +46,7 @@ pub struct CompareArguments {
     /// Runs per system. The systems alternate
     #[arg(long, default_value_t = 3)]
     runs: usize,
-    /// Duration of each workload
+    /// Duration of each workload. Pure reads and `write-latency` run for a third of it
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Total size of each set of prefilled volumes

@@ -109,6 +109,9 @@ impl Workload {
         size_bytes: u64,
         runtime: Duration,
     ) -> Result<FioSummary> {
+        // These leave no deferred work that the run would have to outlast.
+        let is_short = matches!(self, Self::ReadLatency | Self::RandomRead | Self::SequentialRead | Self::WriteLatency);
+        let runtime = if is_short { runtime / 3 } else { runtime };
         let options = format!("{} time_based runtime={}ms", self.get_options(), runtime.as_millis());
         run_jobs(fio, &options, targets, size_bytes).with_context(|| format!("workload={self:?} failed"))
     }
