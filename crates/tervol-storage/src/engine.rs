@@ -15,7 +15,7 @@ use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
 use crate::geometry::Region;
 use crate::manifest::{Manifest, ManifestWriter};
-use crate::pacer::BulkPacer;
+use crate::pacer::DiskPacer;
 use crate::replica::Replica;
 use crate::scheduler::Permit;
 use crate::scheduler::{IoClass, Scheduler};
@@ -39,7 +39,7 @@ pub(crate) struct Engine {
     pub options: StoreOptions,
     pub disk_id: DiskId,
     pub scheduler: Scheduler,
-    pub pacer: RefCell<BulkPacer>,
+    pub pacer: RefCell<DiskPacer>,
     /// Whether bulk I/O yields to WAL latency.
     pub is_pacing_enabled: Cell<bool>,
     /// The earliest start time that a paced transfer waits for.
@@ -199,11 +199,13 @@ impl Engine {
 
     async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
         let permit = self.scheduler.acquire_permit(class, transfer_bytes).await;
-        if class == IoClass::Bulk {
+        if matches!(class, IoClass::Bulk | IoClass::Writeback) {
             // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
             let is_paced =
                 self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling();
-            let start_time = self.pacer.borrow_mut().reserve_transfer(self.get_time(), transfer_bytes, is_paced);
+            let reserve =
+                if class == IoClass::Bulk { DiskPacer::reserve_transfer } else { DiskPacer::reserve_writeback };
+            let start_time = reserve(&mut self.pacer.borrow_mut(), self.get_time(), transfer_bytes, is_paced);
             let poll_start = || {
                 let is_due = self.get_time() >= start_time;
                 if !is_due {

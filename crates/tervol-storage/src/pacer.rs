@@ -1,5 +1,7 @@
 //! Limits the rate of bulk I/O by the latency of WAL writes, which is the disk's part of a guest write.
 //!
+//! Writeback is spread over the time that the WAL leaves it, because a burst would delay WAL writes too.
+//!
 //! No disk speed is configured. The pacer learns the WAL's tail latency while bulk I/O is nearly absent, lowers the
 //! rate whenever a WAL write takes much longer, and otherwise raises it. See `journal/rebuild-pacing.md`.
 
@@ -25,11 +27,35 @@ const SLOW_WRITE_PENALTY: f64 = 0.03;
 const STALL_PENALTY: f64 = 8.0;
 const MAX_PENALTY: f64 = 0.25;
 
-pub(crate) struct BulkPacer {
+/// A checkpoint round must write at most what the WAL received, and has until the WAL has received as much again.
+const WRITEBACK_RATE_FACTOR: f64 = 1.5;
+
+/// Spaces transfers so that they average a given rate.
+#[derive(Default)]
+struct Schedule {
+    next_start_time: Timestamp,
+}
+
+impl Schedule {
+    fn reserve_transfer(&mut self, now: Timestamp, byte_count: usize, rate: Option<f64>) -> Timestamp {
+        let Some(rate) = rate else {
+            self.next_start_time = now;
+            return now;
+        };
+        let start_time = self.next_start_time.max(Timestamp(now.0.saturating_sub(BURST_DURATION)));
+        self.next_start_time = start_time + Duration::from_secs_f64(byte_count as f64 / rate);
+        start_time
+    }
+}
+
+pub(crate) struct DiskPacer {
+    bulk_schedule: Schedule,
+    writeback_schedule: Schedule,
+    interval_wal_bytes: u64,
+    wal_rate: f64,
     rate: f64,
     /// The measured rate at the last slow write.
     congested_rate: f64,
-    next_start_time: Timestamp,
     interval_start_time: Timestamp,
     interval_bytes: u64,
     measured_rate: f64,
@@ -37,12 +63,15 @@ pub(crate) struct BulkPacer {
     baseline_sample_count: u32,
 }
 
-impl Default for BulkPacer {
+impl Default for DiskPacer {
     fn default() -> Self {
         Self {
             rate: 2.0 * MIN_RATE,
             congested_rate: f64::INFINITY,
-            next_start_time: Timestamp::default(),
+            bulk_schedule: Schedule::default(),
+            writeback_schedule: Schedule::default(),
+            interval_wal_bytes: 0,
+            wal_rate: 0.0,
             interval_start_time: Timestamp::default(),
             interval_bytes: 0,
             measured_rate: 0.0,
@@ -52,17 +81,16 @@ impl Default for BulkPacer {
     }
 }
 
-impl BulkPacer {
-    /// Returns when a transfer of `byte_count` may start.
+impl DiskPacer {
+    /// Returns when a bulk transfer of `byte_count` may start.
     pub fn reserve_transfer(&mut self, now: Timestamp, byte_count: usize, is_paced: bool) -> Timestamp {
         self.interval_bytes += byte_count as u64;
-        if !is_paced {
-            self.next_start_time = now;
-            return now;
-        }
-        let start_time = self.next_start_time.max(Timestamp(now.0.saturating_sub(BURST_DURATION)));
-        self.next_start_time = start_time + Duration::from_secs_f64(byte_count as f64 / self.rate);
-        start_time
+        self.bulk_schedule.reserve_transfer(now, byte_count, is_paced.then_some(self.rate))
+    }
+
+    pub fn reserve_writeback(&mut self, now: Timestamp, byte_count: usize, is_paced: bool) -> Timestamp {
+        let rate = (WRITEBACK_RATE_FACTOR * self.wal_rate).max(2.0 * MIN_RATE);
+        self.writeback_schedule.reserve_transfer(now, byte_count, is_paced.then_some(rate))
     }
 
     pub fn advance(&mut self, now: Timestamp) {
@@ -72,6 +100,8 @@ impl BulkPacer {
         }
         let interval_rate = std::mem::take(&mut self.interval_bytes) as f64 / elapsed.as_secs_f64();
         self.measured_rate = (self.measured_rate + interval_rate) / 2.0;
+        let interval_wal_rate = std::mem::take(&mut self.interval_wal_bytes) as f64 / elapsed.as_secs_f64();
+        self.wal_rate += (interval_wal_rate - self.wal_rate) / 4.0;
         self.interval_start_time = now;
         let is_near_congestion = (0.6..1.2).contains(&(self.rate / self.congested_rate));
         let growth = if is_near_congestion { SLOW_GROWTH } else { FAST_GROWTH };
@@ -80,7 +110,8 @@ impl BulkPacer {
         self.rate = (self.rate * (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp()).min(max_rate);
     }
 
-    pub fn record_wal_write(&mut self, latency: Duration) {
+    pub fn record_wal_write(&mut self, byte_count: usize, latency: Duration) {
+        self.interval_wal_bytes += byte_count as u64;
         let latency_seconds = latency.as_secs_f64().max(1e-6);
         if self.baseline_sample_count == 0 || self.measured_rate <= 1.1 * MIN_RATE {
             return self.update_baseline(latency_seconds);
@@ -115,7 +146,7 @@ mod tests {
     /// bulk rate. Returns the mean bulk rate of the last 20 s.
     fn measure_bulk_rate(get_latency: impl Fn(f64) -> Duration) -> f64 {
         const TRANSFER_BYTES: usize = 64 << 10;
-        let (mut pacer, mut start_time, mut byte_count) = (BulkPacer::default(), Timestamp::default(), 0);
+        let (mut pacer, mut start_time, mut byte_count) = (DiskPacer::default(), Timestamp::default(), 0);
         for millisecond in 0..45_000 {
             let now = Timestamp(Duration::from_millis(millisecond));
             pacer.advance(now);
@@ -125,7 +156,7 @@ mod tests {
                     byte_count += if millisecond >= 25_000 { TRANSFER_BYTES } else { 0 };
                 }
             }
-            pacer.record_wal_write(get_latency(pacer.measured_rate));
+            pacer.record_wal_write(4096, get_latency(pacer.measured_rate));
         }
         byte_count as f64 / 20.0
     }

@@ -257,7 +257,7 @@ impl Engine {
         let wrapped_part = frame.split_off(frame.len().min((capacity_bytes - offset) as usize));
         let start_time = self.get_time();
         self.write_durably(FileName::Wal, offset, frame).await;
-        self.pacer.borrow_mut().record_wal_write(self.get_time() - start_time);
+        self.pacer.borrow_mut().record_wal_write((end_position - position) as usize, self.get_time() - start_time);
         if !wrapped_part.is_empty() {
             self.write_durably(FileName::Wal, 0, wrapped_part).await;
         }

@@ -185,28 +185,39 @@ impl Repair {
     fn choose_learner<'a>(&self, view: &VolumeView, learners: &[&'a Learner]) -> Option<&'a Learner> {
         let find_failures = |learner: &Learner| self.failures.get(&learner.location.replica_id);
         // A single interruption does not abandon a learner for one that has copied less.
-        let learner = learners.iter().filter(|learner| is_learner_usable(view, learner)).min_by_key(|learner| {
-            let failure_count = find_failures(learner).map_or(0, |failures| failures.failure_count);
-            (failure_count / MAX_FAILURE_COUNT, !was_member(view, learner))
-        })?;
+        // Among former members, the last one evicted is listed last and has missed the least.
+        let learner =
+            learners.iter().rev().filter(|learner| is_learner_usable(view, learner)).min_by_key(|learner| {
+                let failure_count = find_failures(learner).map_or(0, |failures| failures.failure_count);
+                (failure_count / MAX_FAILURE_COUNT, !was_member(view, learner))
+            })?;
         find_failures(learner).is_none_or(|failures| view.has_passed(failures.retry_at)).then_some(learner)
     }
 
-    /// Returns a former member that has come back and would finish before the new replica `active`.
+    /// Returns a former member that has come back and would finish before `active`.
     fn find_preempting_learner<'a>(&self, view: &VolumeView<'a>, active: &Learner) -> Option<&'a Learner> {
         if was_member(view, active) {
-            return None;
+            // Guest I/O waits for a set of one member. Only later evictions preempt, so two learners cannot alternate.
+            let later_learners = view.config.learners.iter().rev().take_while(|learner| *learner != active);
+            return later_learners
+                .filter(|_| view.config.members.len() == 1)
+                .find(|learner| self.can_preempt(view, learner));
         }
         let progress = self.find_progress(Session { epoch: view.config.epoch, id: active.session_id? });
         view.config.learners.iter().find(|learner| {
             let outage = view.get_server(&learner.location).last_outage;
-            let failures = self.failures.get(&learner.location.replica_id);
-            was_member(view, learner)
-                && is_learner_usable(view, learner)
-                && failures.is_none_or(|failures| failures.failure_count < MAX_FAILURE_COUNT && !failures.is_disk_full)
-                && progress.is_none_or(|progress| progress.is_catch_up_shorter(outage))
-                && failures.is_none_or(|failures| view.has_passed(failures.retry_at))
+            progress.is_none_or(|progress| progress.is_catch_up_shorter(outage)) && self.can_preempt(view, learner)
         })
+    }
+
+    fn can_preempt(&self, view: &VolumeView, learner: &Learner) -> bool {
+        was_member(view, learner)
+            && is_learner_usable(view, learner)
+            && self.failures.get(&learner.location.replica_id).is_none_or(|failures| {
+                failures.failure_count < MAX_FAILURE_COUNT
+                    && !failures.is_disk_full
+                    && view.has_passed(failures.retry_at)
+            })
     }
 
     fn choose_target(&mut self, view: &VolumeView, retained_servers: &[ServerId]) -> Option<ServerId> {

@@ -179,3 +179,14 @@ fn admit_fewest_survivors_first_within_slots() {
     set_target_slots(&mut fixture, None);
     assert_eq!(list_rebuilding(&fixture), names);
 }
+
+#[test]
+fn prefer_the_last_evicted_replica_while_guest_io_waits() {
+    let (mut fixture, [primary, last_evicted, first_evicted]) = Fixture::with_volume(3);
+    fixture.propose_members(&[primary, last_evicted]);
+    assert_eq!(fixture.find_session().unwrap().0, first_evicted);
+    fixture.propose_members(&[primary]);
+    fixture.run_for(TIMEOUT * 5);
+    assert_eq!(fixture.find_session().unwrap().0, last_evicted);
+    assert_eq!(fixture.count_events(EventKind::SessionStarted), 2);
+}
