@@ -150,7 +150,7 @@ impl ServerState {
     }
 
     pub fn has_guest_traffic(&self) -> bool {
-        self.guest_traffic_time.is_some_and(|time| self.now - time < self.failure_timeout)
+        self.guest_traffic_time.is_some_and(|time| self.now - time < self.failure_timeout / 10)
     }
 
     /// The time since `start`, without the part before this process last became responsive.

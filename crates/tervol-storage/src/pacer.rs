@@ -16,8 +16,9 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers the resolution of the event loop's timer.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 const BASELINE_QUANTILE: f64 = 0.99;
-/// A WAL write is slow if it takes this many times the baseline.
-const SLOW_FACTOR: f64 = 1.5;
+/// A WAL write is slow if it takes this many times the baseline. It is less than half of a guest write, whose
+/// latency may double.
+const SLOW_FACTOR: f64 = 3.0;
 /// Growth of the rate's logarithm per second: fast when far from the rate of the last slow write.
 const FAST_GROWTH: f64 = 2.0;
 const SLOW_GROWTH: f64 = 0.05;

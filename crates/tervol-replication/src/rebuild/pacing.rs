@@ -15,21 +15,22 @@ pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// Below one chunk, the window means one chunk at a time with a pause after each, which leaves the link some slack.
 const MIN_WINDOW_BYTES: f64 = MIN_CHUNK_BYTES as f64 / 2.5;
 const MAX_PAUSE: Duration = Duration::from_millis(5);
-/// The least queueing delay to aim for. With a guest on either server, it is otherwise half the unloaded round trip.
+/// The least queueing delay to aim for. With a guest on either server, it is otherwise the unloaded round trip.
 const MIN_TARGET_DELAY: Duration = Duration::from_micros(200);
 const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
-/// The unloaded round trip is measured again at this interval, with this many chunks sent one at a time.
+/// The unloaded round trip is measured at this interval, as the median of this many widely spaced chunks. The minimum
+/// would count the guests' own queues and late thread wake-ups as the lane's delay.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-const PROBE_CHUNK_COUNT: u32 = 16;
+const PROBE_CHUNK_COUNT: usize = 15;
+const PROBE_PAUSE_RATIO: f64 = 4.0;
 
 /// The bytes that a base lane may have in the network.
 pub(crate) struct NetworkWindow {
     window_bytes: f64,
     unloaded_round_trip: Duration,
     probe_start_time: Timestamp,
-    remaining_probe_count: u32,
-    /// The lesser of two samples is used, so that one late wake-up of a thread does not count as a queue.
-    previous_round_trip: Duration,
+    /// Holds fewer than `PROBE_CHUNK_COUNT` samples during a probe.
+    probe_round_trips: Vec<Duration>,
     pause_end_time: Timestamp,
 }
 
@@ -37,18 +38,21 @@ impl NetworkWindow {
     pub fn new(now: Timestamp) -> Self {
         Self {
             window_bytes: MIN_CHUNK_BYTES as f64,
-            unloaded_round_trip: Duration::MAX,
+            unloaded_round_trip: Duration::ZERO,
             probe_start_time: now,
-            remaining_probe_count: PROBE_CHUNK_COUNT,
-            previous_round_trip: Duration::MAX,
+            probe_round_trips: Vec::new(),
             pause_end_time: now,
         }
+    }
+
+    fn is_probing(&self) -> bool {
+        self.probe_round_trips.len() < PROBE_CHUNK_COUNT
     }
 
     pub fn get_window_bytes(&self, server: &ServerState) -> u64 {
         match server.settings.is_pacing_enabled {
             false => MAX_WINDOW_BYTES,
-            true if self.remaining_probe_count > 0 => MIN_CHUNK_BYTES,
+            true if self.is_probing() => MIN_CHUNK_BYTES,
             true => MIN_CHUNK_BYTES.max(self.window_bytes as u64),
         }
     }
@@ -71,23 +75,27 @@ impl NetworkWindow {
         is_window_full: bool,
     ) {
         let round_trip = now - send_time;
-        self.unloaded_round_trip = self.unloaded_round_trip.min(round_trip);
-        let filtered_round_trip = round_trip.min(std::mem::replace(&mut self.previous_round_trip, round_trip));
-        let pause_ratio = (MIN_CHUNK_BYTES as f64 / self.window_bytes - 1.0).max(0.0);
+        let pause_ratio = match self.is_probing() {
+            true => PROBE_PAUSE_RATIO * f64::from(u8::from(has_guest)),
+            false => (MIN_CHUNK_BYTES as f64 / self.window_bytes - 1.0).max(0.0),
+        };
         self.pause_end_time = now + round_trip.mul_f64(pause_ratio).min(MAX_PAUSE);
-        if self.remaining_probe_count > 0 {
-            self.remaining_probe_count -= u32::from(send_time >= self.probe_start_time);
+        if self.is_probing() {
+            if send_time >= self.probe_start_time {
+                self.probe_round_trips.push(round_trip);
+                self.probe_round_trips.sort_unstable();
+                self.unloaded_round_trip = self.probe_round_trips[self.probe_round_trips.len() / 2];
+            }
             return;
         }
-        let target_delay =
-            (self.unloaded_round_trip / 2).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
-        let delay = filtered_round_trip.saturating_sub(self.unloaded_round_trip);
-        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-2.0, f64::from(u8::from(is_window_full)));
+        let target_delay = self.unloaded_round_trip.max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
+        let delay = round_trip.saturating_sub(self.unloaded_round_trip);
+        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.5, f64::from(u8::from(is_window_full)));
         self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;
         self.window_bytes = self.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES as f64);
         if now - self.probe_start_time > PROBE_INTERVAL {
-            (self.probe_start_time, self.remaining_probe_count) = (now, PROBE_CHUNK_COUNT);
-            self.unloaded_round_trip = Duration::MAX;
+            self.probe_start_time = now;
+            self.probe_round_trips.clear();
         }
     }
 }
