@@ -15,7 +15,7 @@ pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// Below one chunk, the window means one chunk at a time with a pause after each, which leaves the link some slack.
 const MIN_WINDOW_BYTES: f64 = MIN_CHUNK_BYTES as f64 / 2.5;
 const MAX_PAUSE: Duration = Duration::from_millis(5);
-/// The least queueing delay to aim for. With a guest on either server, it is otherwise the unloaded round trip.
+/// The least queueing delay to aim for. With a guest on either server, it is otherwise a third of the unloaded round trip.
 const MIN_TARGET_DELAY: Duration = Duration::from_micros(200);
 const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
 /// The unloaded round trip is measured at this interval, as the median of this many widely spaced chunks. The minimum
@@ -88,7 +88,7 @@ impl NetworkWindow {
             }
             return;
         }
-        let target_delay = self.unloaded_round_trip.max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
+        let target_delay = (self.unloaded_round_trip / 3).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
         let delay = round_trip.saturating_sub(self.unloaded_round_trip);
         let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.5, f64::from(u8::from(is_window_full)));
         self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;
