@@ -174,7 +174,8 @@ impl BaseLane {
                     return;
                 };
                 chunk.is_received = true;
-                let is_window_full = self.unreceived_bytes + 2 * self.window.get_chunk_bytes(server) > self.window.get_window_bytes(server);
+                let is_window_full = self.unreceived_bytes + 2 * self.window.get_chunk_bytes(server)
+                    > self.window.get_window_bytes(server);
                 self.unreceived_bytes -= chunk.byte_count;
                 let has_guest = has_guest_traffic || server.has_guest_traffic();
                 self.window.handle_receipt(server.now, chunk.send_time, chunk.byte_count, has_guest, is_window_full);

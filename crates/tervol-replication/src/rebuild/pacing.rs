@@ -88,7 +88,8 @@ impl NetworkWindow {
             }
             return;
         }
-        let target_delay = (self.unloaded_round_trip / 3).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
+        let target_delay =
+            (self.unloaded_round_trip / 3).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
         let delay = round_trip.saturating_sub(self.unloaded_round_trip);
         let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.5, f64::from(u8::from(is_window_full)));
         self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;

@@ -1,0 +1,69 @@
+# Pacing a rebuild without a configured speed
+
+## Problem
+
+The baseline's base lane had one delay-based window: it aimed for 4 ms of queueing, measured from sending a chunk to
+its disk write. The main job showed two faults. The worst volume's p99 rose 4.5x (2.4 to 10.7), and the rebuild took
+3.1x the link's limit, because disk jitter in the signal also closed the window.
+
+"Short main job" below is `scripts/bench --volume-size 256MiB --no-fault-duration 10s --warmup 2s`. Steps 1 and 2 ran on
+an idle 32-core machine; the others on 8-core virtual machines whose no-fault p99 varied from 3 to 15 ms between runs.
+
+## The network
+
+| Step | Change | Result |
+|---|---|---|
+| 1 | The baseline's window | Short main job, three runs: p99 ratio 8.97, 9.02, 16.4; rebuild 9.0 to 11.3 s |
+| 2 | The learner confirms receipt before disk I/O, the target falls to half the least round trip, and a log backlog leaves through the same window | Alternating with step 1: 2.05, 2.05, 2.43; 14.0 to 14.3 s |
+| 3 | A window below one chunk means a pause after each chunk; the disk pacer; a backup as the source | 1.80; 22 s. An unthrottled rebuild under load fell to 18-23 MB/s, and the skewed one took 2.57x the idle time |
+| 4 | Delay is measured against the median of spaced probe chunks, with that median as the target; a guest counts as present for 100 ms instead of 1 s | Unthrottled under load 65 MB/s (107 with pacing off); skewed 1.32x; idle link use from 90% to 99% |
+| 5 | The target is a third of that median (chosen) | Eight alternating pairs against step 4: p99 ratio median 1.98 (1.15 to 3.15) against 1.96 (1.19 to 5.55); 18.5 s against 14.7 s |
+
+Wrong guesses:
+
+- *The least round trip is the unloaded one.* On virtual machines a thread's wake-up varies by more than the target,
+  and the guests' own requests queue too. Both counted as the lane's delay and held the window at its floor (step 3).
+- *One write per second is an idle guest.* It kept the tight target active 63% of the time.
+- *A smaller target lowers the typical p99.* Step 5 changed only the worst run, and cost 25% of the speed. It stays
+  because latency is the headline figure, but the evidence for it is one bad run in eight.
+
+## The disk
+
+A network window cannot see a disk that guests share with a rebuild, so each store limits its bulk I/O by the latency
+of its own WAL writes (`pacer.rs`). Options that were rejected without building them:
+
+- A duty cycle. A disk with a throughput cap is fast until the cap, so even a small duty cycle exceeds it.
+- A floor as a share of the peak rate. Finding the peak is what hurts the guest. Instead the floor is 12 MB/s, and
+  latency at the floor retrains the baseline, so an unrelated slowdown cannot starve a rebuild for good.
+
+| Step | Result |
+|---|---|
+| Slow means 1.5x the learned p99 | Disks limited to 80 MB/s, 12 volumes: p99 ratio 3.4, 3.7x the limit. On unlimited disks it held the short main job at 22 s |
+| Writeback spread over 1.5x the WAL's rate, together with network step 4 | The same disks: 1.6, 3.1x the limit (one run each) |
+| Slow means 3x (chosen) | Short main job from 21.6 s to 13.9 and 15.7 s |
+
+Pacing bulk reads risks a priority inversion: writeback waits for earlier readers of its blocks, and the WAL waits for
+writeback. So nothing is paced once the WAL is half full, and at most six digests wait for the primary's disk.
+
+The proof reads each byte on the primary and on the learner, in addition to the source's read. With equal read and
+write limits, reads are therefore the bottleneck, at three times the rebuilt bytes. Keeping base-lane data in memory for
+the primary's digest would remove one read, but only if the primary is the source. It was not built.
+
+## The guest
+
+A follower that lags beyond its target gives the guest credit for each acknowledgment, a little less than it
+acknowledged. That needs no rate estimate and stops by itself when the follower stalls.
+
+The base lane needs a guaranteed share, and a fixed one cannot work: 5,000 writes/s leave 15% of a 25 MB/s link, so a
+share above that would pace a guest that fits, while a 6x bound under skewed overload needs 17%. The guarantee is
+therefore a schedule. Both lanes together may carry half the volume plus 4.5 times what the cursor has passed.
+
+## The alternatives
+
+The figures of fixed rates, coalescing and the base lane's source are in [performance.md](../docs/performance.md).
+
+- **Coalescing** needs no atomic batch. If the overwrite is committed, the block's stamp on the primary exceeds any
+  watermark between the two records, so a later session resends it. The lane waits for overwrites only while more than
+  20% of writes are rewrites, because waiting also delays the proof.
+- **A backup as the source** runs the whole lane rather than half of it. Splitting needs two cursors and gains nothing
+  when the target is the bottleneck.
