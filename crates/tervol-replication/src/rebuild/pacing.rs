@@ -91,7 +91,8 @@ impl NetworkWindow {
         let target_delay =
             (self.unloaded_round_trip / 3).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
         let delay = round_trip.saturating_sub(self.unloaded_round_trip);
-        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.5, f64::from(u8::from(is_window_full)));
+        // Symmetric limits make the median follow the target, however widely the round trips scatter.
+        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.0, f64::from(u8::from(is_window_full)));
         self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;
         self.window_bytes = self.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES as f64);
         if now - self.probe_start_time > PROBE_INTERVAL {
