@@ -18,7 +18,7 @@ now lists all safe candidates and prefers the handover target, then anyone but t
 rule covers planned and unplanned moves. It waits, for half a failure timeout, only when the intended winner is not yet safe and
 a reachable voter has not reported. A killed primary causes no wait.
 
-**The last primary's report.** We first tested the report's `led_epoch`. The model check found a deadlock: with both backups dead,
+**The last primary's report.** The first version tested the report's `led_epoch`. The model check found a deadlock: with both backups dead,
 the next election can start before the winner learns of its own, and it then never reports that epoch. The state now keeps the winner's
 boot ID and compares that.
 

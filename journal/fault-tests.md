@@ -51,3 +51,16 @@ so, and nothing could elect either again.
   grow, and with load but no aborts they grew by 11 to 49 MiB in 55 s. With mimalloc's huge pages and purge delay off,
   they grew by at most 5 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64, which a run on two cores exceeded. Where the
   default allocator's growth levels off was not measured.
+
+## Review of the changed tests
+
+A model that wrote none of these changes compared the diffs of 0592bcf, 789c3fc and c34cf93. It ran no test.
+
+| Change | Verdict |
+|---|---|
+| Logs and the status are polled | As strict: the same text and state are required |
+| The corrupted learner's offset is named | Stricter: the load keeps running, and exactly one mismatch must precede the promotion |
+| A link cut also separates the learner from the backup; `fencing` uses one drop rule | As strict |
+| `late_messages` accepts any of three counters at a server that sent the base lane or is now a backup | Each message must still be counted. Weaker in two ways: an empty message list passes, and so does a `node` that is no destination, which skips the check of the exact counter |
+| `repair_rebuild_source_before_copying` became `check_damaged_source` | The learner's checks are unchanged. **Weaker for a damaged primary:** the rebuild alone had to repair all three blocks. Now it must repair one, and repeated `volume verify` may repair the rest. Only a damaged backup needs that allowance |
+| The leak test's allocator settings and bound | Four times stricter for leaks. **No test now bounds the resident size with the default settings**, with which the earlier bound was exceeded |

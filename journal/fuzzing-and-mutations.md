@@ -30,3 +30,10 @@ Without the merge rule or the learner's session check, the cluster still heals: 
 region is copied again. Making those mutations disable the proof too would have credited them with the proof's failure.
 Mutations therefore form a set, and each of the two runs both alone and on top of `SkipDigestComparison`, with that
 mutation alone as the control.
+
+## Review of the changed scripting test
+
+`held_appends_delay_a_write_until_they_are_released` required exactly two held appends, and since cb841be requires two
+destinations. A model that did not write the change read it and found it as strict for its purpose. A heartbeat can
+reveal the gap and cause a retransmission, so the count was not an invariant. Heartbeats are another message kind and
+cannot satisfy the assertion. The write must still wait, then succeed and be read back.

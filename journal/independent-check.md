@@ -60,7 +60,7 @@ that a server writes. Runs 3 and 4 use a build that opens files without that fla
 four volumes stayed unavailable, as documented. The control thus shows that the fault discards unflushed data. It
 served no stale data, so the evidence that the checker rejects such data is its unit tests.
 
-**A one-member set can wait for the wrong learner** (run 4; not fixed at 789c3fc).
+**A one-member set can wait for the wrong learner** (run 4; fixed in dfda916, after these runs).
 
 | Time | Event |
 |---|---|

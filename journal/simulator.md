@@ -44,3 +44,15 @@ bit in its table, index log, WAL or manifest, or in a block that no learner hold
 evicted replicas often hold everything. The simulator flips bits in metadata as often as in data, so it reaches this in 117
 of 100,000 runs. Those runs are counted, not hidden among the healed ones. Two remedies were not built: a scan of the table
 and a rewrite of the index log before the shrink, and forced recovery from an evicted replica.
+
+## Review of the changed checks
+
+A model that wrote none of these changes read the checks and their history. It ran no seed.
+
+| Change | Verdict |
+|---|---|
+| The model takes records that a recovery finds (1a455c0) | Sound. Records from WAL writes take precedence, and the history check is independent of both |
+| A damaged member counts as a holder if it was proven through the write's LSN (1a455c0) | Sound: the promotion is compared byte for byte |
+| A superseded primary's acknowledgment needs min(2, set size) holders | Sound. The latest election's winner must also hold the write, and a current primary always needs two |
+| For a superseded primary, any damaged member counts as a holder | **Weaker than necessary:** it needs no evidence that the member ever held the write. It affects one server at a time |
+| A run with a damaged sole member passes (see above) | **A relaxation, not a correction.** Such a run skips the final read-back and replica comparison of all its volumes, also the healthy ones. A member that reads back intact qualifies if any of its files had a bit flipped, so another liveness defect could hide among the 117 |
