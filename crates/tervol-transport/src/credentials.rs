@@ -15,6 +15,9 @@ use crate::identity::DOMAIN_SUFFIX;
 use crate::tls::TlsMaterial;
 use crate::{Identity, Role};
 
+/// The default, P-384, makes handshakes several times dearer, and every node makes some when the controller leader changes.
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
     #[error("cannot access {path}: {error}")]
@@ -46,7 +49,7 @@ pub struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate_pem = build_authority_parameters().self_signed(&key)?.pem();
         Ok(Self { issuer: Issuer::new(build_authority_parameters(), key), certificate_pem })
     }
@@ -76,7 +79,7 @@ impl CertificateAuthority {
         let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, &identity.name);
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         Credentials::from_pem(key.serialize_pem() + &certificate.pem() + &self.certificate_pem)
     }

@@ -31,6 +31,11 @@ const FOREGROUND_BATCH_BYTES: usize = 512 << 10;
 const BULK_BATCH_BYTES: usize = 256 << 10;
 /// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
 const CONTENDED_BULK_BATCH_BYTES: usize = 64 << 10;
+/// A leader that is only overloaded makes every node dial the other controllers, which adds to the load. After such a
+/// false alarm, a node tolerates this much silence instead of half a failure timeout.
+const EXTENDED_SILENCE_TIMEOUTS: u32 = 3;
+/// How long a false alarm has that effect.
+const FALSE_ALARM_TIMEOUTS: u32 = 30;
 const ACCEPT_QUEUE_CAPACITY: usize = 256;
 
 #[derive(Clone, Debug)]
@@ -97,6 +102,8 @@ pub struct Network {
     /// Aborts the listener task on drop.
     _listener_task: JoinSet<()>,
     leader_check: Interval,
+    false_alarm_at: Option<std::time::Instant>,
+    leader_ping_at: std::time::Instant,
     must_yield: bool,
     poller: Option<Poller>,
     /// Transferred since the bulk lanes were last served.
@@ -151,6 +158,8 @@ impl Network {
             is_accepting,
             _listener_task: listener_task,
             leader_check,
+            false_alarm_at: None,
+            leader_ping_at: std::time::Instant::now(),
             must_yield: false,
             poller: None,
             foreground_bytes: 0,
@@ -222,6 +231,13 @@ impl Network {
     }
 
     pub fn poll_events(&mut self, context: &mut Context, events: &mut Vec<NetworkEvent>) -> Poll<()> {
+        // Tokio's budget would serve 128 sockets and wake all others again, which is quadratic in the ready links.
+        // A batch is bounded without it.
+        let batch = poll_fn(|context| self.poll_batch(context, events));
+        pin!(tokio::task::coop::unconstrained(batch)).poll(context)
+    }
+
+    fn poll_batch(&mut self, context: &mut Context, events: &mut Vec<NetworkEvent>) -> Poll<()> {
         if std::mem::take(&mut self.must_yield) {
             return yield_to_reactor(context);
         }
@@ -292,6 +308,9 @@ impl Network {
         let source = link.peer;
         if source == NodeId::Controller && read_bytes > 0 {
             link.last_received_at = std::time::Instant::now();
+            if link.is_dialing() {
+                self.false_alarm_at = Some(link.last_received_at);
+            }
             link.cancel_dial();
         }
         for frame in self.received_frames.drain(..) {
@@ -364,14 +383,20 @@ impl Network {
         let Some(mut addresses) = self.addresses.get(&NodeId::Controller).cloned() else { return };
         let index = self.get_link_index(NodeId::Controller, Lane::Foreground);
         let link = &mut self.links[index];
-        let silence = link.last_received_at.elapsed();
+        let (silence, failure_timeout) = (link.last_received_at.elapsed(), self.endpoint.failure_timeout);
+        self.false_alarm_at.take_if(|time| time.elapsed() > failure_timeout * FALSE_ALARM_TIMEOUTS);
+        let max_silence = match self.false_alarm_at {
+            Some(_) => failure_timeout * EXTENDED_SILENCE_TIMEOUTS,
+            None => failure_timeout / 2,
+        };
         if let Some(connection) = link.get_connection() {
             addresses.retain(|address| Some(address) != connection.dialed_address.as_ref());
-            if silence > self.endpoint.failure_timeout / 4 {
+            if silence.min(self.leader_ping_at.elapsed()) > max_silence / 2 {
+                self.leader_ping_at = std::time::Instant::now();
                 link.enqueue_frame(Frame::Ping);
             }
         }
-        let is_leader_missing = link.get_connection().is_none() || silence > self.endpoint.failure_timeout / 2;
+        let is_leader_missing = link.get_connection().is_none() || silence > max_silence;
         if is_leader_missing && !link.is_dialing() && !addresses.is_empty() {
             link.start_dial(&self.endpoint, addresses);
         }
