@@ -18,7 +18,7 @@ pub struct ControllerOptions {
 
 impl Default for ControllerOptions {
     fn default() -> Self {
-        Self { failure_timeout: Duration::from_secs(1), replacement_delay: Duration::from_secs(60) }
+        Self { failure_timeout: Duration::from_secs(1), replacement_delay: Duration::from_secs(300) }
     }
 }
 

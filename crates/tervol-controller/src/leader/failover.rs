@@ -111,7 +111,9 @@ impl FailureDetector {
                 return Some(ElectionCause::SuspectedByBackups);
             }
         }
-        let is_silent = view.has_passed(lost_since? + view.options.failure_timeout * UNCONFIRMED_SILENCE_TIMEOUTS);
+        // When much of the fleet is silent and no peer complains, the controller is the one that is cut off.
+        let silent_since = lost_since?.max(view.servers.mass_outage_at.unwrap_or_default());
+        let is_silent = view.has_passed(silent_since + view.options.failure_timeout * UNCONFIRMED_SILENCE_TIMEOUTS);
         let online_count = iter_backups().filter(|backup| view.get_server(backup).is_online()).count();
         (is_silent && online_count >= compute_seal_quorum(view.config)).then_some(ElectionCause::Silent)
     }

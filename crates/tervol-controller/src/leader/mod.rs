@@ -153,7 +153,7 @@ impl Leader {
     }
 
     pub fn advance(&mut self, now: Timestamp, state: &ClusterState) -> Timestamp {
-        for server_id in self.servers.expire_silent_servers(now) {
+        for server_id in self.servers.expire_silent_servers(now, state) {
             self.mark_server_dirty(state, server_id);
         }
         if let Some(command) = self.servers.collect_wal_positions(now, state) {

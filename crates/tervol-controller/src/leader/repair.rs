@@ -26,8 +26,8 @@ const MAX_BACKOFF_TIMEOUTS: u32 = 5;
 /// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
 const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
 const MAX_LEARNER_COUNT: usize = 4;
-/// The least replacement delay of a server in maintenance.
-const MAINTENANCE_DELAY_TIMEOUTS: u32 = 1800;
+/// The replacement delay during maintenance or a mass outage, unless the configured one is longer.
+const EXTENDED_DELAY_TIMEOUTS: u32 = 1800;
 
 pub(super) enum RepairStep {
     Propose(Command, Vec<Reservation>),
@@ -257,14 +257,18 @@ fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize,
 }
 
 fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
-    let delay = match view.get_mode(location) {
-        ServerMode::Removed => Duration::ZERO,
-        ServerMode::Maintenance if !delay.is_zero() => {
-            delay.max(view.options.failure_timeout * MAINTENANCE_DELAY_TIMEOUTS)
+    let Some(lost_since) = view.get_server(location).lost_since else { return false };
+    let extended_deadline = lost_since + delay.max(view.options.failure_timeout * EXTENDED_DELAY_TIMEOUTS);
+    let deadline = match (view.get_mode(location), view.servers.mass_outage_at) {
+        (ServerMode::Removed, _) => lost_since,
+        (ServerMode::Maintenance, _) if !delay.is_zero() => extended_deadline,
+        // The servers are likely to return sooner than their data could be copied. Stragglers get a full delay.
+        (_, Some(outage_at)) if outage_at >= lost_since => {
+            extended_deadline.min(outage_at + view.options.replacement_delay.max(view.options.failure_timeout))
         }
-        _ => delay,
+        _ => lost_since + delay,
     };
-    view.get_server(location).lost_since.is_some_and(|lost_since| view.has_passed(lost_since + delay))
+    view.has_passed(deadline)
 }
 
 fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {

@@ -1,10 +1,11 @@
 //! What the leader has heard from each server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tervol_protocol::{BootId, Heartbeat, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
 
+use crate::api::ServerMode;
 use crate::{ClusterState, Command};
 
 /// Three missed heartbeats.
@@ -12,6 +13,9 @@ const SILENCE_TIMEOUTS: f64 = 1.5;
 /// Time for every server to find a new leader.
 const LEADER_GRACE_TIMEOUTS: u32 = 3;
 const WAL_BATCH_TIMEOUTS: u32 = 5;
+/// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
+const MASS_OUTAGE_FRACTION: f64 = 0.1;
+const MASS_OUTAGE_SERVER_COUNT: usize = 8;
 /// How long placement avoids a server that was found slow.
 const SLOWNESS_TIMEOUTS: u32 = 600;
 
@@ -93,6 +97,8 @@ pub(super) struct ServerTable {
     observations: BTreeMap<ServerId, ServerObservation>,
     /// The upper median of the servers' rebuild rates at the last sweep.
     pub typical_rebuild_rate: Option<u64>,
+    /// The last sweep that found a mass outage.
+    pub mass_outage_at: Option<Timestamp>,
     /// The only (boot, nonce) that each server may register with.
     pub challenges: BTreeMap<ServerId, (BootId, u64)>,
 }
@@ -107,6 +113,7 @@ impl ServerTable {
             next_wal_batch_at: now + failure_timeout,
             observations: state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect(),
             typical_rebuild_rate: None,
+            mass_outage_at: None,
             challenges: BTreeMap::new(),
         }
     }
@@ -179,7 +186,7 @@ impl ServerTable {
     }
 
     /// Returns the servers that have just become silent.
-    pub fn expire_silent_servers(&mut self, now: Timestamp) -> Vec<ServerId> {
+    pub fn expire_silent_servers(&mut self, now: Timestamp, state: &ClusterState) -> Vec<ServerId> {
         if now < self.next_sweep_at {
             return Vec::new();
         }
@@ -204,7 +211,29 @@ impl ServerTable {
                 silent_servers.push(*server_id);
             }
         }
+        if self.is_mass_outage(now, state) {
+            self.mass_outage_at = Some(now);
+        }
         silent_servers
+    }
+
+    /// Also counts the servers that are about to be lost, since one partition spreads over several sweeps.
+    fn is_mass_outage(&self, now: Timestamp, state: &ClusterState) -> bool {
+        let (mut used_count, mut lost_count, mut lost_racks) = (0, 0, BTreeSet::new());
+        for (record, server) in state.get_servers().values().zip(self.iter_observations()) {
+            if !record.load.volumes.is_empty() && !matches!(record.mode, ServerMode::Maintenance | ServerMode::Removed)
+            {
+                let is_silent = now - server.heard_at.unwrap_or(self.started_at) >= self.failure_timeout;
+                used_count += 1;
+                if server.is_unreachable || is_silent {
+                    lost_count += 1;
+                    lost_racks.insert(&record.registration.rack);
+                }
+            }
+        }
+        lost_racks.len() > 1
+            && lost_count > MASS_OUTAGE_SERVER_COUNT
+            && lost_count as f64 > MASS_OUTAGE_FRACTION * f64::from(used_count)
     }
 
     /// Returns a periodic batch of the WAL positions that are ahead of the committed ones.

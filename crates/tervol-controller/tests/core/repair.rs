@@ -190,3 +190,26 @@ fn prefer_the_last_evicted_replica_while_guest_io_waits() {
     assert_eq!(fixture.find_session().unwrap().0, last_evicted);
     assert_eq!(fixture.count_events(EventKind::SessionStarted), 2);
 }
+
+#[test]
+fn postpone_replacement_during_mass_outage() {
+    for is_permanent in [false, true] {
+        let (mut fixture, [primary, lost, backup]) = Fixture::with_volume(30);
+        (0..30).for_each(|index| drop(fixture.create_volume(&format!("other-{index}")).unwrap()));
+        let others = fixture.servers.keys().copied().filter(|id| ![primary, lost, backup].contains(id));
+        let others: Vec<_> = others.take(9).collect();
+        others.iter().chain([&lost]).for_each(|server_id| fixture.kill_server(*server_id));
+        fixture.propose_members(&[primary, backup]);
+        fixture.run_for(REPLACEMENT_DELAY * 5);
+        assert_eq!(fixture.find_session(), None);
+        if is_permanent {
+            fixture.run_for(TIMEOUT * 1500 + TIMEOUT);
+        } else {
+            others.iter().for_each(|server_id| fixture.restart_server(*server_id, |_| {}));
+            fixture.run_for(REPLACEMENT_DELAY - TIMEOUT);
+            assert_eq!(fixture.find_session(), None);
+            fixture.run_for(TIMEOUT * 2);
+        }
+        assert!(fixture.find_session().is_some());
+    }
+}

@@ -14,6 +14,9 @@ use super::state::{ClusterState, NodeState};
 use crate::admin::ClientConfig;
 use crate::node::{ControllerConfig, GatewayConfig, ServerConfig};
 
+/// Shorter than a controller's default, because a local node restarts in seconds and its volumes are small.
+const LOCAL_REPLACEMENT_DELAY: std::time::Duration = std::time::Duration::from_secs(60);
+
 pub const CLIENT_CONFIG_FILE: &str = "client.toml";
 
 /// Creates what is missing. Existing node configurations, which may have been edited, are kept unless `is_stale`.
@@ -81,7 +84,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 api_listen_address: node.format_address(API_PORT),
                 metrics_address,
                 failure_timeout,
-                replacement_delay: state.settings.replacement_delay,
+                replacement_delay: Some(state.settings.replacement_delay.unwrap_or(LOCAL_REPLACEMENT_DELAY)),
                 members: members.map(|member| (member.name.clone(), member.format_address(API_PORT))).collect(),
             };
             write_config(&node.config_file, &config)

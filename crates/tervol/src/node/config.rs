@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const DEFAULT_POLL_DURATION: Duration = Duration::from_micros(500);
-pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
+pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
