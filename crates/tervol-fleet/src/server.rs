@@ -1,0 +1,271 @@
+//! A server's side of the control protocol, without data. It learns of its peers' failures from an [`Environment`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tervol_protocol::*;
+
+pub const SERVERS_PER_RACK: u32 = 40;
+pub const VOLUME_BYTES: u64 = 200 << 30;
+const SERVERS_PER_HOST: u32 = 4;
+const CAPACITY_BYTES: u64 = 16 << 40;
+
+pub fn format_server_name(index: u32) -> String {
+    format!("server-{index}")
+}
+
+pub fn compute_server_id(index: u32) -> ServerId {
+    ServerId::from_name(&format_server_name(index))
+}
+
+/// When the peers of a failed server react.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    pub suspect_at: Timestamp,
+    pub evict_at: Timestamp,
+}
+
+#[derive(Default)]
+pub struct Environment {
+    pub outages: BTreeMap<ServerId, Outage>,
+    pub rebuild_duration: Duration,
+    /// For a former member, by its server. The default is `min_catch_up_duration`.
+    pub catch_up_durations: BTreeMap<ServerId, Duration>,
+    pub min_catch_up_duration: Duration,
+    /// Whether seal reports after a restart are unconfirmed, so that an election waits for all members.
+    pub are_restarts_unconfirmed: bool,
+}
+
+impl Environment {
+    fn has_failed(&self, now: Timestamp, member: &Member) -> bool {
+        !member.has_vote || self.outages.get(&member.location.server_id).is_some_and(|outage| outage.evict_at <= now)
+    }
+}
+
+struct Replica {
+    config: VolumeConfig,
+    is_confirmed: bool,
+    /// The replicas of `config` that were members in it or in an earlier config.
+    known_members: Vec<ReplicaId>,
+    /// The rebuild that this replica leads, and when it is complete.
+    rebuild: Option<(Session, Timestamp)>,
+}
+
+pub struct SimulatedServer {
+    server_id: ServerId,
+    registration: Registration,
+    replicas: BTreeMap<VolumeId, Replica>,
+    /// Includes every volume that needs a request or a report.
+    watched_volumes: BTreeSet<VolumeId>,
+    config_fingerprint: u64,
+    has_assignments: bool,
+}
+
+impl SimulatedServer {
+    pub fn new(index: u32) -> Self {
+        let name = format_server_name(index);
+        let registration = Registration {
+            nonce: 0,
+            boot_id: BootId(1),
+            address: format!("{name}.invalid:7100"),
+            name,
+            host: format!("host-{}", index / SERVERS_PER_HOST),
+            rack: format!("rack-{}", index / SERVERS_PER_RACK),
+            disk_id: DiskId(1),
+            boot_generation: 1,
+            recent_boot_ids: Vec::new(),
+            wal_position: 0,
+            capacity_bytes: CAPACITY_BYTES,
+            free_bytes: CAPACITY_BYTES / 2,
+        };
+        let server_id = compute_server_id(index);
+        Self {
+            server_id,
+            registration,
+            replicas: BTreeMap::new(),
+            watched_volumes: BTreeSet::new(),
+            config_fingerprint: 0,
+            has_assignments: false,
+        }
+    }
+
+    pub fn restart_process(&mut self, is_disk_replaced: bool) {
+        self.registration.boot_id.0 += 1;
+        self.registration.boot_generation += 1;
+        self.registration.disk_id.0 += u64::from(is_disk_replaced);
+        self.has_assignments = false;
+        self.watch_all_volumes();
+        self.replicas.values_mut().for_each(|replica| (replica.is_confirmed, replica.rebuild) = (false, None));
+    }
+
+    /// A peer of the volume may have failed.
+    pub fn watch_volume(&mut self, volume_id: VolumeId) {
+        self.watched_volumes.insert(volume_id);
+    }
+
+    pub fn watch_all_volumes(&mut self) {
+        self.watched_volumes.extend(self.replicas.keys());
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watched_volumes.is_empty()
+    }
+
+    fn iter_watched_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.watched_volumes.iter().filter_map(|volume_id| self.replicas.get(volume_id))
+    }
+
+    pub fn advance_wal(&mut self) {
+        self.registration.wal_position += BLOCK_BYTES;
+    }
+
+    /// Returns whether a config changed.
+    pub fn handle_command(&mut self, command: ControlCommand, requests: &mut Vec<ControlRequest>) -> bool {
+        match command {
+            ControlCommand::RegistrationRequired { boot_id, nonce, .. } if boot_id == self.registration.boot_id => {
+                requests.push(ControlRequest::Register(Registration { nonce, ..self.registration.clone() }));
+                false
+            }
+            ControlCommand::Assignments { boot_id, configs, .. } if boot_id == self.registration.boot_id => {
+                self.replicas.retain(|volume_id, _| configs.iter().any(|config| config.volume_id == *volume_id));
+                let fingerprints = self.replicas.values().map(|replica| replica.config.compute_fingerprint());
+                self.config_fingerprint = fingerprints.fold(0, |sum, fingerprint| sum ^ fingerprint);
+                let is_first = !std::mem::replace(&mut self.has_assignments, true);
+                configs.into_iter().fold(is_first, |is_changed, config| self.install_config(config) | is_changed)
+            }
+            ControlCommand::Volume(config) if self.has_assignments => self.install_config(config),
+            _ => false,
+        }
+    }
+
+    fn install_config(&mut self, config: VolumeConfig) -> bool {
+        if self.replicas.get(&config.volume_id).is_some_and(|replica| replica.config.revision >= config.revision) {
+            return false;
+        }
+        let (is_confirmed, mut known_members, rebuild) = match self.replicas.remove(&config.volume_id) {
+            Some(previous) => {
+                self.config_fingerprint ^= previous.config.compute_fingerprint();
+                (previous.is_confirmed || config.primary.is_some(), previous.known_members, previous.rebuild)
+            }
+            None => (true, Vec::new(), None),
+        };
+        if config.iter_locations().any(|location| location.server_id == self.server_id) {
+            self.config_fingerprint ^= config.compute_fingerprint();
+            known_members.retain(|replica_id| config.find_learner(*replica_id).is_some());
+            known_members.extend(config.members.iter().map(|member| member.location.replica_id));
+            self.watched_volumes.insert(config.volume_id);
+            self.replicas.insert(config.volume_id, Replica { config, is_confirmed, known_members, rebuild });
+        }
+        true
+    }
+
+    /// Appends every request that is due, and returns when the next rebuild is complete.
+    pub fn collect_requests(
+        &mut self,
+        now: Timestamp,
+        environment: &Environment,
+        requests: &mut Vec<ControlRequest>,
+    ) -> Option<Timestamp> {
+        let (server_id, boot_id) = (self.server_id, self.registration.boot_id);
+        if !self.has_assignments {
+            return None;
+        }
+        let is_unsettled = |config: &VolumeConfig| {
+            let is_failed =
+                |member: &Member| !member.has_vote || environment.outages.contains_key(&member.location.server_id);
+            config.primary.is_none()
+                || config.members.len() < 2
+                || config.members.iter().any(is_failed)
+                || config.learners.iter().any(|learner| learner.session_id.is_some())
+        };
+        self.watched_volumes.retain(|id| self.replicas.get(id).is_some_and(|replica| is_unsettled(&replica.config)));
+        for volume_id in &self.watched_volumes {
+            let replica = self.replicas.get_mut(volume_id).expect("a watched volume has a replica");
+            let VolumeConfig { volume_id, epoch, .. } = replica.config;
+            let is_own_vote = |member: &&Member| member.has_vote && member.location.server_id == server_id;
+            let Some(member) = replica.config.members.iter().find(is_own_vote) else { continue };
+            requests.extend(match replica.config.find_primary_location() {
+                None => Some(ControlRequest::SealReport(SealReport {
+                    volume_id,
+                    replica_id: member.location.replica_id,
+                    boot_id,
+                    epoch,
+                    position: Position::default(),
+                    is_confirmed: replica.is_confirmed || !environment.are_restarts_unconfirmed,
+                })),
+                Some(primary) if primary.server_id == server_id => replica.lead_volume(now, environment),
+                Some(primary) => (environment.outages.get(&primary.server_id))
+                    .filter(|outage| outage.suspect_at <= now)
+                    .map(|_| ControlRequest::SuspectPrimary { volume_id, epoch }),
+            });
+        }
+        self.iter_watched_replicas().filter_map(|replica| Some(replica.rebuild?.1)).filter(|time| *time > now).min()
+    }
+
+    pub fn build_heartbeat(&self, now: Timestamp, environment: &Environment) -> Heartbeat {
+        let build_report = |config: &VolumeConfig| {
+            config.find_primary_location().filter(|primary| primary.server_id == self.server_id)?;
+            let failed = config.members.iter().filter(|member| environment.has_failed(now, member));
+            let unreachable_members: Vec<_> = failed.map(|member| member.location.replica_id).collect();
+            let is_serving = config.members.len() >= unreachable_members.len() + 2;
+            (!is_serving || !unreachable_members.is_empty()).then_some(VolumeReport {
+                volume_id: config.volume_id,
+                epoch: config.epoch,
+                is_serving,
+                unreachable_members,
+                slow_members: Vec::new(),
+                rebuilds: Vec::new(),
+            })
+        };
+        Heartbeat {
+            boot_id: self.registration.boot_id,
+            has_assignments: self.has_assignments,
+            config_fingerprint: self.config_fingerprint,
+            wal_position: self.registration.wal_position,
+            capacity_bytes: self.registration.capacity_bytes,
+            free_bytes: self.registration.free_bytes,
+            is_disk_full: false,
+            is_disk_stalled: false,
+            volumes: self.iter_watched_replicas().filter_map(|replica| build_report(&replica.config)).collect(),
+        }
+    }
+}
+
+impl Replica {
+    /// Follows the real primary's order: evict, and then promote. A new session starts its copy again.
+    fn lead_volume(&mut self, now: Timestamp, environment: &Environment) -> Option<ControlRequest> {
+        let config = &self.config;
+        let VolumeConfig { volume_id, epoch, config_version, .. } = *config;
+        let active = config.learners.iter().find_map(|learner| Some((&learner.location, learner.session_id?)));
+        self.rebuild = active.map(|(learner, id)| {
+            let duration = match environment.catch_up_durations.get(&learner.server_id) {
+                _ if !self.known_members.contains(&learner.replica_id) => environment.rebuild_duration,
+                duration => duration.copied().unwrap_or(environment.min_catch_up_duration),
+            };
+            self.rebuild.filter(|(session, _)| session.id == id).unwrap_or((Session { epoch, id }, now + duration))
+        });
+        let iter_healthy = || config.members.iter().filter(|member| !environment.has_failed(now, member));
+        let propose = |proof: Option<Proof>| {
+            let members = iter_healthy().map(|member| member.location.replica_id);
+            let members = members.chain(proof.map(|proof| proof.replica_id)).collect();
+            ControlRequest::ProposeMembers(MembershipProposal { volume_id, epoch, config_version, members, proof })
+        };
+        let healthy_count = iter_healthy().count();
+        if healthy_count < config.members.len() {
+            return (healthy_count > 1 || active.is_some()).then(|| propose(None));
+        }
+        let ((learner, _), (session, complete_at)) = active.zip(self.rebuild)?;
+        let replica_id = learner.replica_id;
+        if let Some(outage) = environment.outages.get(&learner.server_id) {
+            let reason = SessionEndReason::Interrupted;
+            return (outage.suspect_at <= now).then_some(ControlRequest::SessionEnded {
+                volume_id,
+                replica_id,
+                session,
+                reason,
+            });
+        }
+        let proof = Proof { replica_id, session, base_lsn: Lsn(1), target_lsn: Lsn(1), digest: Digest([0; 32]) };
+        (complete_at <= now).then(|| propose(Some(proof)))
+    }
+}
