@@ -55,12 +55,13 @@ so, and nothing could elect either again.
 ## Review of the changed tests
 
 A model that wrote none of these changes compared the diffs of 0592bcf, 789c3fc and c34cf93. It ran no test.
+The weaknesses that it found were then addressed, as the verdicts say.
 
 | Change | Verdict |
 |---|---|
 | Logs and the status are polled | As strict: the same text and state are required |
 | The corrupted learner's offset is named | Stricter: the load keeps running, and exactly one mismatch must precede the promotion |
 | A link cut also separates the learner from the backup; `fencing` uses one drop rule | As strict |
-| `late_messages` accepts any of three counters at a server that sent the base lane or is now a backup | Each message must still be counted. Weaker in two ways: an empty message list passes, and so does a `node` that is no destination, which skips the check of the exact counter |
-| `repair_rebuild_source_before_copying` became `check_damaged_source` | The learner's checks are unchanged. **Weaker for a damaged primary:** the rebuild alone had to repair all three blocks. Now it must repair one, and repeated `volume verify` may repair the rest. Only a damaged backup needs that allowance |
+| `late_messages` accepts any of three counters at a server that sent the base lane or is now a backup | Each message must still be counted. An empty message list passed, and so did a `node` that was no destination, which skipped the check of the exact counter. **Tightened:** `node` must be a destination |
+| `repair_rebuild_source_before_copying` became `check_damaged_source` | The learner's checks are unchanged. It was weaker for a damaged primary, where repeated `volume verify` could repair two of the three blocks. **Tightened:** only a damaged backup has that allowance |
 | The leak test's allocator settings and bound | Four times stricter for leaks. **No test now bounds the resident size with the default settings**, with which the earlier bound was exceeded |

@@ -74,9 +74,9 @@ the replication and controller code by reading. The search found no way to lose 
   just before the shrink, so no protocol rule can exclude it. The property now allows for a holder that was reset while
   its acknowledgment was in flight. A separate invariant, unchanged, requires every saved write on min(2, set size)
   current members in every state. A review by a model that did not write the change found the relaxation justified but
-  **wider than described**: it counts any replica with a session of a later epoch, also a spare that never held the
-  write. The separate invariant covers that unless the set has one member. Requiring the replica's own acknowledgment
-  would close the gap.
+  wider than described: it counted any replica with a session of a later epoch, also a spare that never held the
+  write. **Tightened:** the reset replica must itself have acknowledged the write to that primary. The test suite's
+  configurations and all 25 rule removals pass with it; the extended configurations were not run again.
 - **C2 had a remainder.** The first controller accepted a single report only if its sender had acted as primary in the
   last elected epoch. A winner that never receives that config before the next election holds everything and still
   fails the test, so with both backups dead the volume would stay down. Comparing the winner's boot ID is enough, and

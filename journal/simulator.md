@@ -47,12 +47,13 @@ and a rewrite of the index log before the shrink, and forced recovery from an ev
 
 ## Review of the changed checks
 
-A model that wrote none of these changes read the checks and their history. It ran no seed.
+A model that wrote none of these changes read the checks and their history. It ran no seed. Two checks were then
+tightened, after which seeds 0 to 4,999 had no violation.
 
 | Change | Verdict |
 |---|---|
 | The model takes records that a recovery finds (1a455c0) | Sound. Records from WAL writes take precedence, and the history check is independent of both |
 | A damaged member counts as a holder if it was proven through the write's LSN (1a455c0) | Sound: the promotion is compared byte for byte |
 | A superseded primary's acknowledgment needs min(2, set size) holders | Sound. The latest election's winner must also hold the write, and a current primary always needs two |
-| For a superseded primary, any damaged member counts as a holder | **Weaker than necessary:** it needs no evidence that the member ever held the write. It affects one server at a time |
-| A run with a damaged sole member passes (see above) | **A relaxation, not a correction.** Such a run skips the final read-back and replica comparison of all its volumes, also the healthy ones. A member that reads back intact qualifies if any of its files had a bit flipped, so another liveness defect could hide among the 117 |
+| For a superseded primary, any damaged member counted as a holder | Weaker than necessary. **Tightened:** the member must have flushed or proved the record, as for a current primary |
+| A run with a damaged sole member passes (see above) | **A relaxation, not a correction.** Such a run skipped the final checks of all its volumes. **Tightened:** only the unavailable volumes are exempt; in 5,000 seeds, 10 such runs had 9 healthy volumes, which passed. Still open: a member that reads back intact qualifies if any of its files had a bit flipped, so another liveness defect could hide among the 117 |

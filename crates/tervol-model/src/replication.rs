@@ -167,7 +167,9 @@ impl ProtocolModel {
         // While an acknowledgment is in flight, its sender may lose its disk, or be evicted and reset in a later epoch.
         let holders = ReplicaSet::ALL.filter_replicas(|id| {
             let replica = &state.replicas[id];
-            replica.has_durable_prefix(&saved_log) || (replica.session.epoch > epoch && replica.session.id != 0)
+            let is_reset = replica.session.epoch > epoch && replica.session.id != 0;
+            let has_acknowledged = primary.replies[id].acknowledged_lsn >= write_lsn;
+            replica.has_durable_prefix(&saved_log) || (is_reset && has_acknowledged)
         });
         state.history.record_violation_if(Promise::P1, holders.count_replicas() + state.counters.disk_loss_count < 2);
         self.record_event_if(Event::WriteSavedAfterFailover, log.get_record(write_lsn).epoch > 1);

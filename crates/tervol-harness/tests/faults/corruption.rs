@@ -147,8 +147,10 @@ fn check_damaged_source(is_primary_damaged: bool) -> Result<()> {
     assert_eq!(scenario.get_counter(learner, "damaged_reads")?, 0);
     assert!(read_stored_blocks(&scenario, learner)? == expected);
 
-    // A backup stops sending at its first damaged block. Each comparison finds, and so repairs, another one.
-    wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "verify", VOLUME]))?;
+    if !is_primary_damaged {
+        // A backup stops sending at its first damaged block. Each comparison finds, and so repairs, another one.
+        wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "verify", VOLUME]))?;
+    }
     wait_for_repair(&scenario, source, &expected)?;
     scenario.finish()
 }

@@ -63,9 +63,11 @@ fn restart_finished_rebuild(scenario: &Scenario, interrupt: impl FnOnce(&str) ->
 
 /// Delivers `envelopes`. Each destination must count every one of its messages, and `node` must do so in `counter`.
 fn check_refusal(scenario: &Scenario, envelopes: &[Envelope], node: &str, counter: &str) -> Result<()> {
-    for destination in envelopes.iter().map(|envelope| &envelope.destination).collect::<BTreeSet<_>>() {
+    let destinations: BTreeSet<_> = envelopes.iter().map(|envelope| envelope.destination.as_str()).collect();
+    assert!(destinations.contains(node), "node={node} is not among destinations={destinations:?}");
+    for destination in destinations {
         let envelopes: Vec<_> =
-            envelopes.iter().filter(|envelope| envelope.destination == *destination).cloned().collect();
+            envelopes.iter().filter(|envelope| envelope.destination == destination).cloned().collect();
         let counters = if destination == node { &[counter][..] } else { &REFUSAL_COUNTERS };
         let count_refusals =
             || counters.iter().map(|name| scenario.get_counter(destination, name)).sum::<Result<u64>>();

@@ -1,6 +1,6 @@
 //! The checks that run while the cluster does: at every acknowledgment, election, promotion and server step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,9 @@ use crate::{Envelope, Violation};
 #[derive(Default)]
 pub(super) struct Checker {
     pub ledgers: BTreeMap<VolumeId, Ledger>,
-    volume_ids: BTreeMap<ReplicaId, VolumeId>,
+    pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
+    /// Volumes whose sole member has injected damage and that did not heal. The final checks cover all others.
+    pub unavailable_volume_ids: BTreeSet<VolumeId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
@@ -153,7 +155,7 @@ impl Simulation {
                 // An injected fault may have destroyed the copy after its holder acknowledged it.
                 _ => {
                     let is_proven = self.checker.proven_lsns.get(&replica_id) >= Some(&position.lsn);
-                    is_damaged && (has_flushed(&location) || is_proven || is_superseded)
+                    is_damaged && (has_flushed(&location) || is_proven)
                 }
             };
             holders.extend(is_holder.then_some(replica_id));

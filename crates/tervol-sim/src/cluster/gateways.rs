@@ -156,8 +156,10 @@ impl Simulation {
         operations.filter(|operation| self.history.get_operation(**operation).client == client).count()
     }
 
+    /// Ignores the operations on unavailable volumes.
     pub(super) fn has_pending_operations(&self) -> bool {
-        self.gateways.iter().any(|gateway| !gateway.pending_operations.is_empty())
+        let mut operations = self.gateways.iter().flat_map(|gateway| &gateway.pending_operations);
+        operations.any(|operation| !self.is_unavailable(self.history.get_operation(*operation).client.volume))
     }
 
     pub(super) fn submit_operation(&mut self, client: Client, kind: OperationKind, cells: Range<u64>) -> OperationId {

@@ -39,9 +39,14 @@ impl Simulation {
             && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
     }
 
-    /// Includes the volumes that were created during the run.
+    /// Includes the volumes that were created during the run, and excludes `unavailable_volume_ids`.
     fn iter_configs(&self) -> impl Iterator<Item = &VolumeConfig> {
-        self.get_cluster_state().get_volumes().values().map(|record| &record.config)
+        let configs = self.get_cluster_state().get_volumes().values().map(|record| &record.config);
+        configs.filter(|config| !self.checker.unavailable_volume_ids.contains(&config.volume_id))
+    }
+
+    pub(super) fn is_unavailable(&self, volume: usize) -> bool {
+        self.checker.unavailable_volume_ids.contains(&self.get_volume_config(volume).volume_id)
     }
 
     fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
@@ -210,7 +215,11 @@ impl Simulation {
         match self.wait_until_stable() {
             Err(Violation::Timeout { .. }) if self.is_sole_member_damaged() => {
                 self.count_state("runs_with_damaged_sole_member");
-                return self.check_history().map(|()| self.collect_statistics());
+                let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
+                self.checker.unavailable_volume_ids = unhealthy.map(|config| config.volume_id).collect();
+                self.statistics
+                    .add_count("healthy_volumes_in_runs_with_damaged_sole_member", self.iter_configs().count() as u64);
+                self.wait_until_stable()?;
             }
             result => result?,
         }
@@ -237,7 +246,7 @@ impl Simulation {
 
     /// Reads every block that was ever written, and writes once more.
     fn read_back_volumes(&mut self) -> Result<(), Violation> {
-        for volume in 0..self.config.volume_count {
+        for volume in (0..self.config.volume_count).filter(|volume| !self.is_unavailable(*volume)).collect::<Vec<_>>() {
             let writes = self.history.iter_operations().map(|(_, operation)| operation);
             let writes =
                 writes.filter(|operation| operation.client.volume == volume && operation.kind == OperationKind::Write);
@@ -281,6 +290,10 @@ impl Simulation {
     }
 
     fn are_files_reclaimed(&self) -> bool {
+        let checker = &self.checker;
+        let is_exempt = |replica_id| {
+            checker.volume_ids.get(&replica_id).is_some_and(|id| checker.unavailable_volume_ids.contains(id))
+        };
         self.servers.iter().enumerate().filter(|(_, server)| server.core.is_some()).all(|(index, server)| {
             let locations = self.iter_configs().filter_map(|config| self.find_member_location(config, index));
             let assigned: Vec<_> = locations.map(|location| location.replica_id).collect();
@@ -290,7 +303,7 @@ impl Simulation {
                 .list_files()
                 .into_iter()
                 .filter_map(|file| file.get_replica_id())
-                .all(|id| assigned.contains(&id))
+                .all(|id| assigned.contains(&id) || is_exempt(id))
         })
     }
 
