@@ -23,11 +23,14 @@ const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_CHUNK_COUNT: usize = 15;
 const PROBE_PAUSE_RATIO: f64 = 4.0;
+/// Limit on the unloaded round trip, as a multiple of the least one of the session.
+const MAX_UNLOADED_RATIO: u32 = 3;
 
 /// The bytes that a base lane may have in the network.
 pub(crate) struct NetworkWindow {
     window_bytes: f64,
     unloaded_round_trip: Duration,
+    min_round_trip: Duration,
     probe_start_time: Timestamp,
     /// Holds fewer than `PROBE_CHUNK_COUNT` samples during a probe.
     probe_round_trips: Vec<Duration>,
@@ -39,6 +42,7 @@ impl NetworkWindow {
         Self {
             window_bytes: MIN_CHUNK_BYTES as f64,
             unloaded_round_trip: Duration::ZERO,
+            min_round_trip: Duration::MAX,
             probe_start_time: now,
             probe_round_trips: Vec::new(),
             pause_end_time: now,
@@ -75,6 +79,7 @@ impl NetworkWindow {
         is_window_full: bool,
     ) {
         let round_trip = now - send_time;
+        self.min_round_trip = self.min_round_trip.min(round_trip);
         let pause_ratio = match self.is_probing() {
             true => PROBE_PAUSE_RATIO * f64::from(u8::from(has_guest)),
             false => (MIN_CHUNK_BYTES as f64 / self.window_bytes - 1.0).max(0.0),
@@ -84,7 +89,9 @@ impl NetworkWindow {
             if send_time >= self.probe_start_time {
                 self.probe_round_trips.push(round_trip);
                 self.probe_round_trips.sort_unstable();
-                self.unloaded_round_trip = self.probe_round_trips[self.probe_round_trips.len() / 2];
+                // Another lane's queue would raise the median, and each lane would then add to the other's delay.
+                let median = self.probe_round_trips[self.probe_round_trips.len() / 2];
+                self.unloaded_round_trip = median.min(MAX_UNLOADED_RATIO * self.min_round_trip);
             }
             return;
         }
