@@ -49,13 +49,22 @@ so, and nothing could elect either again.
   16 MiB replica had an index log of 3 to 11 MiB. The rewrite at 64 MiB bounds it.
 - Servers grew by 39 to 53 MB over 300 aborted rebuilds, which looked like a leak. With aborts but no load they did not
   grow, and with load but no aborts they grew by 11 to 49 MiB in 55 s. With mimalloc's huge pages and purge delay off,
-  they grew by at most 5 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64, which a run on two cores exceeded. Where the
-  default allocator's growth levels off was not measured.
+  they grew by at most 5 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64, which a run on two cores exceeded.
+- **Open: with the default allocator settings, the resident size did not level off within 8 minutes.** The leak test's
+  loop (load, and 10 aborted rebuilds per round) ran for a fixed time in the dev profile, on a shared machine whose
+  transparent huge pages were in `madvise` mode. The third run suggests that most of the growth is memory that the
+  allocator retains. One server still grew by 2 MiB per minute there; the cause was not investigated.
+
+  | Settings | Aborted rebuilds | MiB of the three servers at 1 s | At 120 s | At 300 s | At 480 s |
+  |---|--:|---|---|---|---|
+  | Default | 1,370 | 56, 28, 154 | 72, 63, 169 | 125, 112, 200 | |
+  | Default | 2,260 | 50, 33, 142 | 75, 71, 174 | 88, 131, 187 | 98, 154, 195 |
+  | `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0` | 1,270 | 5, 13, 92 | 11, 16, 93 | 15, 16, 95 | |
 
 ## Review of the changed tests
 
 A model that wrote none of these changes compared the diffs of 0592bcf, 789c3fc and c34cf93. It ran no test.
-The weaknesses that it found were then addressed, as the verdicts say.
+Two of the tests were then tightened, and pass.
 
 | Change | Verdict |
 |---|---|
@@ -64,4 +73,4 @@ The weaknesses that it found were then addressed, as the verdicts say.
 | A link cut also separates the learner from the backup; `fencing` uses one drop rule | As strict |
 | `late_messages` accepts any of three counters at a server that sent the base lane or is now a backup | Each message must still be counted. An empty message list passed, and so did a `node` that was no destination, which skipped the check of the exact counter. **Tightened:** `node` must be a destination |
 | `repair_rebuild_source_before_copying` became `check_damaged_source` | The learner's checks are unchanged. It was weaker for a damaged primary, where repeated `volume verify` could repair two of the three blocks. **Tightened:** only a damaged backup has that allowance |
-| The leak test's allocator settings and bound | Four times stricter for leaks. **No test now bounds the resident size with the default settings**, with which the earlier bound was exceeded |
+| The leak test's allocator settings and bound | Four times stricter for leaks. **No test now bounds the resident size with the default settings**, with which the earlier bound was exceeded. Still open: the measurement above found no plateau to assert |

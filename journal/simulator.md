@@ -48,7 +48,7 @@ and a rewrite of the index log before the shrink, and forced recovery from an ev
 ## Review of the changed checks
 
 A model that wrote none of these changes read the checks and their history. It ran no seed. Two checks were then
-tightened, after which seeds 0 to 4,999 had no violation.
+tightened, after which seeds 0 to 14,999 had no violation.
 
 | Change | Verdict |
 |---|---|
