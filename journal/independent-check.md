@@ -39,28 +39,35 @@ The recorder logs a request before sending it. It can therefore lose power toget
 | 2 | dda8ee3 | Release | 42 | 21 (7) | 11 | 3 | 6, 4 | 2,242,366 | 5.1 s |
 | 3 | 404ce35 | No `O_DIRECT` | 37 | 6 (0) | 0 | 0 | 0 | 747,479 | 9.9 s |
 | 4 | a3714f0 | No `O_DIRECT` | 24 | 13 (7) | 8 | 1 | 0 | 788,891 | 13.0 s |
+| 5 | bfb19bc | No `O_DIRECT` | 60 | 22 (14) | 24 | 1 | 0 | 1,566,273 | 11.0 s |
 
-Each run had two volumes of 512 MiB and two of 64 MiB, a 64 MiB WAL and a replacement delay of 6 s. Runs 2 to 4 limited
-rebuilds to 12 to 25 MB/s for all or part of the run, so that faults hit them. Faults came 1 to 5 s apart.
+Each run had two volumes of 512 MiB and two of 64 MiB, a 64 MiB WAL and a replacement delay of 6 s. Runs 2 to 5 limited
+rebuilds to 12 to 25 MB/s for all or part of the run, so that faults hit them. Faults came about 1 to 5 s apart.
 
-A power loss of several machines counts once: 22 hit all machines, 16 all servers, 9 all controllers, 55 one server,
+A power loss of several machines counts once. In runs 1 to 4, 22 hit all machines, 16 all servers, 9 all controllers, 55 one server,
 6 one controller and 10 one client. By the event log, 44 hit the primary or the learner of an open rebuild session.
 Three more hit a server that had not restarted since the previous one and are not counted; up to five counted ones may have hit a server that was left down.
 Three servers and one controller were destroyed and replaced.
 
-On one machine, `scripts/check-history` ran with `60 1` at dda8ee3, `60 2` at 9fe7802 and `40 3` at a3714f0.
+Run 5 repeated the check on the final code, and was run by another model that wrote none of it. Of its power losses,
+4 hit all machines (the three roles within 1.2 s), 12 all servers, 6 all controllers, 31 one server, 5 one controller
+and 2 one client. By the event log, 24 hit the primary or the learner of an open rebuild session. The destroyed server was
+the primary of two volumes, and five power losses followed during the rebuilds of its replicas. One further partition
+reported a timeout of the fault injector, and is not counted.
+
+On one machine, `scripts/check-history` ran with `60 1` at dda8ee3, `60 2` at 9fe7802, `40 3` at a3714f0 and `60 1` at bfb19bc.
 
 ## Findings
 
 **No safety violation** in any run, and no run was repeated.
 
 **The first power losses did not test the servers' flushes.** They keep `O_DIRECT` writes, flushed or not, which is all
-that a server writes. Runs 3 and 4 use a build that opens files without that flag. As a control, that build with
+that a server writes. Runs 3 to 5 use a build that opens files without that flag. As a control, that build with
 `RWF_DSYNC` removed too failed at its first power loss: the controllers found the disks older than recorded, and all
 four volumes stayed unavailable, as documented. The control thus shows that the fault discards unflushed data. It
 served no stale data, so the evidence that the checker rejects such data is its unit tests.
 
-**A one-member set can wait for the wrong learner** (run 4; fixed in dfda916, after these runs).
+**A one-member set could wait for the wrong learner** (run 4; fixed in dfda916, before run 5).
 
 | Time | Event |
 |---|---|
@@ -70,11 +77,14 @@ served no stale data, so the evidence that the checker rejects such data is its 
 | 22.1 s | After two power losses of all machines, B happens to get the session |
 | 22.3 s | B is promoted, and guest I/O resumes |
 
-`find_preempting_learner` in the controller lets a former member preempt only a replica that never was a member. The
-outage therefore lasts as long as C's catch-up, which can be minutes on a large volume. The most recently evicted member
-should preempt any learner while the set has one member. The table above shows 13.0 s, because a power loss of the
-client ended the waiting requests.
+`find_preempting_learner` in the controller let a former member preempt only a replica that never was a member. The
+outage therefore lasted as long as C's catch-up, which can be minutes on a large volume. The table of runs shows 13.0 s,
+because a power loss of the client ended the waiting requests. Now the last evicted replica preempts while the set has
+one member.
+
+Run 5's longest request, 11.0 s, was not traced. It matches an interval in which its volume had five power losses, three
+of them of all servers.
 
 Two observations were not diagnosed. A replica of less than 512 MiB did not finish rebuilding during the 170 s of faults in
 run 4, and its last session took 69 s at a limit of 12 MB/s. The controller also starts a session for a server that was
-destroyed a second earlier, which ends 0.3 s later.
+destroyed a second earlier, which ends 0.3 s later; run 5 showed that again.
