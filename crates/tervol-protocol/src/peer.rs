@@ -145,8 +145,9 @@ pub struct BaseProgress {
 pub struct BaseLimits {
     pub log_lane_bytes: u64,
     pub is_log_lane_congested: bool,
-    /// No read starts once this many regions are sent.
-    pub max_region_count: u64,
+    /// At most `max_unverified_count` regions from `verified_region` on may be read.
+    pub verified_region: u64,
+    pub max_unverified_count: u64,
 }
 
 /// Repair copies only committed, stamped blocks under the merge rule, so it needs no session.

@@ -34,6 +34,7 @@ pub(crate) struct BaseLane {
     next_region: u64,
     /// Ascending regions with their unsent versions; `None` while the read is in flight.
     buffers: VecDeque<(u64, Option<BlockVersions>)>,
+    unverified_regions: VecDeque<u64>,
     sent_chunks: BTreeMap<u64, SentChunk>,
     last_sequence: u64,
     window: NetworkWindow,
@@ -54,6 +55,7 @@ impl BaseLane {
             image,
             next_region: progress.copied_region,
             buffers: VecDeque::new(),
+            unverified_regions: VecDeque::new(),
             sent_chunks: BTreeMap::new(),
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
@@ -101,19 +103,25 @@ impl BaseLane {
                 break;
             }
         }
-        if applied_lsn >= self.image.base_lsn && self.sent_region_count < limits.max_region_count {
-            self.start_reads(context);
+        self.unverified_regions
+            .drain(..self.unverified_regions.partition_point(|&region| region < limits.verified_region));
+        if applied_lsn >= self.image.base_lsn {
+            self.start_reads(context, limits.max_unverified_count);
         }
         is_waiting
     }
 
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
-    fn start_reads(&mut self, context: &mut Context) {
+    fn start_reads(&mut self, context: &mut Context, max_unverified_count: u64) {
         while self.buffers.len() < MAX_BUFFERED_REGIONS && self.next_region < END_REGION {
             let Some(region) = context.io.find_allocated_region(self.next_region) else {
                 self.next_region = END_REGION;
                 return;
             };
+            if self.unverified_regions.len() as u64 >= max_unverified_count {
+                return;
+            }
+            self.unverified_regions.push_back(region);
             self.next_region = region + 1;
             // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
             let watermark = find_watermark(&self.image.watermarks, region).lsn;

@@ -18,7 +18,7 @@ use crate::{Context, ServerState};
 const SILENCE_TIMEOUTS: u32 = 2;
 
 enum Sender {
-    Primary(BaseLane),
+    Primary(Box<BaseLane>),
     Backup { endpoint: Endpoint, receive_time: Timestamp, sent_limits: Option<(Timestamp, BaseLimits)> },
 }
 
@@ -35,7 +35,7 @@ impl BaseCopy {
         let progress = BaseProgress::default();
         let sender = match backup {
             Some(endpoint) => Sender::Backup { endpoint, receive_time: now, sent_limits: None },
-            None => Sender::Primary(BaseLane::new(now, learner, image.clone(), progress)),
+            None => Sender::Primary(Box::new(BaseLane::new(now, learner, image.clone(), progress))),
         };
         Self { learner, image, sender, progress }
     }
@@ -46,7 +46,8 @@ impl BaseCopy {
 
     fn take_over(&mut self, server: &mut ServerState) {
         server.counters.base_lane_takeovers += 1;
-        self.sender = Sender::Primary(BaseLane::new(server.now, self.learner, self.image.clone(), self.progress));
+        self.sender =
+            Sender::Primary(Box::new(BaseLane::new(server.now, self.learner, self.image.clone(), self.progress)));
     }
 
     /// `progress` is `None` if the backup cannot continue.
@@ -78,7 +79,8 @@ impl BaseCopy {
             }
             Sender::Backup { endpoint, sent_limits, .. } => {
                 let is_due = |(time, sent): (Timestamp, BaseLimits)| {
-                    now - time >= timeout / if sent == limits { 5 } else { 100 }
+                    sent.verified_region != limits.verified_region
+                        || now - time >= timeout / if sent == limits { 5 } else { 100 }
                 };
                 if sent_limits.is_none_or(is_due) {
                     *sent_limits = Some((now, limits));

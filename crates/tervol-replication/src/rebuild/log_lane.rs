@@ -73,7 +73,7 @@ impl Coalescer {
         while let Some((_, lsn)) = self.lsn_samples.pop_front_if(|sample| server.now - sample.0 > max_delay) {
             self.expired_lsn = lsn;
         }
-        if self.rewrite_fraction < MIN_REWRITE_FRACTION {
+        if !self.is_delaying() {
             return log.get_last_lsn();
         }
         self.expired_lsn = self.expired_lsn.max(sent_lsn);
@@ -81,6 +81,10 @@ impl Coalescer {
             self.expired_lsn = self.expired_lsn.next();
         }
         self.expired_lsn
+    }
+
+    pub fn is_delaying(&self) -> bool {
+        self.rewrite_fraction >= MIN_REWRITE_FRACTION
     }
 
     /// Returns `record` as the lane carries it.

@@ -44,6 +44,8 @@ pub(crate) struct Prover {
     wait_start_time: Timestamp,
     pub total_region_count: u64,
     pub verified_region_count: u64,
+    /// All regions before this one have matched.
+    pub verified_region: u64,
 }
 
 impl Prover {
@@ -58,6 +60,7 @@ impl Prover {
             wait_start_time: context.server.now,
             total_region_count: context.io.count_allocated_regions(),
             verified_region_count: 0,
+            verified_region: 0,
         }
     }
 
@@ -154,6 +157,7 @@ impl Prover {
             (Some(digest), None, None) => Verdict::BarrierMatches { lsn, digest },
             (Some(_), None, Some(regions)) => {
                 self.verified_region_count += comparison.allocated_region_count;
+                self.verified_region = regions.end;
                 Verdict::RegionsMatch { end_region: regions.end }
             }
             (_, different_id, regions) => Verdict::Differs {

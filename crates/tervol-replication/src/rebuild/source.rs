@@ -14,6 +14,8 @@ use crate::{Context, JobOutput};
 
 /// How far the copy may run ahead of the proof while records commit.
 const MAX_UNVERIFIED_REGIONS: u64 = 256;
+/// At least one digest's regions, or the proof could never start.
+const MIN_UNVERIFIED_REGIONS: u64 = 4;
 
 const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
 
@@ -211,14 +213,20 @@ impl Rebuild {
         progress: CommitProgress,
     ) -> bool {
         let Phase::Copying(copy) = &mut self.phase else { return false };
+        // An interruption resends what is unverified, so that is 3% of the volume unless the log lane delays the proof.
+        let is_proof_delayed = self.is_guest_limited || self.coalescer.is_delaying();
+        let max_unverified_count = match (progress.can_commit, is_proof_delayed) {
+            (false, _) => u64::MAX,
+            (true, true) => MAX_UNVERIFIED_REGIONS,
+            (true, false) => {
+                (self.prover.total_region_count * 3 / 100).clamp(MIN_UNVERIFIED_REGIONS, MAX_UNVERIFIED_REGIONS)
+            }
+        };
         let limits = BaseLimits {
             log_lane_bytes: link.acknowledged_bytes,
             is_log_lane_congested: link.is_congested(context.server),
-            max_region_count: if progress.can_commit {
-                self.prover.verified_region_count + MAX_UNVERIFIED_REGIONS
-            } else {
-                u64::MAX
-            },
+            verified_region: self.prover.verified_region,
+            max_unverified_count,
         };
         let is_waiting = copy.advance(local, context, limits);
         self.base_progress = copy.progress;

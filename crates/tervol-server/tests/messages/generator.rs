@@ -194,7 +194,8 @@ impl<'a> Generator<'a> {
                 limits: BaseLimits {
                     log_lane_bytes: self.choose_below(200),
                     is_log_lane_congested: self.choose_flag(),
-                    max_region_count: self.choose_below(8),
+                    verified_region: self.choose_below(8),
+                    max_unverified_count: self.choose_below(8),
                 },
             })),
             _ => PrimaryMessage::CompleteRebuild,
