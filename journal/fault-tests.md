@@ -74,3 +74,6 @@ Two of the tests were then tightened, and pass.
 | `late_messages` accepts any of three counters at a server that sent the base lane or is now a backup | Each message must still be counted. An empty message list passed, and so did a `node` that was no destination, which skipped the check of the exact counter. **Tightened:** `node` must be a destination |
 | `repair_rebuild_source_before_copying` became `check_damaged_source` | The learner's checks are unchanged. It was weaker for a damaged primary, where repeated `volume verify` could repair two of the three blocks. **Tightened:** only a damaged backup has that allowance |
 | The leak test's allocator settings and bound | Four times stricter for leaks. **No test now bounds the resident size with the default settings**, with which the earlier bound was exceeded. Still open: the measurement above found no plateau to assert |
+
+The product now builds mimalloc without huge pages. Whether memory then levels off with the default purge delay has not
+been measured.

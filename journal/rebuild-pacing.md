@@ -17,9 +17,19 @@ an idle 32-core machine; the others on 8-core virtual machines whose no-fault p9
 | 2 | The learner confirms receipt before disk I/O, the target falls to half the least round trip, and a log backlog leaves through the same window | Alternating with step 1: 2.05, 2.05, 2.43; 14.0 to 14.3 s |
 | 3 | A window below one chunk means a pause after each chunk; the disk pacer; a backup as the source | 1.80; 22 s. An unthrottled rebuild under load fell to 18-23 MB/s, and the skewed one took 2.57x the idle time |
 | 4 | Delay is measured against the median of spaced probe chunks, with that median as the target; a guest counts as present for 100 ms instead of 1 s | Unthrottled under load 65 MB/s (107 with pacing off); skewed 1.32x; idle link use from 90% to 99% |
-| 5 | The target is a third of that median (chosen) | Eight alternating pairs against step 4: p99 ratio median 1.98 (1.15 to 3.15) against 1.96 (1.19 to 5.55); 18.5 s against 14.7 s |
+| 5 | The target is a third of that median | Eight alternating pairs against step 4: p99 ratio median 1.98 (1.15 to 3.15) against 1.96 (1.19 to 5.55); 18.5 s against 14.7 s |
+| 6 | Equal steps up and down, so that jitter alone cannot close the window | 12 separate machines: 50.5 s, against about 52 s after step 3, so no gain. Local storm of 50 replicas: p99 ratio 5.7 and 9.3 |
+| 7 | The unloaded round trip is at most three times the least one (chosen) | The local storm: 2.3 and 2.9, taking 58 s instead of 50 to 54 |
+
+Alternating with the baseline on the idle machine, step 7 gave p99 ratios of 1.26, 1.92 and 2.19 against 20.6, 9.4 and
+132, and full redundancy after 20.0, 17.3 and 17.5 s against 17.2, 18.0 and 17.0 s. That includes every other change
+since the baseline. In `docs/performance.md`, the main job, the local network storm, and `idle`, `uniform` at 1 GiB and
+`skewed` are from step 7; the local disk storms, the other experiments and the alternatives are from step 6, and the
+separate machines from step 5 or 6. All precede the bound on the copy's lead, described below.
 
 Wrong guesses:
+
+- *A probe sees an unloaded path.* With two sessions per target, each measured the other's queue and added its own.
 
 - *The least round trip is the unloaded one.* On virtual machines a thread's wake-up varies by more than the target,
   and the guests' own requests queue too. Both counted as the lane's delay and held the window at its floor (step 3).
@@ -57,6 +67,21 @@ acknowledged. That needs no rate estimate and stops by itself when the follower 
 The base lane needs a guaranteed share, and a fixed one cannot work: 5,000 writes/s leave 15% of a 25 MB/s link, so a
 share above that would pace a guest that fits, while a 6x bound under skewed overload needs 17%. The guarantee is
 therefore a schedule. Both lanes together may carry half the volume plus 4.5 times what the cursor has passed.
+
+## The copy's lead over the proof
+
+A fault test once resent 5.9% of a volume after a failover, against a limit of 5%. Only verified regions keep their
+watermarks, and the copy could lead the proof by 256 regions whatever the volume's size. That the proof lagged on the
+loaded machine is inferred, not observed. The lead is now 3% of the volume. It stays at 256 regions while the log lane
+delays the proof, so a skewed or overloaded rebuild of a small volume can still resend more than 5%.
+
+## Open
+
+- Storms miss the time goal. Lanes keep one or two 16 KiB chunks in flight when round trips are long and scattered.
+  Untried: one window per target instead of per session, and steering by the guests' latency itself.
+- Admission counts source slots at the primary, although a backup now sends.
+- A 30-minute saturation run gave no result: the load generator keeps every sample, and the kernel killed it at 31 GiB
+  in about the 30th minute.
 
 ## The alternatives
 
