@@ -75,6 +75,11 @@ watermarks, and the copy could lead the proof by 256 regions whatever the volume
 loaded machine is inferred, not observed. The lead is now 3% of the volume. It stays at 256 regions while the log lane
 delays the proof, so a skewed or overloaded rebuild of a small volume can still resend more than 5%.
 
+The bound costs speed on small volumes. On the 8-core machines, in single runs that did not alternate with the previous
+version: the short main job took 23, 26 and 28 s instead of 16 to 22, with p99 ratios of 1.0, 1.5 and 2.1; `idle` 44.9 s;
+`uniform` 1.11x the optimum; `skewed` 55 s; `idle-unthrottled` 271 MB/s; the network storm's worst p99 ratio was 3.25.
+`overload-400` still took 141 s, but with three sessions and 173 MiB of log; the two interruptions were not traced.
+
 ## Open
 
 - Storms miss the time goal. Lanes keep one or two 16 KiB chunks in flight when round trips are long and scattered.
