@@ -146,7 +146,16 @@ impl Load {
         })
     }
 
-    /// Stops sending, waits for the requests in flight and returns all samples.
+    /// Removes and returns the samples so far, so that a long run does not hold them all.
+    pub fn take_report(&self) -> LoadReport {
+        let volumes = self.workers.iter().map(|(worker, _)| {
+            let empty_report = VolumeReport { name: worker.volume.name.clone(), ..VolumeReport::default() };
+            std::mem::replace(&mut worker.state.lock().unwrap().report, empty_report)
+        });
+        LoadReport { volumes: volumes.collect(), duration: self.start_time.elapsed() }
+    }
+
+    /// Stops sending, waits for the requests in flight and returns the samples that were not taken.
     pub fn stop(mut self) -> LoadReport {
         self.stop_workers(self.drain_timeout)
     }

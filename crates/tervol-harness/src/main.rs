@@ -6,6 +6,7 @@ use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
+use tervol_harness::bench::saturation::{self, SaturationArguments};
 use tervol_harness::compare::{self, CompareArguments};
 use tervol_harness::soak::{self, SoakArguments};
 
@@ -16,6 +17,8 @@ enum Arguments {
     MainJob(MainJobArguments),
     /// Measure what a rebuild sends and retains
     Retention(RetentionArguments),
+    /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
+    Saturation(SaturationArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
     /// Run fio workloads on Tervol, Ceph RBD, the raw disk and a null NBD server in turn
@@ -30,6 +33,7 @@ fn main() -> Result<()> {
     match Arguments::parse() {
         Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
+        Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::Compare(arguments) => compare::run_comparison(arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),

@@ -7,5 +7,6 @@ mod link_limit;
 pub mod main_job;
 mod plot;
 pub mod retention;
+pub mod saturation;
 mod timeline;
 mod workload;
