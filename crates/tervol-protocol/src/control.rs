@@ -173,7 +173,7 @@ pub struct VolumeReport {
     pub rebuilds: Vec<RebuildReport>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RebuildPhase {
     Starting,

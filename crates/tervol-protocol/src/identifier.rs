@@ -6,7 +6,7 @@ macro_rules! define_identifiers {
     ($($(#[$attribute:meta])* $name:ident;)*) => {$(
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize, derive_more::Display)]
+        #[derive(Serialize, Deserialize, derive_more::Display, utoipa::ToSchema)]
         pub struct $name(pub u64);
     )*};
 }

@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 
 use self::database::Database;
 use self::enrollment::Enrollment;
+pub use self::http_api::build_openapi;
 use self::log_store::LogStore;
 use self::raft_rpc::Peers;
 use self::recovery::Recovery;

@@ -1,0 +1,68 @@
+//! Errors and their HTTP status codes.
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The body of every response with a status other than 200.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ApiError {
+    #[error("this controller is not the leader")]
+    NotLeader,
+    #[error("the controller's request queue is full")]
+    Overloaded,
+    #[error("the credential's role does not permit this request")]
+    Forbidden,
+    #[error("volume {name:?} does not exist")]
+    UnknownVolume { name: String },
+    #[error("server {name:?} is not registered")]
+    UnknownServer { name: String },
+    #[error("server {name:?} is online and has replica_count={replica_count}: drain it first")]
+    ServerInUse { name: String, replica_count: usize },
+    #[error("volume {name:?} already exists")]
+    VolumeExists { name: String },
+    #[error("volume name {name:?} is invalid: expected 1 to 64 of [A-Za-z0-9._-], starting with a letter or digit")]
+    InvalidName { name: String },
+    #[error("size_bytes={size_bytes} is invalid: expected a positive multiple of 4096, at most 16 TiB")]
+    InvalidSize { size_bytes: u64 },
+    #[error("{parameter}=0 is invalid: expected a positive value, or null for unlimited")]
+    InvalidLimit { parameter: String },
+    #[error("volume {name:?} is attached: disconnect its clients, or force a detach")]
+    VolumeAttached { name: String },
+    #[error("cannot place a replica of volume {name:?}: {reason}")]
+    PlacementImpossible { name: String, reason: String },
+    #[error("server {server:?} holds no reachable in-sync replica of volume {name:?}")]
+    NotInSync { name: String, server: String },
+    #[error("volume {name:?} is unavailable")]
+    VolumeUnavailable { name: String },
+    #[error("verify_id={verify_id} is unknown: the controller leader changed or the result expired")]
+    UnknownVerification { verify_id: u64 },
+    #[error("the request is malformed: {reason}")]
+    MalformedRequest { reason: String },
+    #[error("timeout while waiting for {condition}")]
+    Timeout { condition: String },
+}
+
+impl ApiError {
+    pub fn get_status_code(&self) -> StatusCode {
+        match self {
+            Self::NotLeader | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::UnknownVolume { .. } | Self::UnknownServer { .. } | Self::UnknownVerification { .. } => {
+                StatusCode::NOT_FOUND
+            }
+            Self::InvalidName { .. }
+            | Self::InvalidSize { .. }
+            | Self::InvalidLimit { .. }
+            | Self::MalformedRequest { .. } => StatusCode::BAD_REQUEST,
+            Self::VolumeExists { .. }
+            | Self::ServerInUse { .. }
+            | Self::VolumeAttached { .. }
+            | Self::PlacementImpossible { .. }
+            | Self::NotInSync { .. }
+            | Self::VolumeUnavailable { .. } => StatusCode::CONFLICT,
+            Self::Timeout { .. } => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}

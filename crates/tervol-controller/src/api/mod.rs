@@ -1,0 +1,17 @@
+//! Request and response bodies of the HTTP JSON API.
+
+mod cluster;
+mod error;
+mod event;
+mod rebuild;
+mod server;
+mod verification;
+mod volume;
+
+pub use self::cluster::*;
+pub use self::error::*;
+pub use self::event::*;
+pub use self::rebuild::*;
+pub use self::server::*;
+pub use self::verification::*;
+pub use self::volume::*;

@@ -1,0 +1,86 @@
+//! Servers, their modes, and rebalancing.
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Set by the operator. Only an active server gets new replicas.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerMode {
+    #[default]
+    #[display("active")]
+    Active,
+    #[display("cordoned")]
+    Cordoned,
+    /// Hands over its primaries, and may be offline for longer before its replicas are replaced.
+    #[display("maintenance")]
+    Maintenance,
+    /// Moves all its replicas away.
+    #[display("draining")]
+    Draining,
+    /// Gone for good: its replicas are replaced without delay.
+    #[display("removed")]
+    Removed,
+}
+
+impl ServerMode {
+    pub(crate) fn allows_primaries(self) -> bool {
+        matches!(self, Self::Active | Self::Cordoned)
+    }
+
+    pub(crate) fn allows_replicas(self) -> bool {
+        !matches!(self, Self::Draining | Self::Removed)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetModeRequest {
+    pub mode: ServerMode,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerPage {
+    /// Sorted by name.
+    pub servers: Vec<ServerStatus>,
+    /// The `after` parameter of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerDetails {
+    #[serde(flatten)]
+    pub status: ServerStatus,
+    /// Why stopping the server now could stall a guest. `None` if it is safe to stop.
+    pub stop_blocker: Option<String>,
+    /// Why a replica of one of its volumes has no target.
+    pub placement_error: Option<String>,
+}
+
+/// The work in progress after one round of rebalancing. The cluster is balanced when there is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RebalanceStatus {
+    pub move_count: usize,
+    pub handover_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerStatus {
+    pub name: String,
+    pub mode: ServerMode,
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    pub is_online: bool,
+    pub is_disk_full: bool,
+    pub is_disk_stalled: bool,
+    /// Recently much slower than its peers, as a backup or as a rebuild target.
+    pub is_slow: bool,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Sum of the sizes of the volumes that have a replica here.
+    pub provisioned_bytes: u64,
+    pub replica_count: usize,
+    pub primary_count: usize,
+}

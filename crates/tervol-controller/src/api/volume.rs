@@ -1,0 +1,86 @@
+//! Volumes and their replicas.
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{Epoch, ReplicaId, VolumeId};
+use utoipa::ToSchema;
+
+use super::RebuildStatus;
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Three voting members on reachable servers, and the primary reports no problem.
+    #[display("healthy")]
+    Healthy,
+    #[display("degraded")]
+    Degraded,
+    /// Guest I/O waits.
+    #[display("unavailable")]
+    Unavailable,
+}
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    #[display("in_sync")]
+    InSync,
+    #[display("rebuilding")]
+    Rebuilding,
+    #[display("offline")]
+    Offline,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeStatus {
+    pub name: String,
+    pub volume_id: VolumeId,
+    pub size_bytes: u64,
+    pub health: Health,
+    pub epoch: Epoch,
+    /// The primary's server. `None` during an election.
+    pub primary: Option<String>,
+    pub replicas: Vec<ReplicaStatus>,
+    pub rebuilds: Vec<RebuildStatus>,
+    pub attachment: Option<AttachmentStatus>,
+    /// Why a missing replica has no target.
+    pub placement_error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaStatus {
+    pub server: String,
+    pub state: ReplicaState,
+    pub replica_id: ReplicaId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AttachmentStatus {
+    /// Hexadecimal hash of the gateway's name.
+    pub gateway_id: String,
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumePage {
+    /// Sorted by name.
+    pub volumes: Vec<VolumeStatus>,
+    /// The `after` parameter of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateVolumeRequest {
+    pub name: String,
+    pub size_bytes: u64,
+    /// Repeating a request with the same token returns the volume that it created.
+    #[serde(default)]
+    pub idempotency_token: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetPrimaryRequest {
+    pub server: String,
+}

@@ -1,0 +1,136 @@
+//! A typed client of the HTTP API that finds the leader and retries across leader changes.
+
+mod cluster;
+mod servers;
+mod volumes;
+
+use std::error::Error;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+use tervol_transport::{Credentials, Role};
+
+use crate::api::ApiError;
+use crate::state::validate_name;
+
+const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Includes the TLS handshake, so a paused controller costs no more than this.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("no controller leader answered within {timeout:?}: {}", causes.join("; "))]
+    NoLeader { timeout: Duration, causes: Vec<String> },
+    #[error("the list of controller addresses is empty")]
+    NoAddress,
+    #[error("cannot create the HTTP client: {0}")]
+    Setup(#[from] reqwest::Error),
+}
+
+#[derive(Clone, Debug)]
+pub struct ApiClient {
+    http: reqwest::Client,
+    addresses: Arc<[String]>,
+    leader_index: Arc<AtomicUsize>,
+    leader_timeout: Duration,
+}
+
+impl ApiClient {
+    /// `addresses` holds the `host:port` of each controller's API listener.
+    pub fn new(credentials: &Credentials, addresses: Vec<String>) -> Result<Self, ClientError> {
+        if addresses.is_empty() {
+            return Err(ClientError::NoAddress);
+        }
+        let http = build_http_client(credentials, None, CONNECT_TIMEOUT)?;
+        Ok(Self {
+            http,
+            addresses: addresses.into(),
+            leader_index: Arc::default(),
+            leader_timeout: DEFAULT_LEADER_TIMEOUT,
+        })
+    }
+
+    /// Sets how long each call looks for a leader. The default is 10 s. Every controller is tried at least once.
+    pub fn with_leader_timeout(self, leader_timeout: Duration) -> Self {
+        Self { leader_timeout, ..self }
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
+        let started_at = Instant::now();
+        loop {
+            let mut causes = Vec::new();
+            let first_index = self.leader_index.load(Ordering::Relaxed);
+            for index in (first_index..self.addresses.len()).chain(0..first_index) {
+                let address = &self.addresses[index];
+                let request =
+                    self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
+                match execute_request(add_parameters(request)).await {
+                    Ok(Err(error @ (ApiError::NotLeader | ApiError::Overloaded))) => {
+                        causes.push(format!("{address}: {error}"))
+                    }
+                    Ok(result) => {
+                        self.leader_index.store(index, Ordering::Relaxed);
+                        return Ok(result?);
+                    }
+                    Err(error) => causes.push(format!("{address}: {}", describe_root_cause(&error))),
+                }
+            }
+            if started_at.elapsed() >= self.leader_timeout {
+                return Err(ClientError::NoLeader { timeout: self.leader_timeout, causes });
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+async fn execute_request<T: DeserializeOwned>(request: RequestBuilder) -> reqwest::Result<Result<T, ApiError>> {
+    let response = request.send().await?;
+    Ok(if response.status().is_success() { Ok(response.json().await?) } else { Err(response.json().await?) })
+}
+
+/// A valid name needs no escaping.
+fn format_volume_path(name: &str, suffix: &str) -> Result<String, ApiError> {
+    validate_name(name).map(|()| format!("volumes/{name}{suffix}"))
+}
+
+/// A node's name is valid in a certificate, so it needs no escaping.
+fn format_server_path(name: &str, suffix: &str) -> Result<String, ApiError> {
+    let is_valid = name.contains(|character: char| character != '.')
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    is_valid.then(|| format!("servers/{name}{suffix}")).ok_or_else(|| ApiError::UnknownServer { name: name.into() })
+}
+
+fn describe_root_cause(mut error: &dyn Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}
+
+pub(crate) fn build_http_client(
+    credentials: &Credentials,
+    source_ip: Option<IpAddr>,
+    connect_timeout: Duration,
+) -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder()
+        .tls_backend_preconfigured(credentials.build_client_config(Role::Controller))
+        .no_proxy()
+        .local_address(source_ip)
+        .connect_timeout(connect_timeout)
+        .build()
+}

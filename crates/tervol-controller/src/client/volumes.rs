@@ -1,0 +1,63 @@
+//! Volumes and their verification.
+
+use reqwest::{Method, RequestBuilder};
+
+use super::{ApiClient, ClientError, format_volume_path};
+use crate::api::{ApiError, CreateVolumeRequest, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
+
+impl ApiClient {
+    /// Returns when the volume has a primary.
+    pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<VolumeStatus, ClientError> {
+        let body = CreateVolumeRequest { name: name.into(), size_bytes, idempotency_token: Some(rand::random()) };
+        self.send_request(Method::POST, "volumes", |request| request.json(&body)).await
+    }
+
+    /// Returns at most `limit` volumes, and at most 1,000, whose names are greater than `after`.
+    pub async fn list_volume_page(&self, after: &str, limit: usize) -> Result<VolumePage, ClientError> {
+        let add_query = |request: RequestBuilder| request.query(&[("after", after)]).query(&[("limit", limit)]);
+        self.send_request(Method::GET, "volumes", add_query).await
+    }
+
+    /// Returns all volumes, sorted by name.
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeStatus>, ClientError> {
+        let (mut volumes, mut next_after) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next_after {
+            let page = self.list_volume_page(&after, usize::MAX).await?;
+            volumes.extend(page.volumes);
+            next_after = page.next_after;
+        }
+        Ok(volumes)
+    }
+
+    pub async fn get_volume(&self, name: &str) -> Result<VolumeStatus, ClientError> {
+        self.send_request(Method::GET, &format_volume_path(name, "")?, |request| request).await
+    }
+
+    pub async fn delete_volume(&self, name: &str) -> Result<(), ClientError> {
+        self.get_volume(name).await?;
+        match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request).await {
+            // An attempt whose response was lost has deleted it.
+            Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns when the replica on `server` is the primary.
+    pub async fn set_primary(&self, name: &str, server: &str) -> Result<VolumeStatus, ClientError> {
+        let body = SetPrimaryRequest { server: server.into() };
+        self.send_request(Method::PUT, &format_volume_path(name, "/primary")?, |request| request.json(&body)).await
+    }
+
+    pub async fn force_detach(&self, name: &str) -> Result<(), ClientError> {
+        self.send_request(Method::DELETE, &format_volume_path(name, "/attachment")?, |request| request).await
+    }
+
+    /// Starts a comparison of the volume's replicas. Poll [`Self::get_verification`] until it has an outcome.
+    pub async fn start_verification(&self, name: &str) -> Result<VerifyStatus, ClientError> {
+        self.send_request(Method::POST, &format_volume_path(name, "/verifications")?, |request| request).await
+    }
+
+    pub async fn get_verification(&self, verify_id: u64) -> Result<VerifyStatus, ClientError> {
+        self.send_request(Method::GET, &format!("verifications/{verify_id}"), |request| request).await
+    }
+}

@@ -1,0 +1,15 @@
+//! Which roles may call which routes.
+
+use axum::Extension;
+use axum::extract::Request;
+use axum::http::Method;
+use axum::middleware::Next;
+use tervol_transport::{Identity, Role};
+
+use super::ApiResult;
+use crate::api::ApiError;
+
+pub(super) async fn authorize_request(Extension(peer): Extension<Identity>, request: Request, next: Next) -> ApiResult {
+    let is_authorized = peer.role == Role::Admin || (peer.role == Role::ReadOnly && request.method() == Method::GET);
+    if is_authorized { Ok(next.run(request).await) } else { Err(ApiError::Forbidden) }
+}

@@ -1,0 +1,41 @@
+//! Cluster status.
+
+use axum::extract::State;
+use openraft::Instant;
+use openraft::async_runtime::WatchReceiver;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Context, Routes, SharedContext, read_status};
+use crate::api::{ClusterStatus, ControllerStatus};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(get_status))
+}
+
+/// Returns the health of the cluster and the volumes that need attention.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = ClusterStatus)))]
+async fn get_status(State(context): SharedContext) -> ApiResult {
+    read_status(&context, |reader| {
+        let mut status = reader.get_cluster_status();
+        (status.leader, status.controllers) = (context.name.clone(), list_controllers(&context));
+        Ok(status)
+    })
+    .await
+}
+
+fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
+    let heartbeats =
+        context.raft.get().and_then(|raft| raft.metrics().borrow_watched().heartbeat.clone()).unwrap_or_default();
+    let mut controllers: Vec<_> = (context.peers.members.iter())
+        .map(|(member_id, (name, address))| {
+            let is_leader = *name == context.name;
+            let acknowledged_at = heartbeats.get(member_id).copied().flatten();
+            let is_reachable =
+                is_leader || acknowledged_at.is_some_and(|time| time.elapsed() < context.failure_timeout);
+            let is_caught_up = context.lock_recovery().is_member_caught_up(*member_id);
+            ControllerStatus { name: name.clone(), address: address.clone(), is_leader, is_reachable, is_caught_up }
+        })
+        .collect();
+    controllers.sort_by(|left, right| left.name.cmp(&right.name));
+    controllers
+}

@@ -1,0 +1,117 @@
+//! Routes of the public API, one module per topic. A route is registered only through its `#[utoipa::path]`, so the
+//! OpenAPI description covers all of them.
+
+mod authorization;
+mod cluster;
+mod events;
+mod openapi;
+mod rebuilds;
+mod servers;
+mod volumes;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, middleware};
+use openraft::ReadPolicy;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+
+pub use self::openapi::build_openapi;
+use super::Context;
+use crate::api::ApiError;
+use crate::{AdminReply, AdminRequest, StatusReader};
+
+const MAX_REJECTION_BYTES: usize = 4096;
+
+type Routes = OpenApiRouter<Arc<Context>>;
+type SharedContext = State<Arc<Context>>;
+type ApiResult = Result<Response, ApiError>;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+struct PageQuery {
+    /// Lists the names that are greater than this one.
+    #[serde(default)]
+    after: String,
+    /// At most 1,000.
+    #[serde(default = "get_default_page_size")]
+    limit: usize,
+}
+
+fn get_default_page_size() -> usize {
+    100
+}
+
+fn collect_routes() -> Routes {
+    Routes::new()
+        .merge(cluster::build_routes())
+        .merge(events::build_routes())
+        .merge(openapi::build_routes())
+        .merge(rebuilds::build_routes())
+        .merge(servers::build_routes())
+        .merge(volumes::build_routes())
+}
+
+pub(super) fn build_router() -> Router<Arc<Context>> {
+    Router::from(collect_routes())
+        .layer(middleware::map_response(convert_rejection))
+        .layer(middleware::from_fn(authorization::authorize_request))
+}
+
+/// Gives the plain-text errors of axum's extractors the same JSON form as all others.
+async fn convert_rejection(response: Response) -> Response {
+    if response.headers().get(header::CONTENT_TYPE).is_some_and(|content_type| content_type == "application/json") {
+        return response;
+    }
+    let status = response.status();
+    let text = axum::body::to_bytes(response.into_body(), MAX_REJECTION_BYTES).await.unwrap_or_default();
+    let reason = if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into_owned() };
+    (status, Json(ApiError::MalformedRequest { reason })).into_response()
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.get_status_code(), Json(self)).into_response()
+    }
+}
+
+/// A deposed leader must not answer from its stale state.
+async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
+    let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
+    let confirmation = tokio::time::timeout(context.failure_timeout, raft.ensure_linearizable(ReadPolicy::ReadIndex));
+    matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)
+}
+
+async fn read_status<T: Serialize>(
+    context: &Context,
+    read: impl FnOnce(StatusReader) -> Result<T, ApiError>,
+) -> ApiResult {
+    confirm_leadership(context).await?;
+    let body = {
+        let (locked, now) = context.shared.lock();
+        read(locked.core.read_status(now)?)?
+    };
+    Ok(Json(body).into_response())
+}
+
+async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult {
+    confirm_leadership(context).await?;
+    let (sender, receiver) = oneshot::channel();
+    {
+        let (mut locked, now) = context.shared.lock();
+        let request_id = locked.core.submit_admin_request(now, request)?;
+        locked.admin_waiters.insert(request_id, sender);
+    }
+    context.shared.input_signal.notify_one();
+    Ok(match receiver.await.map_err(|_| ApiError::NotLeader)?? {
+        AdminReply::Done => Json(()).into_response(),
+        AdminReply::Volume(volume) => Json(volume).into_response(),
+        AdminReply::Rebalance(status) => Json(status).into_response(),
+        AdminReply::Verify(status) => Json(status).into_response(),
+    })
+}

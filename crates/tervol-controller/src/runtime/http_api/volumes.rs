@@ -1,0 +1,73 @@
+//! Volumes and their verification.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use utoipa_axum::routes;
+
+use super::{ApiResult, PageQuery, Routes, SharedContext, execute_request, read_status};
+use crate::AdminRequest;
+use crate::api::{CreateVolumeRequest, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_volumes))
+        .routes(routes!(create_volume))
+        .routes(routes!(get_volume))
+        .routes(routes!(delete_volume))
+        .routes(routes!(set_primary))
+        .routes(routes!(force_detach))
+        .routes(routes!(start_verification))
+        .routes(routes!(get_verification))
+}
+
+/// Returns one page of volumes.
+#[utoipa::path(get, path = "/v1/volumes", params(PageQuery), responses((status = OK, body = VolumePage)))]
+async fn list_volumes(State(context): SharedContext, Query(query): Query<PageQuery>) -> ApiResult {
+    read_status(&context, |reader| Ok(reader.list_volumes(&query.after, query.limit))).await
+}
+
+/// Creates a volume, and returns once it has a primary.
+#[utoipa::path(post, path = "/v1/volumes", responses((status = OK, body = VolumeStatus)))]
+async fn create_volume(State(context): SharedContext, Json(request): Json<CreateVolumeRequest>) -> ApiResult {
+    execute_request(&context, AdminRequest::CreateVolume(request)).await
+}
+
+/// Returns one volume.
+#[utoipa::path(get, path = "/v1/volumes/{name}", responses((status = OK, body = VolumeStatus)))]
+async fn get_volume(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    read_status(&context, |reader| reader.get_volume(&name)).await
+}
+
+/// Deletes a volume. Refused while it is attached.
+#[utoipa::path(delete, path = "/v1/volumes/{name}", responses((status = OK, body = ())))]
+async fn delete_volume(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    execute_request(&context, AdminRequest::DeleteVolume { name }).await
+}
+
+/// Hands over to the replica on a server, and returns once it is the primary.
+#[utoipa::path(put, path = "/v1/volumes/{name}/primary", responses((status = OK, body = VolumeStatus)))]
+async fn set_primary(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<SetPrimaryRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::SetPrimary { name, server: request.server }).await
+}
+
+/// Forces a detach. The primary fences the old gateway at the next attach.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/attachment", responses((status = OK, body = ())))]
+async fn force_detach(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    execute_request(&context, AdminRequest::ForceDetach { name }).await
+}
+
+/// Starts a comparison of the replicas, or returns the one that is running.
+#[utoipa::path(post, path = "/v1/volumes/{name}/verifications", responses((status = OK, body = VerifyStatus)))]
+async fn start_verification(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    execute_request(&context, AdminRequest::StartVerify { name }).await
+}
+
+/// Returns the progress or the outcome of a comparison.
+#[utoipa::path(get, path = "/v1/verifications/{verify_id}", responses((status = OK, body = VerifyStatus)))]
+async fn get_verification(State(context): SharedContext, Path(verify_id): Path<u64>) -> ApiResult {
+    read_status(&context, |reader| reader.get_verification(verify_id)).await
+}
