@@ -77,3 +77,17 @@ Two of the tests were then tightened, and pass.
 
 The product now builds mimalloc without huge pages. Whether memory then levels off with the default purge delay has not
 been measured.
+
+## A hung disk stopped the event loop
+
+`replace_disk_that_hangs_under_a_responsive_process` failed once in CI. Its events showed a server that fell silent at
+the instant of the hang instead of half a timeout later, and that never reported the stall. The earlier belief, that
+io_uring blocks its submitter only at FUSE's `max_background` limit, was wrong. It issues a request inline whenever the
+file can be polled, and FUSE ignores the request not to sleep: an extending write waits for its reply inside
+`io_uring_enter`. The test failed only if a checkpoint's write met the hang. `tests/hung_disk.rs` reproduced it every time.
+
+| Option | Verdict |
+|---|---|
+| Send every request to the kernel's workers | Adds a thread hop on ext4 and XFS, which do not need it |
+| Use the thread pool on such file systems | The fault tests would no longer run the io_uring path |
+| Send requests to the kernel's workers if the file system refuses `RWF_NOWAIT` (chosen) | One probe per start |

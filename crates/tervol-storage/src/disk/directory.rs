@@ -4,7 +4,7 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
@@ -19,6 +19,8 @@ pub(crate) struct Directory {
     handle: File,
     is_writable: bool,
     files: Mutex<FxHashMap<FileName, Arc<File>>>,
+    /// Whether the file system honors `RWF_NOWAIT`. Known once a file has been opened.
+    supports_nowait: OnceLock<bool>,
 }
 
 impl Directory {
@@ -32,7 +34,13 @@ impl Directory {
             TryLockError::WouldBlock => StoreError::DirectoryLocked { path: path.to_owned() },
             TryLockError::Error(source) => wrap_error(source),
         })?;
-        Ok(Self { path: path.to_owned(), handle, is_writable, files: Mutex::default() })
+        Ok(Self {
+            path: path.to_owned(),
+            handle,
+            is_writable,
+            files: Mutex::default(),
+            supports_nowait: OnceLock::new(),
+        })
     }
 
     fn lock_files(&self) -> MutexGuard<'_, FxHashMap<FileName, Arc<File>>> {
@@ -41,6 +49,10 @@ impl Directory {
 
     pub(super) fn get_file(&self, file: FileName) -> io::Result<Arc<File>> {
         self.lock_files().get(&file).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    pub(super) fn supports_nowait(&self) -> bool {
+        self.supports_nowait.get() == Some(&true)
     }
 
     fn open_file(&self, file: FileName, should_create: bool) -> io::Result<File> {
@@ -58,6 +70,7 @@ impl Directory {
         match operation {
             DiskOperation::Open { file, should_create } => {
                 let handle = Arc::new(self.open_file(file, should_create)?);
+                self.supports_nowait.get_or_init(|| probe_nowait(&handle));
                 self.lock_files().entry(file).or_insert(handle);
             }
             DiskOperation::Read { file, offset, length } => {
@@ -119,6 +132,12 @@ impl Directory {
         }
         Ok(DiskOutput::Done)
     }
+}
+
+/// The kernel checks the flag before the offset, which is beyond every file so that no I/O follows.
+fn probe_nowait(file: &File) -> bool {
+    let result = rustix::io::preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], 1 << 62, ReadWriteFlags::NOWAIT);
+    result != Err(Errno::OPNOTSUPP)
 }
 
 pub(super) fn get_write_flags(is_durable: bool) -> ReadWriteFlags {

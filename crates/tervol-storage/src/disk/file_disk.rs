@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 use rustc_hash::FxHashMap;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -101,6 +101,9 @@ impl FileDisk {
             let buffer = read_buffer.insert(allocate_zeroed_buffer(length));
             opcode::Read::new(descriptor, buffer.as_mut_ptr(), length as u32).offset(offset).build()
         };
+        // io_uring tries a request in the submitting thread if its file can be polled, even if the file system (FUSE)
+        // then sleeps. A hung disk would stop the event loop.
+        let entry = if self.directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
         // SAFETY: `ring_requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
         unsafe { ring.get_mut().submission().push(&entry.user_data(request.id)) }
             .expect("the submission queue has an entry for every request in flight");
