@@ -3,6 +3,7 @@
 //! Nothing in this crate reads a clock, a socket or a file.
 
 mod block;
+mod catalog;
 mod config;
 mod control;
 mod guest;
@@ -15,6 +16,7 @@ mod time;
 mod validation;
 
 pub use block::*;
+pub use catalog::*;
 pub use config::*;
 pub use control::*;
 pub use guest::*;

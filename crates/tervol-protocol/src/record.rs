@@ -1,10 +1,14 @@
 //! Log records and the durable state of a replica. These types are part of the disk format.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, Session, SessionId, VolumeId};
+use crate::{
+    AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, Session, SessionId, Snapshot, SnapshotCatalog,
+    SnapshotId, VolumeId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
@@ -26,6 +30,12 @@ pub enum RecordBody {
     Digest { audience: DigestAudience, scope: DigestScope },
     /// On a log lane only: a write that a later committed record overwrites.
     Omitted,
+    /// Has no effect if `id` exists, or unless [`SnapshotCatalog::can_create_snapshot`].
+    CreateSnapshot { id: SnapshotId },
+    /// Has no effect if `id` does not exist.
+    DeleteSnapshot { id: SnapshotId },
+    /// Gives the head the content of a snapshot, and keeps its size and all snapshots. No effect if `id` does not exist.
+    Rollback { id: SnapshotId },
 }
 
 /// The followers that answer a digest record, in addition to the primary.
@@ -63,22 +73,31 @@ impl Record {
                 overlaps(&(*first_block..first_block + payload.get_block_count()))
             }
             RecordBody::Trim { blocks } => blocks.iter().any(overlaps),
+            RecordBody::Rollback { .. } => true,
             _ => false,
         }
     }
 }
 
 /// The replicated state of a volume other than its blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeState {
     pub size_bytes: u64,
     pub attachment_generation: AttachmentGeneration,
+    pub catalog: Arc<SnapshotCatalog>,
 }
 
 impl VolumeState {
     pub fn apply_record(&mut self, record: &Record) {
-        if let RecordBody::Attach { generation } = record.body {
-            self.attachment_generation = generation;
+        let (lsn, size_bytes) = (record.position.lsn, self.size_bytes);
+        match record.body {
+            RecordBody::Attach { generation } => self.attachment_generation = generation,
+            RecordBody::CreateSnapshot { id } => {
+                Arc::make_mut(&mut self.catalog).create_snapshot(Snapshot { id, lsn, size_bytes });
+            }
+            RecordBody::DeleteSnapshot { id } => Arc::make_mut(&mut self.catalog).delete_snapshot(id),
+            RecordBody::Rollback { id } => Arc::make_mut(&mut self.catalog).roll_back(id, lsn),
+            _ => {}
         }
     }
 }

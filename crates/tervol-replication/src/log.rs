@@ -110,7 +110,7 @@ impl Log {
 
     /// The state after the record at `lsn`, which must not be less than the applied LSN.
     pub fn compute_state(&self, lsn: Lsn) -> VolumeState {
-        let mut state = self.applied_state;
+        let mut state = self.applied_state.clone();
         self.iter_records(self.applied_lsn, lsn).for_each(|record| state.apply_record(record));
         state
     }

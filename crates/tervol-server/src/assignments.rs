@@ -136,7 +136,7 @@ fn create_stored_replica(set: &ReplicaSet, replica_id: ReplicaId, config: &Volum
     let is_complete = config.is_new && config.find_member(replica_id).is_some();
     let coverage = if is_complete { Coverage::new_complete() } else { Coverage::default() };
     let state = VolumeState { size_bytes: config.size_bytes, ..VolumeState::default() };
-    set.effects.store.create_replica(replica_id, header.clone(), state, coverage.clone());
+    set.effects.store.create_replica(replica_id, header.clone(), state.clone(), coverage.clone());
     StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() }
 }
 

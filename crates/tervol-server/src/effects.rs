@@ -60,7 +60,7 @@ impl ReplicaEffects<'_> {
             match future.await {
                 Ok(value) => Some((key, tag, create_output(value))),
                 Err(ReadError::Damaged { blocks }) => Some((key, tag, JobOutput::Damaged(blocks))),
-                Err(ReadError::Deleted) => None,
+                Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => None,
             }
         });
     }

@@ -94,7 +94,7 @@ impl Scrubber {
                 self.next_block = blocks.end;
                 set.deliver_to_key(key, |replica, context| replica.handle_damage(context, blocks));
             }
-            Err(ReadError::Deleted) => {}
+            Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => {}
         }
         set.server.counters.scrubbed_regions += u64::from(self.next_block.is_multiple_of(BLOCKS_PER_REGION));
         self.next_read_time =

@@ -56,6 +56,8 @@ pub enum ReadError {
     Damaged { blocks: Range<u64> },
     #[error("the replica was deleted")]
     Deleted,
+    #[error("snapshot_id={snapshot_id} does not exist")]
+    UnknownSnapshot { snapshot_id: tervol_protocol::SnapshotId },
 }
 
 #[derive(Debug, thiserror::Error)]

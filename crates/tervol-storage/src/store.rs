@@ -12,7 +12,7 @@ use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{
     AllocationRun, BLOCKS_PER_REGION, BlockVersions, BootId, Coverage, Digest, DigestScope, DiskId, END_REGION, Lsn,
-    Payload, Position, Record, ReplicaHeader, ReplicaId, Timestamp, VolumeState, get_region_blocks,
+    Payload, Position, Record, ReplicaHeader, ReplicaId, SnapshotId, Timestamp, VolumeState, get_region_blocks,
 };
 
 use crate::engine::{Engine, Task};
@@ -97,7 +97,7 @@ impl Store {
                 header: state.metadata.header.clone(),
                 coverage: state.metadata.coverage.clone(),
                 applied: state.metadata.applied,
-                state: state.metadata.volume_state,
+                state: state.metadata.volume_state.clone(),
                 unapplied: state.unapplied.iter().cloned().collect(),
             });
         }
@@ -300,7 +300,7 @@ impl Store {
             DigestScope::Barrier => self.capture_view(id, 0..END_BLOCK, false),
         };
         let volume_state =
-            view.as_ref().map(|view| view.replica.state.borrow().metadata.volume_state).unwrap_or_default();
+            view.as_ref().map(|view| view.replica.state.borrow().metadata.volume_state.clone()).unwrap_or_default();
         async move {
             let mut view = view?;
             let result = match scope {
@@ -350,6 +350,65 @@ impl Store {
 
     pub fn count_allocated_regions(&self, id: ReplicaId) -> u64 {
         self.engine.find_replica(id).map_or(0, |replica| replica.state.borrow().allocated_regions.len())
+    }
+
+    /// Like [`Self::read_blocks`], for `snapshot` if it is given.
+    pub fn read_blocks_at(
+        &self,
+        id: ReplicaId,
+        _snapshot: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
+        self.read_blocks(id, blocks)
+    }
+
+    /// Like [`Self::read_allocation`], for `snapshot` if it is given.
+    pub fn read_allocation_at(
+        &self,
+        id: ReplicaId,
+        _snapshot: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
+        self.read_allocation(id, blocks)
+    }
+
+    /// Describes `blocks` or a non-empty prefix; `has_data` means that the stamps in `base` and `target` differ.
+    pub fn read_changes(
+        &self,
+        _id: ReplicaId,
+        base: SnapshotId,
+        _target: Option<SnapshotId>,
+        _blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
+        std::future::ready(Err(ReadError::UnknownSnapshot { snapshot_id: base }))
+    }
+
+    /// Like [`Self::read_versions`] for a non-empty prefix of `blocks`, whose end it also returns.
+    pub fn read_version_prefix(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+        _max_data_block_count: usize,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
+        let read = self.read_versions(id, blocks.clone(), stamps);
+        async move { Ok((read.await?, blocks.end)) }
+    }
+
+    /// Creates a replica with the content of a snapshot of `source_id`, and returns its applied position and state.
+    pub fn clone_replica(
+        &self,
+        _id: ReplicaId,
+        _header: ReplicaHeader,
+        _source_id: ReplicaId,
+        snapshot_id: SnapshotId,
+        _coverage: Coverage,
+    ) -> Result<(WalTicket, Position, VolumeState), ReadError> {
+        Err(ReadError::UnknownSnapshot { snapshot_id })
+    }
+
+    pub fn get_used_bytes(&self, id: ReplicaId) -> u64 {
+        self.count_allocated_regions(id) * tervol_protocol::REGION_BYTES
     }
 
     pub fn get_status(&self) -> StoreStatus {

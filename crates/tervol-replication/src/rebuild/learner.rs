@@ -56,7 +56,7 @@ impl Learner {
         let is_resumed = !local.coverage.is_complete && watermarks.iter().any(|watermark| watermark.lsn.0 > 0);
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
         local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
-        local.log.reset(start.base, start.state);
+        local.log.reset(start.base, start.state.clone());
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
         let checkpoint_time = context.server.now;
         let mut learner =

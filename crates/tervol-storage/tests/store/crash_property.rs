@@ -86,7 +86,7 @@ impl Workload {
         self.next_epoch += 1;
         let header = create_header(self.next_epoch);
         let Some(mut log) = history.get_log().cloned() else {
-            let ticket = store.create_replica(id, header.clone(), VOLUME_STATE, Coverage::new_complete());
+            let ticket = store.create_replica(id, header.clone(), create_state(), Coverage::new_complete());
             return history.states.push((ticket, Some(ReplicaLog { header, records: Vec::new() })));
         };
         let ticket = match rng.random_range(0..200) {

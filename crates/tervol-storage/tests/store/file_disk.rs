@@ -42,8 +42,8 @@ async fn run_store(mut disk: FileDisk, body: impl AsyncFnOnce(Store, Recovery)) 
 /// Applies all records but the last.
 async fn write_records(disk: FileDisk) {
     run_store(disk, async |store, _| {
-        let state = VolumeState { size_bytes: SIZE_BYTES, ..VOLUME_STATE };
-        store.create_replica(REPLICA, create_header(1), state, Coverage::new_complete());
+        let state = VolumeState { size_bytes: SIZE_BYTES, ..create_state() };
+        store.create_replica(REPLICA, create_header(1), state.clone(), Coverage::new_complete());
         let header = ReplicaHeader { volume_name: "learner".into(), ..create_header(1) };
         store.create_replica(LEARNER, header, state, Coverage::default());
         for record in create_records() {

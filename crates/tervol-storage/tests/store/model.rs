@@ -12,20 +12,22 @@ use tervol_storage::{Store, WalTicket};
 
 pub const REPLICA: ReplicaId = ReplicaId(7);
 pub const ALL_STAMPS: RangeInclusive<Lsn> = Lsn(0)..=Lsn(u64::MAX);
-pub const VOLUME_STATE: VolumeState =
-    VolumeState { size_bytes: MAX_VOLUME_BYTES, attachment_generation: AttachmentGeneration(0) };
 const SEGMENT_BLOCK_COUNT: u64 = 1 << 28;
 const END_BLOCK: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 /// Random operations stay in these ranges: the start, region and delta group boundaries, a file boundary and the end.
 pub const TESTED_RANGES: [Range<u64>; 5] =
     [0..24, 244..268, 65_524..65_548, SEGMENT_BLOCK_COUNT - 12..SEGMENT_BLOCK_COUNT + 12, END_BLOCK - 24..END_BLOCK];
 
+pub fn create_state() -> VolumeState {
+    VolumeState { size_bytes: MAX_VOLUME_BYTES, ..VolumeState::default() }
+}
+
 pub fn create_header(sealed_epoch: u64) -> ReplicaHeader {
     ReplicaHeader { volume_name: "volume".into(), sealed_epoch: Epoch(sealed_epoch), ..ReplicaHeader::default() }
 }
 
 pub fn create_complete_replica(store: &Store, replica_id: ReplicaId) -> WalTicket {
-    store.create_replica(replica_id, create_header(0), VOLUME_STATE, Coverage::new_complete())
+    store.create_replica(replica_id, create_header(0), create_state(), Coverage::new_complete())
 }
 
 pub fn create_record(lsn: u64, body: RecordBody) -> Arc<Record> {
@@ -76,7 +78,7 @@ pub struct Content {
 
 impl Content {
     pub fn from_records(records: &[Arc<Record>]) -> Self {
-        let mut content = Self { state: VOLUME_STATE, ..Self::default() };
+        let mut content = Self { state: create_state(), ..Self::default() };
         for record in records {
             let lsn = record.position.lsn;
             content.state.apply_record(record);

@@ -52,7 +52,7 @@ fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
         ]
     });
     let mut coverage = Coverage { watermarks: watermarks.collect(), ..Coverage::default() };
-    driver.store.reset_replica(REPLICA, base, image.state, coverage.clone());
+    driver.store.reset_replica(REPLICA, base, image.state.clone(), coverage.clone());
     driver.resolve_future(driver.store.checkpoint(REPLICA));
 
     let mut merges = VecDeque::new();
@@ -80,7 +80,7 @@ fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
 fn converge_to_the_source_after_interrupted_rebuilds() {
     crate::check_seeds(60, |seed| {
         let (mut driver, mut records) = (Driver::new(seed), Vec::new());
-        let ticket = driver.store.create_replica(REPLICA, create_header(0), VOLUME_STATE, Coverage::default());
+        let ticket = driver.store.create_replica(REPLICA, create_header(0), create_state(), Coverage::default());
         driver.wait_for_ticket(ticket);
         loop {
             driver = driver.restart_randomly();

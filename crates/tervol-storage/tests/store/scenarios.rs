@@ -104,7 +104,12 @@ fn reset_a_replica_with_a_damaged_index_log() {
 #[test]
 fn ignore_a_reset_and_its_records_without_a_checkpoint() {
     let mut driver = start_with_records(&create_block_writes(2));
-    driver.store.reset_replica(REPLICA, Position { epoch: Epoch(1), lsn: Lsn(50) }, VOLUME_STATE, Coverage::default());
+    driver.store.reset_replica(
+        REPLICA,
+        Position { epoch: Epoch(1), lsn: Lsn(50) },
+        create_state(),
+        Coverage::default(),
+    );
     commit_record(&mut driver, &create_write(51, 9..10));
     let replica = &restart_driver(driver).recovery.replicas[0];
     assert_eq!(replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn, Lsn(2));

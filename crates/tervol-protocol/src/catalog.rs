@@ -1,0 +1,209 @@
+//! The snapshots of a volume, as a tree of layers over its log.
+//!
+//! A layer is a set of LSNs. The version of a block with the highest stamp in a layer is *live*; every other version is
+//! dead and never becomes live again. A snapshot or the head reads the live version with the highest stamp in its own
+//! layer and that layer's ancestors. The catalog changes only through log records, so all replicas agree on liveness.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Lsn;
+
+pub const MAX_SNAPSHOT_COUNT: usize = 250;
+/// Bounds the size of a catalog. A rollback leaves a gap in the LSNs, which stays while an earlier write is live.
+pub const MAX_INTERVAL_COUNT: usize = 4096;
+/// The layer that receives writes.
+pub const HEAD_LAYER: LayerId = LayerId(Lsn(u64::MAX));
+
+/// Chosen by the controller, and unique within a volume.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display,
+)]
+pub struct SnapshotId(pub u64);
+
+/// The last LSN of a layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LayerId(pub Lsn);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    /// The LSN of the record that created it.
+    pub lsn: Lsn,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Layer {
+    parent: Option<LayerId>,
+    /// `None` for the head, and for a deleted snapshot that still has two children.
+    snapshot: Option<Snapshot>,
+}
+
+/// The LSNs `first..=last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Interval {
+    first: Lsn,
+    last: Lsn,
+    layer: LayerId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotCatalog {
+    layers: BTreeMap<LayerId, Layer>,
+    /// Ascending and disjoint. The last one belongs to the head and has no end.
+    intervals: Vec<Interval>,
+}
+
+/// The stamps that a snapshot or the head can read, as ascending and disjoint inclusive ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampSet(Vec<(Lsn, Lsn)>);
+
+impl StampSet {
+    pub fn contains(&self, stamp: Lsn) -> bool {
+        self.0.get(self.0.partition_point(|(_, last)| *last < stamp)).is_some_and(|(first, _)| *first <= stamp)
+    }
+
+    pub fn get_last_stamp(&self) -> Lsn {
+        self.0.last().map_or(Lsn(0), |(_, last)| *last)
+    }
+}
+
+impl Default for SnapshotCatalog {
+    fn default() -> Self {
+        Self {
+            layers: [(HEAD_LAYER, Layer { parent: None, snapshot: None })].into(),
+            intervals: vec![Interval { first: Lsn(1), last: HEAD_LAYER.0, layer: HEAD_LAYER }],
+        }
+    }
+}
+
+impl SnapshotCatalog {
+    /// Iterates in the order of creation.
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = Snapshot> {
+        self.layers.values().filter_map(|layer| layer.snapshot)
+    }
+
+    pub fn find_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+        self.iter_snapshots().find(|snapshot| snapshot.id == id)
+    }
+
+    /// If false, a `CreateSnapshot` record has no effect.
+    pub fn can_create_snapshot(&self) -> bool {
+        self.iter_snapshots().count() < MAX_SNAPSHOT_COUNT && self.intervals.len() < MAX_INTERVAL_COUNT
+    }
+
+    /// Returns `None` for a stamp whose versions are all dead.
+    pub fn find_layer(&self, stamp: Lsn) -> Option<LayerId> {
+        let interval = self.intervals.get(self.intervals.partition_point(|interval| interval.last < stamp))?;
+        (interval.first <= stamp).then_some(interval.layer)
+    }
+
+    /// Returns whether a version with `stamp` makes all older versions of its block dead.
+    pub fn supersedes_older_stamps(&self, stamp: Lsn) -> bool {
+        let layer = self.find_layer(stamp);
+        let mut older_intervals = self.intervals.iter().take_while(|interval| interval.first <= stamp);
+        older_intervals.all(|interval| Some(interval.layer) == layer)
+    }
+
+    /// Returns the stamps of `layer` and its ancestors.
+    pub fn compute_visible_stamps(&self, layer: LayerId) -> StampSet {
+        let (mut ranges, mut layer): (Vec<(Lsn, Lsn)>, _) = (Vec::new(), layer);
+        // All intervals of a layer precede those of its children.
+        for interval in self.intervals.iter().rev() {
+            if self.layers.get(&layer).is_some_and(|current| current.parent == Some(interval.layer)) {
+                layer = interval.layer;
+            }
+            match ranges.last_mut() {
+                _ if interval.layer != layer => {}
+                Some((first, _)) if interval.last.next() == *first => *first = interval.first,
+                _ => ranges.push((interval.first, interval.last)),
+            }
+        }
+        ranges.reverse();
+        StampSet(ranges)
+    }
+
+    pub(crate) fn create_snapshot(&mut self, snapshot: Snapshot) {
+        if self.find_snapshot(snapshot.id).is_some() || !self.can_create_snapshot() || !self.is_in_head(snapshot.lsn) {
+            return;
+        }
+        let layer_id = LayerId(snapshot.lsn);
+        self.rename_layer(HEAD_LAYER, layer_id);
+        self.intervals.last_mut().expect("the head has an interval").last = snapshot.lsn;
+        let parent = self.start_head(snapshot.lsn, layer_id);
+        self.layers.insert(layer_id, Layer { parent, snapshot: Some(snapshot) });
+    }
+
+    pub(crate) fn delete_snapshot(&mut self, id: SnapshotId) {
+        let Some(layer_id) = self.find_snapshot(id).map(|snapshot| LayerId(snapshot.lsn)) else { return };
+        self.layers.entry(layer_id).and_modify(|layer| layer.snapshot = None);
+        self.prune_layer(Some(layer_id));
+    }
+
+    pub(crate) fn roll_back(&mut self, id: SnapshotId, lsn: Lsn) {
+        let Some(snapshot) = self.find_snapshot(id).filter(|_| self.is_in_head(lsn)) else { return };
+        self.intervals.retain(|interval| interval.layer != HEAD_LAYER);
+        let old_parent = self.start_head(lsn, LayerId(snapshot.lsn));
+        self.prune_layer(old_parent);
+    }
+
+    fn is_in_head(&self, lsn: Lsn) -> bool {
+        lsn.is_well_formed() && self.intervals.last().is_some_and(|interval| interval.first <= lsn)
+    }
+
+    /// Opens an empty head after `lsn`, and returns the parent of the previous head.
+    fn start_head(&mut self, lsn: Lsn, parent: LayerId) -> Option<LayerId> {
+        self.intervals.push(Interval { first: lsn.next(), last: HEAD_LAYER.0, layer: HEAD_LAYER });
+        self.layers.insert(HEAD_LAYER, Layer { parent: Some(parent), snapshot: None })?.parent
+    }
+
+    fn rename_layer(&mut self, old_id: LayerId, new_id: LayerId) {
+        self.intervals.iter_mut().filter(|interval| interval.layer == old_id).for_each(|old| old.layer = new_id);
+        self.intervals.dedup_by(|right, left| {
+            let is_adjacent = left.layer == right.layer && left.last.next() == right.first;
+            left.last = if is_adjacent { right.last } else { left.last };
+            is_adjacent
+        });
+    }
+
+    /// A layer without a snapshot is dropped if it has no child, and joins its child if it has one.
+    fn prune_layer(&mut self, layer_id: Option<LayerId>) {
+        let Some((&layer_id, &Layer { parent, snapshot: None })) =
+            layer_id.and_then(|layer_id| self.layers.get_key_value(&layer_id))
+        else {
+            return;
+        };
+        let children = self.layers.iter().filter(|(_, layer)| layer.parent == Some(layer_id));
+        match children.map(|(child_id, _)| *child_id).collect::<Vec<_>>()[..] {
+            [] => {
+                self.layers.remove(&layer_id);
+                self.intervals.retain(|interval| interval.layer != layer_id);
+                self.prune_layer(parent);
+            }
+            [child_id] => {
+                self.layers.remove(&layer_id);
+                self.layers.entry(child_id).and_modify(|child| child.parent = parent);
+                self.rename_layer(layer_id, child_id);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks what the methods above rely on for their arithmetic and their termination.
+    pub fn is_well_formed(&self) -> bool {
+        let Some((head_interval, closed_intervals)) = self.intervals.split_last() else { return false };
+        let is_valid_layer = |(layer_id, layer): (&LayerId, &Layer)| {
+            layer.parent.is_none_or(|parent| parent < *layer_id && self.layers.contains_key(&parent))
+                && layer.snapshot.is_none_or(|snapshot| snapshot.lsn == layer_id.0 && snapshot.lsn.is_well_formed())
+        };
+        (head_interval.last, head_interval.layer) == (HEAD_LAYER.0, HEAD_LAYER)
+            && self.intervals.len() <= MAX_INTERVAL_COUNT + 1
+            && self.intervals[0].first > Lsn(0)
+            && closed_intervals.iter().all(|interval| interval.first <= interval.last && interval.last.is_well_formed())
+            && self.intervals.is_sorted_by(|left, right| left.last < right.first)
+            && self.intervals.iter().all(|interval| self.layers.contains_key(&interval.layer))
+            && self.layers.iter().all(is_valid_layer)
+    }
+}
