@@ -87,7 +87,7 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
 async fn serve_node(mut network: Network, server_address: String) {
     let zeros = Payload::new(vec![0; MAX_TRANSFER_BYTES as usize].into());
     let mut events = Vec::new();
-    network.set_accepting(true);
+    network.set_leader_term(Some(1));
     loop {
         network.receive_events(&mut events).await;
         for event in events.drain(..) {

@@ -1,5 +1,6 @@
 //! Non-blocking frame I/O on one established TLS connection.
 
+use std::convert::Infallible;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -7,9 +8,10 @@ use std::time::Instant;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 use crate::frame::{Frame, FrameDecoder};
-use crate::handshake::Established;
+use crate::handshake::{Established, Hello};
 
 pub(crate) struct Connection {
     socket: TcpStream,
@@ -18,13 +20,14 @@ pub(crate) struct Connection {
     /// Encoded frames, of which the first `encrypted_bytes` have been passed to `tls`.
     plaintext: Vec<u8>,
     encrypted_bytes: usize,
-    pub peer_incarnation: u64,
-    pub dialed_address: Option<String>,
+    pub peer_hello: Hello,
+    pub is_dialed: bool,
+    _close_guard: Option<oneshot::Sender<Infallible>>,
     pub established_at: Instant,
 }
 
 impl Connection {
-    pub fn new(Established { socket, mut tls, hello, dialed_address, .. }: Established) -> Self {
+    pub fn new(Established { socket, mut tls, hello, is_dialed, close_guard, .. }: Established) -> Self {
         // `write_frames` encrypts only when no ciphertext is pending, which bounds the buffer.
         tls.set_buffer_limit(None);
         Self {
@@ -33,8 +36,9 @@ impl Connection {
             decoder: FrameDecoder::default(),
             plaintext: Vec::new(),
             encrypted_bytes: 0,
-            peer_incarnation: hello.incarnation,
-            dialed_address,
+            peer_hello: hello,
+            is_dialed,
+            _close_guard: close_guard,
             established_at: Instant::now(),
         }
     }

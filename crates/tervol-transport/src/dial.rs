@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{select_all, select_ok};
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{Lane, NodeId};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::Role;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
@@ -23,45 +23,22 @@ impl Endpoint {
         self.failure_timeout / 20
     }
 
-    /// A server has one address. For the controller, all `addresses` are dialed at once and only the leader answers.
-    pub async fn dial_peer(
-        &self,
-        peer: NodeId,
-        lane: Lane,
-        addresses: &[String],
-    ) -> Result<Established, HandshakeError> {
+    pub async fn dial_server(&self, peer: NodeId, lane: Lane, address: &str) -> Result<Established, HandshakeError> {
         let handshake_timeout = self.get_handshake_timeout();
         let attempt = async {
-            if peer != NodeId::Controller {
-                return self.dial_address(peer, lane, &addresses[0]).await;
-            }
-            Ok(select_all(addresses.iter().map(|address| Box::pin(self.await_leader(lane, address)))).await.0)
+            let socket = self.connect_host(address).await?;
+            self.configure_socket(&socket, lane)?;
+            self.exchange_hellos(socket, peer, lane).await
         };
         timeout(handshake_timeout, attempt).await.unwrap_or(Err(HandshakeError::Timeout { timeout: handshake_timeout }))
     }
 
-    async fn await_leader(&self, lane: Lane, address: &str) -> Established {
-        let mut retry_delay = self.get_redial_delay();
-        let mut is_logged = false;
-        loop {
-            match self.dial_address(NodeId::Controller, lane, address).await {
-                Ok(established) => return established,
-                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
-                    tracing::debug!(address, %error, "controller is unreachable");
-                }
-                Err(error) if !std::mem::replace(&mut is_logged, true) => {
-                    tracing::warn!(address, %error, "handshake with a controller failed");
-                }
-                Err(_) => {}
-            }
-            sleep(retry_delay).await;
-            retry_delay = (2 * retry_delay).min(self.failure_timeout / 4);
-        }
-    }
-
-    async fn dial_address(&self, expected: NodeId, lane: Lane, address: &str) -> Result<Established, HandshakeError> {
-        let socket = self.connect_host(address).await?;
-        self.configure_socket(&socket, lane)?;
+    pub async fn exchange_hellos(
+        &self,
+        socket: TcpStream,
+        expected: NodeId,
+        lane: Lane,
+    ) -> Result<Established, HandshakeError> {
         let mut stream = match expected {
             NodeId::Controller => self.controller_connector.connect(get_server_name(Role::Controller), socket).await?,
             _ => self.server_connector.connect(get_server_name(Role::Server), socket).await?,
@@ -70,14 +47,14 @@ impl Endpoint {
         if peer != expected {
             return Err(HandshakeError::WrongPeer { expected, identity });
         }
-        Hello { lane, incarnation: self.incarnation }.write_to(&mut stream).await?;
+        Hello { lane, incarnation: self.incarnation, leader_term: 0 }.write_to(&mut stream).await?;
         let hello = Hello { lane, ..Hello::read_from(&mut stream).await? };
         let (socket, tls) = stream.into_inner();
-        let dialed_address = Some(address.into());
-        Ok(Established { socket, tls: tls.into(), peer, peer_name: identity.name, hello, dialed_address })
+        let (tls, peer_name) = (tls.into(), identity.name);
+        Ok(Established { socket, tls, peer, peer_name, hello, is_dialed: true, close_guard: None })
     }
 
-    async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {
+    pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {
         let is_routable = |target: &SocketAddr| self.source_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4());
         let targets: Vec<_> = lookup_host(address).await?.filter(is_routable).collect();
         if targets.is_empty() {

@@ -1,4 +1,4 @@
-//! Frames: a little-endian `u32` length, then a postcard message. An empty frame is a ping.
+//! Frames: a little-endian `u32` length, then a postcard message.
 
 use tervol_protocol::Message;
 
@@ -16,26 +16,18 @@ pub(crate) enum FrameError {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Frame {
-    Ping,
-    Message(Message),
-}
+pub(crate) struct Frame(pub Message);
 
 impl Frame {
     /// Returns the length without the header. Payload bytes are not read.
     pub fn compute_length(&self) -> usize {
-        match self {
-            Self::Ping => 0,
-            Self::Message(message) => postcard::experimental::serialized_size(message).expect("messages serialize"),
-        }
+        postcard::experimental::serialized_size(&self.0).expect("messages serialize")
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
         let start = output.len();
         output.extend_from_slice(&[0; HEADER_BYTES]);
-        if let Self::Message(message) = self {
-            postcard::to_io(message, &mut *output).expect("messages serialize");
-        }
+        postcard::to_io(&self.0, &mut *output).expect("messages serialize");
         let length = (output.len() - start - HEADER_BYTES) as u32;
         output[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
     }
@@ -81,11 +73,8 @@ fn get_required_bytes(input: &[u8]) -> Result<usize, FrameError> {
 }
 
 fn decode_frame(frame: &[u8]) -> Result<Frame, FrameError> {
-    if frame.len() == HEADER_BYTES {
-        return Ok(Frame::Ping);
-    }
     match postcard::take_from_bytes(&frame[HEADER_BYTES..])? {
-        (message, []) => Ok(Frame::Message(message)),
+        (message, []) => Ok(Frame(message)),
         (_, remainder) => Err(FrameError::TrailingBytes { trailing_bytes: remainder.len() }),
     }
 }
@@ -99,14 +88,11 @@ mod tests {
 
     fn generate_stream(random: &mut StdRng) -> (Vec<Frame>, Vec<u8>) {
         let generate_frame = |_| {
-            if random.random_ratio(1, 5) {
-                return Frame::Ping;
-            }
             let data: Vec<u8> = (0..1 << random.random_range(0..14)).map(|_| random.random()).collect();
             let operation = Operation::Write { offset: random.random(), payload: Payload::new(data.into()) };
             let body = GuestRequestBody::Operation { sequence: random.random(), operation };
             let request = GuestRequest { volume_id: Default::default(), stream_id: Default::default(), body };
-            Frame::Message(Message::GuestRequest(request))
+            Frame(Message::GuestRequest(request))
         };
         let frames: Vec<_> = (0..6).map(generate_frame).collect();
         let mut stream = Vec::new();

@@ -1,5 +1,6 @@
 //! What both ends of a new connection do: socket options, identification and the exchange of hellos.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tervol_protocol::{Lane, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Identity;
@@ -57,6 +59,13 @@ impl Endpoint {
         MIN_HANDSHAKE_TIMEOUT.max(2 * self.failure_timeout)
     }
 
+    /// A connection to a controller may carry nothing for long, and must not be found dead only when it is needed.
+    pub fn configure_controller_socket(&self, socket: &TcpStream) -> io::Result<()> {
+        self.configure_socket(socket, Lane::Foreground)?;
+        let keepalive = KEEPALIVE.with_time(self.get_handshake_timeout()).with_interval(Duration::from_secs(1));
+        SockRef::from(socket).set_tcp_keepalive(&keepalive)
+    }
+
     pub fn configure_socket(&self, socket: &TcpStream, lane: Lane) -> io::Result<()> {
         let socket = SockRef::from(socket);
         socket.set_tcp_nodelay(true)?;
@@ -79,8 +88,9 @@ pub(crate) struct Established {
     pub peer: NodeId,
     pub peer_name: String,
     pub hello: Hello,
-    /// `None` for an inbound connection.
-    pub dialed_address: Option<String>,
+    pub is_dialed: bool,
+    /// Its drop tells the dialer that the connection is closed.
+    pub close_guard: Option<oneshot::Sender<Infallible>>,
 }
 
 pub(crate) fn identify_peer(tls: &rustls::CommonState) -> Result<(NodeId, Identity), HandshakeError> {
@@ -93,15 +103,18 @@ pub(crate) fn identify_peer(tls: &rustls::CommonState) -> Result<(NodeId, Identi
 pub(crate) struct Hello {
     pub lane: Lane,
     pub incarnation: u64,
+    /// Orders the periods of controller leadership. Other nodes send 0.
+    pub leader_term: u64,
 }
 
 impl Hello {
     pub async fn write_to(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let fields: [&[u8]; 4] = [
+        let fields: [&[u8]; 5] = [
             &MAGIC.to_be_bytes(),
             &PROTOCOL_VERSION.to_be_bytes(),
             &[self.lane as u8],
             &self.incarnation.to_be_bytes(),
+            &self.leader_term.to_be_bytes(),
         ];
         stream.write_all(&fields.concat()).await?;
         stream.flush().await
@@ -118,7 +131,7 @@ impl Hello {
         }
         let lane_index = stream.read_u8().await?;
         let lane = *LANES.get(usize::from(lane_index)).ok_or(HandshakeError::UnknownLane { lane_index })?;
-        Ok(Self { lane, incarnation: stream.read_u64().await? })
+        Ok(Self { lane, incarnation: stream.read_u64().await?, leader_term: stream.read_u64().await? })
     }
 }
 
@@ -128,7 +141,7 @@ mod tests {
 
     #[tokio::test]
     async fn name_both_versions_on_mismatch() {
-        let expected = Hello { lane: Lane::Base, incarnation: 7 };
+        let expected = Hello { lane: Lane::Base, incarnation: 7, leader_term: 9 };
         let mut encoded = Vec::new();
         expected.write_to(&mut encoded).await.unwrap();
         assert_eq!(Hello::read_from(&mut &encoded[..]).await.unwrap(), expected);

@@ -12,6 +12,7 @@ mod listener;
 mod metrics;
 mod network;
 mod polling;
+mod standby;
 mod tls;
 mod wakeups;
 

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
 
 use tervol_protocol::{Lane, NodeId};
 use tokio::task::JoinHandle;
@@ -23,7 +22,7 @@ pub(crate) struct Link {
     /// Whether the link is in a list of links to read or to write.
     pub is_read_scheduled: bool,
     pub is_write_scheduled: bool,
-    pub last_received_at: Instant,
+
     peer_name: String,
     waker: Waker,
     /// Frames are sent only on the first, which keeps them in order. A second exists after simultaneous dials.
@@ -44,7 +43,7 @@ impl Link {
             lane,
             is_read_scheduled: false,
             is_write_scheduled: false,
-            last_received_at: Instant::now(),
+
             peer_name: format!("{peer:?}"),
             waker,
             connections: Vec::new(),
@@ -93,26 +92,20 @@ impl Link {
         self.waker.wake_by_ref();
     }
 
-    fn clear_queue(&mut self) {
+    pub fn clear_queue(&mut self) {
         self.queue = VecDeque::new();
         self.queue_bytes = 0;
     }
 
-    pub fn start_dial(&mut self, endpoint: &Arc<Endpoint>, addresses: Vec<String>) {
+    pub fn start_dial(&mut self, endpoint: &Arc<Endpoint>, address: String) {
         let (endpoint, peer, lane, is_delayed) = (endpoint.clone(), self.peer, self.lane, self.has_dial_failed);
         self.dial = Some(tokio::spawn(async move {
             if is_delayed {
                 tokio::time::sleep(endpoint.get_redial_delay()).await;
             }
-            endpoint.dial_peer(peer, lane, &addresses).await
+            endpoint.dial_server(peer, lane, &address).await
         }));
         self.waker.wake_by_ref();
-    }
-
-    pub fn cancel_dial(&mut self) {
-        if let Some(dial) = self.dial.take() {
-            dial.abort();
-        }
     }
 
     /// Returns the connection if the dial has succeeded.
@@ -142,12 +135,12 @@ impl Link {
         // A node dials only while it has no connection. An existing one has therefore been abandoned, unless it
         // results from a simultaneous dial in the other direction.
         self.connections.retain(|existing| {
-            existing.dialed_address.is_some() != connection.dialed_address.is_some()
+            existing.is_dialed != connection.is_dialed
                 && existing.established_at.elapsed() < endpoint.get_handshake_timeout()
         });
         self.connections.push(connection);
         self.has_dial_failed = false;
-        self.last_received_at = Instant::now();
+
         self.waker.wake_by_ref();
     }
 
@@ -191,6 +184,8 @@ impl Link {
 
 impl Drop for Link {
     fn drop(&mut self) {
-        self.cancel_dial();
+        if let Some(dial) = self.dial.take() {
+            dial.abort();
+        }
     }
 }

@@ -1,27 +1,42 @@
 //! Inbound connections.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tervol_protocol::Lane;
+use tervol_protocol::{Lane, NodeId};
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::server::TlsStream;
 
+use crate::Identity;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
 
 /// A controller that is not the leader holds one handshake per node of the cluster.
-const MAX_PENDING_HANDSHAKES: usize = 16_384;
+const MAX_PENDING_HANDSHAKES: usize = 65_536;
+/// In a cold start, a handshake waits behind those of the whole fleet.
+const OVERLOAD_FACTOR: u32 = 8;
+/// The kernel caps the value at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
 /// `accept` fails repeatedly while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Completes a connection only while `leader_term` has a value, which on a server is always.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
-    is_accepting: watch::Receiver<bool>,
+    leader_term: watch::Receiver<Option<u64>>,
     connections: mpsc::Sender<Established>,
 ) {
     let mut handshakes = JoinSet::new();
@@ -34,13 +49,12 @@ pub(crate) async fn accept_connections(
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let (endpoint, is_accepting, connections) = (endpoint.clone(), is_accepting.clone(), connections.clone());
+        let (endpoint, leader_term, connections) = (endpoint.clone(), leader_term.clone(), connections.clone());
         handshakes.spawn(async move {
-            match timeout(endpoint.get_handshake_timeout(), accept_peer(socket, &endpoint, is_accepting)).await {
-                Ok(Ok(established)) => drop(connections.send(established).await),
-                Ok(Err(HandshakeError::Io(error))) if error.kind() != io::ErrorKind::InvalidData => {}
-                Ok(Err(error)) => tracing::warn!(%address, %error, "refused a connection"),
-                Err(_) => {}
+            match accept_peer(socket, &endpoint, leader_term).await {
+                Ok(established) => drop(connections.send(established).await),
+                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {}
+                Err(error) => tracing::warn!(%address, %error, "refused a connection"),
             }
         });
     }
@@ -49,26 +63,38 @@ pub(crate) async fn accept_connections(
 async fn accept_peer(
     socket: TcpStream,
     endpoint: &Endpoint,
-    mut is_accepting: watch::Receiver<bool>,
+    mut leader_term: watch::Receiver<Option<u64>>,
 ) -> Result<Established, HandshakeError> {
+    let handshake = timeout(endpoint.get_handshake_timeout() * OVERLOAD_FACTOR, receive_hello(socket, endpoint));
+    let (mut stream, peer, identity, hello) = handshake.await.map_err(io::Error::from)??;
+    // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
+    let leader_term = tokio::select! {
+        biased;
+        _ = stream.read_u8() => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
+    };
+    Hello { lane: hello.lane, incarnation: endpoint.incarnation, leader_term }.write_to(&mut stream).await?;
+    let (socket, tls) = stream.into_inner();
+    let (tls, peer_name) = (tls.into(), identity.name);
+    Ok(Established { socket, tls, peer, peer_name, hello, is_dialed: false, close_guard: None })
+}
+
+async fn receive_hello(
+    socket: TcpStream,
+    endpoint: &Endpoint,
+) -> Result<(TlsStream<TcpStream>, NodeId, Identity, Hello), HandshakeError> {
     socket.set_nodelay(true)?;
     let mut stream = endpoint.acceptor.accept(socket).await?;
     let (peer, identity) = identify_peer(stream.get_ref().1)?;
-    let reply = Hello { lane: Lane::Foreground, incarnation: endpoint.incarnation };
+
     let hello = Hello::read_from(&mut stream).await;
     if let Err(HandshakeError::VersionMismatch { .. }) = hello {
         // The reply lets the dialer report both versions too.
-        reply.write_to(&mut stream).await?;
+        Hello { lane: Lane::Foreground, incarnation: endpoint.incarnation, leader_term: 0 }
+            .write_to(&mut stream)
+            .await?;
     }
     let hello = hello?;
     endpoint.configure_socket(stream.get_ref().0, hello.lane)?;
-    // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
-    tokio::select! {
-        biased;
-        _ = stream.read_u8() => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
-        result = is_accepting.wait_for(|&is_accepting| is_accepting) => drop(result.map_err(io::Error::other)?),
-    }
-    reply.write_to(&mut stream).await?;
-    let (socket, tls) = stream.into_inner();
-    Ok(Established { socket, tls: tls.into(), peer, peer_name: identity.name, hello, dialed_address: None })
+    Ok((stream, peer, identity, hello))
 }

@@ -7,21 +7,21 @@ use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{Lane, Message, NetworkOutput, Node, NodeId, Timestamp};
-use tokio::net::TcpListener;
+
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::authorization::is_authorized;
 use crate::frame::Frame;
 use crate::handshake::{Endpoint, Established};
 use crate::link::Link;
-use crate::listener::accept_connections;
+use crate::listener::{accept_connections, bind_listener};
 use crate::polling::Poller;
+use crate::standby::maintain_connection;
 use crate::wakeups::Wakeups;
 use crate::{Credentials, Role};
 
@@ -31,11 +31,6 @@ const FOREGROUND_BATCH_BYTES: usize = 512 << 10;
 const BULK_BATCH_BYTES: usize = 256 << 10;
 /// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
 const CONTENDED_BULK_BATCH_BYTES: usize = 64 << 10;
-/// A leader that is only overloaded makes every node dial the other controllers, which adds to the load. After such a
-/// false alarm, a node tolerates this much silence instead of half a failure timeout.
-const EXTENDED_SILENCE_TIMEOUTS: u32 = 3;
-/// How long a false alarm has that effect.
-const FALSE_ALARM_TIMEOUTS: u32 = 30;
 const ACCEPT_QUEUE_CAPACITY: usize = 256;
 
 #[derive(Clone, Debug)]
@@ -91,19 +86,19 @@ struct Schedule {
 pub struct Network {
     endpoint: Arc<Endpoint>,
     local_address: Option<SocketAddr>,
-    addresses: FxHashMap<NodeId, Vec<String>>,
+    addresses: FxHashMap<NodeId, String>,
     links: Vec<Link>,
     link_indexes: FxHashMap<(NodeId, Lane), usize>,
     foreground: Schedule,
     bulk: Schedule,
     wakeups: Arc<Wakeups>,
     accepted_connections: mpsc::Receiver<Established>,
-    is_accepting: watch::Sender<bool>,
-    /// Aborts the listener task on drop.
-    _listener_task: JoinSet<()>,
-    leader_check: Interval,
-    false_alarm_at: Option<std::time::Instant>,
-    leader_ping_at: std::time::Instant,
+    /// `None` on a controller that is not the leader.
+    leader_term: watch::Sender<Option<u64>>,
+    /// Aborts the listener and the dialers of the controllers on drop.
+    _tasks: JoinSet<()>,
+    /// When the first message was queued that waits for a leader.
+    leader_queue_time: Option<Instant>,
     must_yield: bool,
     poller: Option<Poller>,
     /// Transferred since the bulk lanes were last served.
@@ -114,7 +109,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// A controller accepts no connection until [`Self::set_accepting`] is called.
+    /// A controller accepts no connection until [`Self::set_leader_term`] is called. Its handshakes run on the
+    /// runtime that calls this function.
     pub async fn start(options: NetworkOptions) -> Result<Self, NetworkError> {
         let NetworkOptions { credentials, listen_address, source_ip, controller_addresses, failure_timeout } = options;
         let endpoint = Arc::new(Endpoint {
@@ -125,41 +121,36 @@ impl Network {
             incarnation: rand::random(),
             failure_timeout,
         });
-        let is_accepting = watch::Sender::new(credentials.get_identity().role != Role::Controller);
+        let leader_term = watch::Sender::new((credentials.get_identity().role != Role::Controller).then_some(0));
         let (connection_sender, accepted_connections) = mpsc::channel(ACCEPT_QUEUE_CAPACITY);
-        let mut listener_task = JoinSet::new();
+        let mut tasks = JoinSet::new();
         let mut local_address = None;
         if let Some(address) = listen_address {
-            let listener = TcpListener::bind(address).await.map_err(|error| NetworkError::Listen { address, error })?;
+            let listener = bind_listener(address).map_err(|error| NetworkError::Listen { address, error })?;
             local_address = listener.local_addr().ok();
-            listener_task.spawn(accept_connections(
+            tasks.spawn(accept_connections(
                 listener,
                 endpoint.clone(),
-                is_accepting.subscribe(),
-                connection_sender,
+                leader_term.subscribe(),
+                connection_sender.clone(),
             ));
         }
-        let mut addresses = FxHashMap::default();
-        if !controller_addresses.is_empty() {
-            addresses.insert(NodeId::Controller, controller_addresses);
+        for address in controller_addresses {
+            tasks.spawn(maintain_connection(endpoint.clone(), address, connection_sender.clone()));
         }
-        let mut leader_check = tokio::time::interval((failure_timeout / 8).max(Duration::from_millis(1)));
-        leader_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             endpoint,
             local_address,
-            addresses,
+            addresses: FxHashMap::default(),
             links: Vec::new(),
             link_indexes: FxHashMap::default(),
             foreground: Schedule::default(),
             bulk: Schedule::default(),
             wakeups: Arc::default(),
             accepted_connections,
-            is_accepting,
-            _listener_task: listener_task,
-            leader_check,
-            false_alarm_at: None,
-            leader_ping_at: std::time::Instant::now(),
+            leader_term,
+            _tasks: tasks,
+            leader_queue_time: None,
             must_yield: false,
             poller: None,
             foreground_bytes: 0,
@@ -178,31 +169,34 @@ impl Network {
         self.poller = Poller::start(poll_duration);
     }
 
-    /// A controller passes whether it is the leader. `false` closes all connections.
-    pub fn set_accepting(&mut self, is_accepting: bool) {
-        if *self.is_accepting.borrow() == is_accepting {
+    /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.
+    pub fn set_leader_term(&mut self, term: Option<u64>) {
+        if *self.leader_term.borrow() == term {
             return;
         }
-        self.is_accepting.send_replace(is_accepting);
-        for link in self.links.iter_mut().filter(|link| !is_accepting && link.get_connection().is_some()) {
+        self.leader_term.send_replace(term);
+        for link in self.links.iter_mut().filter(|link| term.is_none() && link.get_connection().is_some()) {
             link.close(&"this controller is no longer the leader");
         }
     }
 
     /// Sets the `host:port` for later dials to a server.
     pub fn set_address(&mut self, node_id: NodeId, address: String) {
-        self.addresses.insert(node_id, vec![address]);
+        self.addresses.insert(node_id, address);
     }
 
     /// Queues `message`. It is dropped if `destination` has neither a connection on `lane` nor an address.
     pub fn send(&mut self, destination: NodeId, lane: Lane, message: Message) {
         let index = self.get_link_index(destination, lane);
-        let link = &mut self.links[index];
-        if link.get_connection().is_none() && !link.is_dialing() {
-            let Some(addresses) = self.addresses.get(&destination) else { return };
-            link.start_dial(&self.endpoint, addresses.clone());
+        if destination == NodeId::Controller {
+            self.expire_leader_queue(index);
         }
-        link.enqueue_frame(Frame::Message(message));
+        let link = &mut self.links[index];
+        if link.get_connection().is_none() && !link.is_dialing() && destination != NodeId::Controller {
+            let Some(address) = self.addresses.get(&destination) else { return };
+            link.start_dial(&self.endpoint, address.clone());
+        }
+        link.enqueue_frame(Frame(message));
         self.schedule_write(index);
     }
 
@@ -242,11 +236,9 @@ impl Network {
             return yield_to_reactor(context);
         }
         let initial_event_count = events.len();
-        while self.leader_check.poll_tick(context).is_ready() {
-            self.check_leader();
-        }
+
         while let Poll::Ready(Some(established)) = self.accepted_connections.poll_recv(context) {
-            if *self.is_accepting.borrow() {
+            if self.leader_term.borrow().is_some() {
                 self.add_connection(established, events);
             }
         }
@@ -306,25 +298,12 @@ impl Network {
         link.is_read_scheduled = false;
         let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_frames);
         let source = link.peer;
-        if source == NodeId::Controller && read_bytes > 0 {
-            link.last_received_at = std::time::Instant::now();
-            if link.is_dialing() {
-                self.false_alarm_at = Some(link.last_received_at);
+        for Frame(message) in self.received_frames.drain(..) {
+            if !is_authorized(source, &message) {
+                link.close(&"the peer sent a message that its role may not send");
+                break;
             }
-            link.cancel_dial();
-        }
-        for frame in self.received_frames.drain(..) {
-            match frame {
-                Frame::Message(message) if is_authorized(source, &message) => {
-                    events.push(NetworkEvent::Message { source, message });
-                }
-                Frame::Message(_) => {
-                    link.close(&"the peer sent a message that its role may not send");
-                    break;
-                }
-                Frame::Ping if source != NodeId::Controller => link.enqueue_frame(Frame::Ping),
-                Frame::Ping => {}
-            }
+            events.push(NetworkEvent::Message { source, message });
         }
         if link.take_disconnect() {
             events.push(NetworkEvent::Disconnect { peer: source });
@@ -365,7 +344,12 @@ impl Network {
         for lane in [Lane::Foreground, Lane::Log, Lane::Base] {
             let Some(&index) = self.link_indexes.get(&(peer, lane)) else { continue };
             let link = &mut self.links[index];
-            if link.get_connection().is_some_and(|old| old.peer_incarnation != established.hello.incarnation) {
+            let old_hello = link.get_connection().map(|connection| connection.peer_hello);
+            if old_hello.is_some_and(|old| old.leader_term > established.hello.leader_term) {
+                // A deposed leader that does not know it yet.
+                return;
+            }
+            if old_hello.is_some_and(|old| old.incarnation != established.hello.incarnation) {
                 link.close(&"superseded by a restarted peer or a new controller leader");
             }
             // The disconnect must precede the messages of the new connection.
@@ -374,33 +358,23 @@ impl Network {
             }
         }
         let index = self.get_link_index(peer, established.hello.lane);
+        if peer == NodeId::Controller {
+            self.expire_leader_queue(index);
+        }
         self.links[index].add_connection(established, &self.endpoint);
     }
 
-    /// Keeps a connection to the controller leader. A silent leader keeps its connection until another controller
-    /// accepts one, so a false alarm loses no message.
-    fn check_leader(&mut self) {
-        let Some(mut addresses) = self.addresses.get(&NodeId::Controller).cloned() else { return };
-        let index = self.get_link_index(NodeId::Controller, Lane::Foreground);
+    /// Bounds the age of the messages that wait for a leader. Their senders repeat them.
+    fn expire_leader_queue(&mut self, index: usize) {
         let link = &mut self.links[index];
-        let (silence, failure_timeout) = (link.last_received_at.elapsed(), self.endpoint.failure_timeout);
-        self.false_alarm_at.take_if(|time| time.elapsed() > failure_timeout * FALSE_ALARM_TIMEOUTS);
-        let max_silence = match self.false_alarm_at {
-            Some(_) => failure_timeout * EXTENDED_SILENCE_TIMEOUTS,
-            None => failure_timeout / 2,
-        };
-        if let Some(connection) = link.get_connection() {
-            addresses.retain(|address| Some(address) != connection.dialed_address.as_ref());
-            if silence.min(self.leader_ping_at.elapsed()) > max_silence / 2 {
-                self.leader_ping_at = std::time::Instant::now();
-                link.enqueue_frame(Frame::Ping);
-            }
+        if link.get_connection().is_some() {
+            self.leader_queue_time = None;
+        } else if self.leader_queue_time.get_or_insert_with(Instant::now).elapsed()
+            > self.endpoint.get_handshake_timeout()
+        {
+            self.leader_queue_time = Some(Instant::now());
+            link.clear_queue();
         }
-        let is_leader_missing = link.get_connection().is_none() || silence > max_silence;
-        if is_leader_missing && !link.is_dialing() && !addresses.is_empty() {
-            link.start_dial(&self.endpoint, addresses);
-        }
-        self.schedule_write(index);
     }
 }
 

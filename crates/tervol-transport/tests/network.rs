@@ -184,23 +184,28 @@ async fn follow_leader_when_deposed_or_silent() {
     let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&first, &second]).await;
     let source = gateway.id;
 
-    second.network.set_accepting(true);
+    second.network.set_leader_term(Some(1));
     gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
     run_until([&mut gateway, &mut first, &mut second], |nodes| nodes[2].has_received(source, build_control_request(1)))
         .await;
     assert_eq!(first.events, []);
 
-    second.network.set_accepting(false);
-    first.network.set_accepting(true);
+    second.network.set_leader_term(None);
+    first.network.set_leader_term(Some(2));
     run_until([&mut gateway, &mut second], |[gateway, _]| gateway.events.len() == 1).await;
     gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(2));
     run_until([&mut gateway, &mut first], |[_, first]| first.has_received(source, build_control_request(2))).await;
 
-    // `first` keeps its connection open but no longer answers pings.
-    second.network.set_accepting(true);
+    // `first` keeps its connection open but does not know that it is deposed.
+    second.network.set_leader_term(Some(3));
     run_until([&mut gateway, &mut second], |[gateway, _]| gateway.events.len() == 2).await;
     gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(3));
     run_until([&mut gateway, &mut second], |[_, second]| second.has_received(source, build_control_request(3))).await;
+
+    // The gateway dials `first` again, and refuses it because of its term. Each refusal is a disconnect on `first`.
+    first.events.clear();
+    run_until([&mut gateway, &mut first], |[_, first]| first.events.len() >= 3).await;
+    assert_eq!(gateway.events.len(), 2);
 }
 
 #[tokio::test]

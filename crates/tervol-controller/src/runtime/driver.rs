@@ -49,6 +49,7 @@ pub(super) async fn drive_core(
     let shared = &context.shared;
     let mut raft_metrics = raft.metrics();
     let mut leading_term = None;
+    let mut first_index = 0;
     let mut logged_sequence = 0;
     let mut writes = FuturesUnordered::new();
     let write_batch = |batch| raft.client_write(batch).map_ok(|response| response.log_id.index);
@@ -77,9 +78,10 @@ pub(super) async fn drive_core(
                 tracing::info!(term, "became the leader");
                 // Unlike a Raft term, this index is never shared by two periods of leadership.
                 core.start_leading(now, index);
+                first_index = index;
                 logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
             }
-            network.set_accepting(core.is_leading());
+            network.set_leader_term(core.is_leading().then_some(first_index));
             events.drain(..).for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);
             network.send_outputs(core);

@@ -27,7 +27,7 @@ async fn start_network(
         failure_timeout: FAILURE_TIMEOUT * 5,
     };
     let mut network = Network::start(options).await.unwrap();
-    network.set_accepting(true);
+    network.set_leader_term(Some(1));
     network
 }
 

@@ -24,7 +24,7 @@ use crate::{LocalCluster, wait_until};
 /// The port that nodes dial, and the port to which their listeners move.
 pub(super) const PUBLIC_PORT: u16 = 7100;
 pub(super) const PRIVATE_PORT: u16 = 7110;
-const HELLO_SIZE: usize = 17;
+const HELLO_SIZE: usize = 25;
 const HELLO_LANE_INDEX: usize = 8;
 const MAX_RECORDED_COUNT: usize = 1 << 16;
 
@@ -219,8 +219,7 @@ impl SharedState {
             ensure!(frame_size <= MAX_FRAME_BYTES, "frame_size={frame_size} exceeds {MAX_FRAME_BYTES}");
             let mut frame = vec![0; frame_size];
             reader.read_exact(&mut frame).await?;
-            // An empty frame is a ping.
-            if frame.is_empty() || !self.apply_rules(&route, &frame) {
+            if !self.apply_rules(&route, &frame) {
                 write_frame(&writer, &frame).await?;
             }
         }
