@@ -102,6 +102,14 @@ impl LocalCluster {
         run_command(self.create_tervol_command().args(arguments))
     }
 
+    /// Fails unless `tervol` with `arguments` exits with an error whose message contains `expected`.
+    pub fn check_refusal(&self, arguments: &[&str], expected: &str) -> Result<()> {
+        let output = self.create_tervol_command().args(arguments).output()?;
+        let is_refused = !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(expected);
+        ensure!(is_refused, "tervol {arguments:?} was expected to fail with {expected:?}: {output:?}");
+        Ok(())
+    }
+
     fn create_cluster_command(&self, subcommand: &str) -> Command {
         let mut command = self.create_tervol_command();
         command.args(["cluster", subcommand, "--directory"]).arg(self.get_cluster_directory());

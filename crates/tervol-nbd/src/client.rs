@@ -1,6 +1,8 @@
-//! A blocking, pipelined NBD client for the demo, tests and benchmarks.
+//! A blocking, pipelined NBD client for the command line, tests and benchmarks.
 //!
 //! It shares no constants with the server, so a wrong value on one side fails a test instead of cancelling out.
+
+mod allocation;
 
 use std::collections::HashMap;
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -8,6 +10,8 @@ use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+
+pub use self::allocation::AllocationClient;
 
 const HANDSHAKE_MAGIC: u64 = 0x4e42_444d_4147_4943;
 const OPTION_MAGIC: u64 = 0x4948_4156_454f_5054;
@@ -18,6 +22,7 @@ const FLAG_FIXED_NEWSTYLE: u32 = 1;
 const OPTION_GO: u32 = 7;
 const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
+const REPLY_META_CONTEXT: u32 = 4;
 const REPLY_ERROR_BIT: u32 = 1 << 31;
 const MAX_OPTION_REPLY_LENGTH: u32 = 64 << 10;
 const DEFAULT_PORT: u16 = 10809;
@@ -34,7 +39,7 @@ pub enum ClientError {
     ExportRefused { export: String, reply_type: u32, message: String },
     #[error("server sent invalid {field}={value:#x}")]
     InvalidField { field: &'static str, value: u64 },
-    #[error("NBD request failed with error_code={error_code}")]
+    #[error("NBD request failed with error_code={error_code} ({})", io::Error::from_raw_os_error(*error_code as i32).kind())]
     RequestFailed { error_code: u32 },
     #[error("NBD connection failed: {0}")]
     Io(#[from] io::Error),
@@ -115,6 +120,9 @@ impl Write for Socket {
     }
 }
 
+/// Handshake options, each with its data.
+type OptionList = Vec<(u32, Vec<u8>)>;
+
 /// Payload length of the expected reply by cookie: a simple reply does not state its length.
 type ReplyLengths = Arc<Mutex<HashMap<u64, u32>>>;
 
@@ -189,12 +197,17 @@ pub struct NbdClient {
 impl NbdClient {
     /// Connects to `nbd://HOST[:PORT]/EXPORT` or `nbd+unix:///EXPORT?socket=PATH`. Requests have no timeout.
     pub fn connect(uri: &str) -> Result<Self, ClientError> {
+        Self::connect_with_options(uri, |_| Vec::new())
+    }
+
+    /// `build_options` returns, for the export's name, the options to send before NBD_OPT_GO.
+    fn connect_with_options(uri: &str, build_options: fn(&str) -> OptionList) -> Result<Self, ClientError> {
         let (endpoint, export) = parse_uri(uri).ok_or_else(|| ClientError::InvalidUri { uri: uri.to_owned() })?;
         let socket = open_socket(&endpoint).map_err(|source| ClientError::Connect { uri: uri.to_owned(), source })?;
         let mut reader = BufReader::with_capacity(BUFFER_CAPACITY, socket.clone());
         let mut writer = BufWriter::with_capacity(BUFFER_CAPACITY, socket.clone());
         socket.set_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        let size_bytes = negotiate_export(&mut reader, &mut writer, &export)?;
+        let size_bytes = negotiate_export(&mut reader, &mut writer, &export, build_options(&export))?;
         socket.set_timeout(None)?;
         let reply_lengths = ReplyLengths::default();
         let sender = RequestSender { writer, reply_lengths: reply_lengths.clone() };
@@ -213,6 +226,18 @@ impl NbdClient {
     pub fn execute_command(&mut self, command: Command<'_>) -> Result<Vec<u8>, ClientError> {
         self.sender.send_request(0, command)?;
         self.receiver.receive_reply()?.into_result()
+    }
+
+    /// Sends all `commands`, then waits for all their replies. The server must accept that many requests at once.
+    pub fn execute_commands<'a>(&mut self, commands: impl Iterator<Item = Command<'a>>) -> Result<(), ClientError> {
+        let mut command_count = 0;
+        for command in commands {
+            self.sender.queue_request(command_count, command)?;
+            command_count += 1;
+        }
+        self.sender.flush_requests()?;
+        let replies: Vec<_> = (0..command_count).map(|_| self.receiver.receive_reply()).collect::<Result<_, _>>()?;
+        replies.into_iter().try_for_each(|reply| reply.into_result().map(drop))
     }
 
     pub fn read_at(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
@@ -267,46 +292,60 @@ fn open_socket(endpoint: &Endpoint) -> io::Result<Socket> {
     }
 }
 
-/// Runs the fixed newstyle handshake with NBD_OPT_GO and returns the export's size.
-fn negotiate_export(reader: &mut impl Read, writer: &mut impl Write, export: &str) -> Result<u64, ClientError> {
+/// Runs the fixed newstyle handshake with `options` and NBD_OPT_GO, and returns the export's size.
+fn negotiate_export(
+    reader: &mut impl Read,
+    writer: &mut impl Write,
+    export: &str,
+    mut options: OptionList,
+) -> Result<u64, ClientError> {
     check_field("handshake_magic", read_u64(reader)?, HANDSHAKE_MAGIC)?;
     check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
     let _handshake_flags: [u8; 2] = read_array(reader)?;
-    let name_length = export.len() as u32;
-    let fields: [&[u8]; 7] = [
-        &FLAG_FIXED_NEWSTYLE.to_be_bytes(),
-        &OPTION_MAGIC.to_be_bytes(),
-        &OPTION_GO.to_be_bytes(),
-        &(name_length + 6).to_be_bytes(),
-        &name_length.to_be_bytes(),
-        export.as_bytes(),
-        &0u16.to_be_bytes(),
-    ];
-    writer.write_all(&fields.concat())?;
-    writer.flush()?;
-
+    writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?;
+    options.push((OPTION_GO, [encode_string(export), 0u16.to_be_bytes().into()].concat()));
     let mut size_bytes = None;
-    loop {
-        check_field("option_reply_magic", read_u64(reader)?, OPTION_REPLY_MAGIC)?;
-        check_field("option", read_u32(reader)?.into(), OPTION_GO.into())?;
-        let (reply_type, length) = (read_u32(reader)?, read_u32(reader)?);
-        if length > MAX_OPTION_REPLY_LENGTH {
-            return Err(ClientError::InvalidField { field: "option_reply_length", value: length.into() });
-        }
-        let mut payload = vec![0; length as usize];
-        reader.read_exact(&mut payload)?;
-        match (reply_type, size_bytes) {
-            // NBD_INFO_EXPORT has type 0.
-            (REPLY_INFO, _) if payload.starts_with(&[0, 0]) => size_bytes = Some(read_u64(&mut &payload[2..])?),
-            (REPLY_INFO, _) => {}
-            (REPLY_ACK, Some(size_bytes)) => return Ok(size_bytes),
-            _ if reply_type & REPLY_ERROR_BIT != 0 => {
-                let message = String::from_utf8_lossy(&payload).into_owned();
-                return Err(ClientError::ExportRefused { export: export.to_owned(), reply_type, message });
+    for (option, data) in options {
+        let fields: [&[u8]; 4] =
+            [&OPTION_MAGIC.to_be_bytes(), &option.to_be_bytes(), &(data.len() as u32).to_be_bytes(), &data];
+        writer.write_all(&fields.concat())?;
+        writer.flush()?;
+        loop {
+            match read_option_reply(reader, option)? {
+                // NBD_INFO_EXPORT has type 0.
+                (REPLY_INFO, payload) if payload.starts_with(&[0, 0]) => {
+                    size_bytes = Some(read_u64(&mut &payload[2..])?)
+                }
+                (REPLY_INFO | REPLY_META_CONTEXT, _) => {}
+                (REPLY_ACK, _) => break,
+                (reply_type, payload) if reply_type & REPLY_ERROR_BIT != 0 => {
+                    let message = String::from_utf8_lossy(&payload).into_owned();
+                    return Err(ClientError::ExportRefused { export: export.to_owned(), reply_type, message });
+                }
+                (reply_type, _) => {
+                    return Err(ClientError::InvalidField { field: "reply_type", value: reply_type.into() });
+                }
             }
-            _ => return Err(ClientError::InvalidField { field: "reply_type", value: reply_type.into() }),
         }
     }
+    size_bytes.ok_or(ClientError::InvalidField { field: "reply_type", value: REPLY_ACK.into() })
+}
+
+/// Returns the reply's type and payload.
+fn read_option_reply(reader: &mut impl Read, option: u32) -> Result<(u32, Vec<u8>), ClientError> {
+    check_field("option_reply_magic", read_u64(reader)?, OPTION_REPLY_MAGIC)?;
+    check_field("option", read_u32(reader)?.into(), option.into())?;
+    let (reply_type, length) = (read_u32(reader)?, read_u32(reader)?);
+    if length > MAX_OPTION_REPLY_LENGTH {
+        return Err(ClientError::InvalidField { field: "option_reply_length", value: length.into() });
+    }
+    let mut payload = vec![0; length as usize];
+    reader.read_exact(&mut payload)?;
+    Ok((reply_type, payload))
+}
+
+fn encode_string(text: &str) -> Vec<u8> {
+    [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
 }
 
 fn check_field(field: &'static str, value: u64, expected: u64) -> Result<(), ClientError> {

@@ -2,6 +2,7 @@
 
 mod client;
 mod events;
+mod image;
 mod rebuild;
 mod server;
 mod status;

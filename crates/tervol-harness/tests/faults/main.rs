@@ -10,6 +10,7 @@ mod deletion;
 mod disk_errors;
 mod disk_full;
 mod fencing;
+mod images;
 mod late_messages;
 mod messages;
 mod nbd_edges;

@@ -47,6 +47,10 @@ pub enum VolumeCommand {
         #[command(flatten)]
         format: Format,
     },
+    /// Create a volume from a raw image. Holes and blocks of zeros stay unallocated
+    Import(super::image::ImportCommand),
+    /// Write a volume to a new sparse raw image
+    Export(super::image::ExportCommand),
     /// Release the attachment of a gateway that is gone, so that another one can attach
     Detach { name: String },
 }
@@ -79,6 +83,8 @@ impl VolumeCommand {
                 print_line(format_args!("{server} is the primary of {name}"))
             }
             Self::Verify { name, format } => verify_volume(client, &name, format).await,
+            Self::Import(command) => command.execute(client).await,
+            Self::Export(command) => command.execute(client).await,
             Self::Detach { name } => {
                 api.force_detach(&name).await?;
                 print_line(format_args!("Detached {name}"))

@@ -1,0 +1,92 @@
+//! NBD_CMD_BLOCK_STATUS, which needs a connection with structured replies.
+
+use std::io::{Read, Write};
+use std::ops::Range;
+
+use super::{ClientError, NbdClient, REQUEST_MAGIC, check_field, encode_string, read_array, read_u32, read_u64};
+
+const OPTION_STRUCTURED_REPLY: u32 = 8;
+const OPTION_SET_META_CONTEXT: u32 = 10;
+const COMMAND_BLOCK_STATUS: u32 = 7;
+const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
+const FLAG_DONE: u16 = 1;
+const TYPE_BLOCK_STATUS: u16 = 5;
+const TYPE_ERROR_BIT: u16 = 1 << 15;
+const STATE_ZERO: u32 = 2;
+const MAX_QUERY_BYTES: u64 = 1 << 30;
+const MAX_CHUNK_LENGTH: u32 = 32 << 20;
+
+/// A connection that only queries the `base:allocation` context.
+pub struct AllocationClient(NbdClient);
+
+impl AllocationClient {
+    pub fn connect(uri: &str) -> Result<Self, ClientError> {
+        let build_options = |export: &str| {
+            let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string("base:allocation")];
+            vec![(OPTION_STRUCTURED_REPLY, Vec::new()), (OPTION_SET_META_CONTEXT, selection.concat())]
+        };
+        NbdClient::connect_with_options(uri, build_options).map(Self)
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.0.size_bytes
+    }
+
+    /// Returns the ascending ranges within `range` that may hold other bytes than zeros.
+    pub fn list_data_ranges(&mut self, range: Range<u64>) -> Result<Vec<Range<u64>>, ClientError> {
+        let (mut ranges, mut offset) = (Vec::new(), range.start);
+        while offset < range.end {
+            let payload = self.query_block_status(offset, (range.end - offset).min(MAX_QUERY_BYTES) as u32)?;
+            let query_offset = offset;
+            // The first four bytes are the context ID.
+            for mut descriptor in payload.get(4..).unwrap_or_default().chunks_exact(8) {
+                let end = range.end.min(offset + u64::from(read_u32(&mut descriptor)?));
+                if read_u32(&mut descriptor)? & STATE_ZERO == 0 && offset < end {
+                    ranges.push(offset..end);
+                }
+                offset = end;
+            }
+            if offset == query_offset {
+                return Err(ClientError::InvalidField { field: "extent_length", value: 0 });
+            }
+        }
+        Ok(ranges)
+    }
+
+    /// Returns the payload of the reply's block status chunk.
+    fn query_block_status(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
+        let (writer, reader) = (&mut self.0.sender.writer, &mut self.0.receiver.reader);
+        let cookie = offset;
+        let fields: [&[u8]; 5] = [
+            &REQUEST_MAGIC.to_be_bytes(),
+            &COMMAND_BLOCK_STATUS.to_be_bytes(),
+            &cookie.to_be_bytes(),
+            &offset.to_be_bytes(),
+            &length.to_be_bytes(),
+        ];
+        writer.write_all(&fields.concat())?;
+        writer.flush()?;
+        let mut status = Vec::new();
+        loop {
+            check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
+            let (flags, chunk_type) =
+                (u16::from_be_bytes(read_array(reader)?), u16::from_be_bytes(read_array(reader)?));
+            check_field("cookie", read_u64(reader)?, cookie)?;
+            let chunk_length = read_u32(reader)?;
+            if chunk_length > MAX_CHUNK_LENGTH {
+                return Err(ClientError::InvalidField { field: "chunk_length", value: chunk_length.into() });
+            }
+            let mut payload = vec![0; chunk_length as usize];
+            reader.read_exact(&mut payload)?;
+            if chunk_type & TYPE_ERROR_BIT != 0 {
+                return Err(ClientError::RequestFailed { error_code: read_u32(&mut &payload[..])? });
+            }
+            if chunk_type == TYPE_BLOCK_STATUS {
+                status = payload;
+            }
+            if flags & FLAG_DONE != 0 {
+                return Ok(status);
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Sparse copies between a file and an NBD export, on several connections at once. Everything here blocks.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+use tervol_nbd::client::{AllocationClient, Command, NbdClient};
+use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, MAX_RANGE_BYTES};
+
+const WORKER_COUNT: usize = 8;
+/// A worker holds one chunk. Its runs of data are fewer than the requests that a connection accepts at once, so a
+/// worker can send them all before it reads a reply.
+const CHUNK_BYTES: u64 = 2 << 20;
+/// Reading a hole of this size is cheaper than another request.
+const MAX_GAP_BYTES: u64 = 64 << 10;
+
+/// Ascending, disjoint, block-aligned ranges that cover all data of an image.
+#[derive(Default)]
+pub struct DataMap(Vec<Range<u64>>);
+
+impl DataMap {
+    /// `range` must not start before the previous one.
+    fn push_range(&mut self, range: Range<u64>) {
+        let range = range.start - range.start % BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES);
+        match self.0.last_mut() {
+            Some(last) if range.start <= last.end + MAX_GAP_BYTES => last.end = last.end.max(range.end),
+            _ => self.0.push(range),
+        }
+    }
+
+    /// A file without support for holes, such as a block device, is all data.
+    pub fn from_file(file: &File, size_bytes: u64) -> Result<Self> {
+        let (mut map, mut offset) = (Self::default(), 0);
+        while offset < size_bytes {
+            let range = match seek(file, SeekFrom::Data(offset)) {
+                Ok(start) => start..seek(file, SeekFrom::Hole(start))?,
+                Err(Errno::NXIO) => break,
+                Err(Errno::INVAL) => offset..size_bytes,
+                Err(error) => return Err(error).context("cannot find the holes of the file"),
+            };
+            offset = range.end;
+            map.push_range(range.start.min(size_bytes)..range.end.min(size_bytes));
+        }
+        Ok(map)
+    }
+
+    pub fn from_export(uri: &str, size_bytes: u64) -> Result<Self> {
+        let window_maps = Mutex::new(Vec::new());
+        let windows = split_range(0..size_bytes, MAX_RANGE_BYTES);
+        run_workers(
+            windows,
+            || Ok(AllocationClient::connect(uri)?),
+            |client, window| {
+                let mut map = Self::default();
+                let ranges = client.list_data_ranges(window.clone());
+                let ranges = ranges.with_context(|| format!("cannot query the allocation of byte_range={window:?}"))?;
+                ranges.into_iter().for_each(|range| map.push_range(range));
+                window_maps.lock().expect("no worker panicked").extend(map.0);
+                Ok(())
+            },
+        )?;
+        let mut ranges = window_maps.into_inner().expect("no worker panicked");
+        ranges.sort_unstable_by_key(|range| range.start);
+        Ok(Self(ranges))
+    }
+
+    /// Calls `copy_chunk`, which returns its bytes of data, for every chunk. Returns the sum.
+    fn copy_chunks(
+        &self,
+        uri: &str,
+        bar: &ProgressBar,
+        copy_chunk: impl Fn(&mut NbdClient, Range<u64>) -> Result<u64> + Sync,
+    ) -> Result<u64> {
+        bar.set_length(self.0.iter().map(|range| range.end - range.start).sum());
+        let data_bytes = AtomicU64::new(0);
+        let chunks = self.0.iter().flat_map(|range| split_range(range.clone(), CHUNK_BYTES));
+        run_workers(
+            chunks,
+            || Ok(NbdClient::connect(uri)?),
+            |client, chunk| {
+                let result =
+                    copy_chunk(client, chunk.clone()).with_context(|| format!("cannot copy byte_range={chunk:?}"));
+                data_bytes.fetch_add(result?, Ordering::Relaxed);
+                bar.inc(chunk.end - chunk.start);
+                Ok(())
+            },
+        )?;
+        Ok(data_bytes.into_inner())
+    }
+}
+
+/// Splits `range` at the multiples of `piece_bytes`.
+pub fn split_range(range: Range<u64>, piece_bytes: u64) -> impl Iterator<Item = Range<u64>> + Send {
+    let indexes = range.start / piece_bytes..range.end.div_ceil(piece_bytes);
+    let clip_piece = move |index: u64| range.start.max(index * piece_bytes)..range.end.min((index + 1) * piece_bytes);
+    indexes.map(clip_piece).filter(|piece| !piece.is_empty())
+}
+
+/// Processes `items` on several threads, each with its own connection. Stops at the first error.
+pub fn run_workers<Item, Connection>(
+    items: impl Iterator<Item = Item> + Send,
+    connect: impl Fn() -> Result<Connection> + Sync,
+    process_item: impl Fn(&mut Connection, Item) -> Result<()> + Sync,
+) -> Result<()> {
+    let (items, has_failed) = (Mutex::new(items), AtomicBool::new(false));
+    let take_item = || items.lock().expect("no worker panicked").next().filter(|_| !has_failed.load(Ordering::Relaxed));
+    let run_worker = || {
+        let Some(first_item) = take_item() else { return Ok(()) };
+        let mut connection = connect()?;
+        let mut items = std::iter::once(first_item).chain(std::iter::from_fn(take_item));
+        items.try_for_each(|item| process_item(&mut connection, item))
+    };
+    std::thread::scope(|scope| {
+        let spawn_worker = |_| scope.spawn(|| run_worker().inspect_err(|_| has_failed.store(true, Ordering::Relaxed)));
+        let workers: Vec<_> = (0..WORKER_COUNT).map(spawn_worker).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("no worker panicked"))
+    })
+}
+
+/// Returns the runs of blocks in `data` that are not all zeros, each with its offset.
+fn list_data_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8])> {
+    let has_data: Vec<_> = data.chunks(BLOCK_SIZE).map(|block| block != &[0; BLOCK_SIZE][..block.len()]).collect();
+    let (mut runs, mut start) = (Vec::new(), 0);
+    for run in has_data.chunk_by(PartialEq::eq) {
+        let end = data.len().min(start + run.len() * BLOCK_SIZE);
+        runs.extend(run[0].then(|| (offset + start as u64, &data[start..end])));
+        start = end;
+    }
+    runs
+}
+
+/// Copies the first `size_bytes` of `file` to an export that reads as zeros. Returns the bytes of data.
+pub fn copy_to_export(file: &File, size_bytes: u64, uri: &str, bar: &ProgressBar) -> Result<u64> {
+    DataMap::from_file(file, size_bytes)?.copy_chunks(uri, bar, |client, chunk| {
+        let mut data = vec![0; (chunk.end - chunk.start) as usize];
+        file.read_exact_at(&mut data[..(chunk.end.min(size_bytes) - chunk.start) as usize], chunk.start)?;
+        let runs = list_data_runs(chunk.start, &data);
+        client.execute_commands(runs.iter().map(|&(offset, data)| Command::Write { offset, data }))?;
+        Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
+    })
+}
+
+/// Copies the first `size_bytes` of an export to the empty `file`. Returns the bytes of data.
+pub fn copy_from_export(uri: &str, size_bytes: u64, file: &File, bar: &ProgressBar) -> Result<u64> {
+    file.set_len(size_bytes).with_context(|| format!("cannot extend the file to size_bytes={size_bytes}"))?;
+    let data_bytes = DataMap::from_export(uri, size_bytes)?.copy_chunks(uri, bar, |client, chunk| {
+        let data = client.read_at(chunk.start, (chunk.end - chunk.start) as u32)?;
+        let runs = list_data_runs(chunk.start, &data);
+        runs.iter().try_for_each(|(offset, data)| file.write_all_at(data, *offset))?;
+        // Starts the writeback now, so that it overlaps the transfer and the image does not fill the page cache.
+        let length = std::num::NonZeroU64::new(chunk.end - chunk.start);
+        rustix::fs::fadvise(file, chunk.start, length, rustix::fs::Advice::DontNeed)?;
+        Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
+    })?;
+    file.sync_all()?;
+    Ok(data_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_runs_without_zero_blocks() {
+        let mut data = vec![0; 4 * BLOCK_SIZE + 10];
+        for index in [BLOCK_SIZE, 3 * BLOCK_SIZE - 1, 4 * BLOCK_SIZE + 9] {
+            data[index] = 1;
+        }
+        let runs: Vec<_> = list_data_runs(100, &data).into_iter().map(|(offset, run)| (offset, run.len())).collect();
+        assert_eq!(runs, [(100 + BLOCK_BYTES, 2 * BLOCK_SIZE), (100 + 4 * BLOCK_BYTES, 10)]);
+    }
+
+    #[test]
+    fn align_ranges_and_merge_across_small_gaps() {
+        let mut map = DataMap::default();
+        [10..20, 8192..8193, 1 << 20..2 << 20].into_iter().for_each(|range| map.push_range(range));
+        assert_eq!(map.0, [0..12_288, 1 << 20..2 << 20]);
+        assert_eq!(split_range(5..21, 10).collect::<Vec<_>>(), [5..10, 10..20, 20..21]);
+    }
+}
