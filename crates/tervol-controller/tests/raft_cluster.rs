@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tervol_controller::ControllerOptions;
-use tervol_controller::api::{ApiError, ControllerStatus, EventKind, Health, RebuildLimits};
+use tervol_controller::api::{ApiError, ControllerStatus, EventKind, EventQuery, Health, RebuildLimits};
 use tervol_controller::client::{ApiClient, ClientError};
 use tervol_controller::runtime::{self, RuntimeConfig, RuntimeError};
 use tervol_protocol::{
@@ -133,7 +133,7 @@ async fn run_mock_server(name: &'static str, mut network: Network) {
             () = network.receive_events(&mut events) => {}
             _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
                 boot_id, has_assignments: false, config_fingerprint: 0, wal_position: 0, capacity_bytes, free_bytes,
-                is_disk_full: false, is_disk_stalled: false, volumes: Vec::new(),
+                is_disk_full: false, is_disk_stalled: false, volumes: Vec::new(), telemetry: None,
             })),
         }
         for event in events {
@@ -233,12 +233,15 @@ async fn keep_volumes_across_leader_loss_and_full_restart() {
     assert_eq!((page.volumes, page.next_after), (vec![first_volume], Some("first".into())));
     let names: Vec<_> = client.list_volumes().await.unwrap().into_iter().map(|volume| volume.name).collect();
     assert_eq!(names, ["first", "second"]);
-    let events = client.list_events(Some("first"), 0, 100).await.unwrap();
+    let events = client
+        .list_events(&EventQuery { volume: Some("first".into()), limit: 100, ..EventQuery::default() })
+        .await
+        .unwrap();
     assert_eq!(
         events.iter().map(|event| event.kind).collect::<Vec<_>>(),
         [EventKind::VolumeCreated, EventKind::PrimaryElected]
     );
-    assert_eq!(client.list_events(None, 0, 2).await.unwrap().len(), 2);
+    assert_eq!(client.list_events(&EventQuery { limit: 2, ..EventQuery::default() }).await.unwrap().len(), 2);
 }
 
 #[tokio::test]

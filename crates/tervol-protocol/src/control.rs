@@ -160,6 +160,7 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Only the volumes that this server leads and that are not serving, have an unreachable or slow member or rebuild.
     pub volumes: Vec<VolumeReport>,
+    pub telemetry: Option<Box<crate::Telemetry>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

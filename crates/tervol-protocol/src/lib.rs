@@ -12,6 +12,7 @@ pub mod mutation;
 mod node;
 mod peer;
 mod record;
+mod telemetry;
 mod time;
 mod validation;
 
@@ -24,4 +25,5 @@ pub use identifier::*;
 pub use node::*;
 pub use peer::*;
 pub use record::*;
+pub use telemetry::*;
 pub use time::*;

@@ -1,7 +1,14 @@
 //! Event counts of one server process.
 
+use tervol_protocol::{GuestLatency, LatencyHistogram};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Counters {
+    /// From a request's arrival at the primary to its reply.
+    #[serde(flatten)]
+    pub guest_latency: GuestLatency,
+    /// From the submission of a log write until it is durable.
+    pub wal_latency: LatencyHistogram,
     pub guest_reads: u64,
     pub guest_writes: u64,
     pub partial_writes: u64,
@@ -36,4 +43,10 @@ pub struct Counters {
     pub damaged_reads: u64,
     pub repairs: u64,
     pub scrubbed_regions: u64,
+}
+
+impl Counters {
+    pub fn count_stale_messages(&self) -> u64 {
+        self.stale_epoch_messages + self.stale_session_messages_at_follower + self.stale_session_messages_at_primary
+    }
 }

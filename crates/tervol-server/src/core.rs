@@ -13,6 +13,7 @@ use crate::registration::{self, DiskHistory};
 use crate::replicas::ReplicaSet;
 use crate::scrub::Scrubber;
 use crate::tasks::TaskSet;
+use crate::telemetry::{Gauges, collect_gauges};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -54,6 +55,10 @@ impl ServerCore {
 
     pub fn get_counters(&self) -> Counters {
         self.running.as_ref().map(|running| running.set.server.counters).unwrap_or_default()
+    }
+
+    pub fn get_gauges(&self) -> Gauges {
+        self.running.as_ref().map(|running| collect_gauges(&running.set)).unwrap_or_default()
     }
 
     pub fn get_store(&self) -> Option<&Store> {

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use tervol_protocol::{
-    ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, VolumeId, VolumeState,
+    ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, Timestamp, VolumeId,
+    VolumeState,
 };
 use tervol_replication::{Job, JobOutput, JobTag, LogWrite, ReplicaIo};
 use tervol_storage::{ReadError, Store, WalTicket};
@@ -23,8 +24,8 @@ pub(crate) type JobResult = Option<(ReplicaKey, JobTag, JobOutput)>;
 pub(crate) struct Effects {
     pub store: Store,
     pub outputs: VecDeque<NetworkOutput>,
-    /// Log writes that are not yet durable, in ticket order.
-    pub pending_writes: VecDeque<(WalTicket, ReplicaKey)>,
+    /// Log writes that are not yet durable, in ticket order, with their start times.
+    pub pending_writes: VecDeque<(WalTicket, ReplicaKey, Timestamp)>,
     pub jobs: TaskSet<JobResult>,
 }
 
@@ -46,6 +47,7 @@ impl Effects {
 pub(crate) struct ReplicaEffects<'a> {
     pub effects: &'a mut Effects,
     pub key: ReplicaKey,
+    pub now: Timestamp,
 }
 
 impl ReplicaEffects<'_> {
@@ -79,7 +81,7 @@ impl ReplicaIo for ReplicaEffects<'_> {
             LogWrite::Truncate { last_lsn } => store.truncate(id, last_lsn),
             LogWrite::Header(header) => store.write_header(id, header),
         };
-        self.effects.pending_writes.push_back((ticket, self.key));
+        self.effects.pending_writes.push_back((ticket, self.key, self.now));
     }
 
     fn apply_through(&mut self, lsn: Lsn) {

@@ -11,8 +11,10 @@ mod replicas;
 pub mod runtime;
 mod scrub;
 mod tasks;
+mod telemetry;
 
 pub use tervol_replication::{Counters, ReplicaSnapshot, ReplicationLimits};
 
 pub use self::core::{ServerCore, ServerError};
 pub use self::options::{ScrubOptions, ServerOptions};
+pub use self::telemetry::Gauges;

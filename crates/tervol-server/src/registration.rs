@@ -52,6 +52,7 @@ pub(crate) fn send_heartbeat(set: &mut ReplicaSet, has_assignments: bool, is_dis
         free_bytes: status.free_bytes,
         is_disk_full: status.is_disk_full,
         is_disk_stalled,
+        telemetry: set.telemetry.take_telemetry(&set.server),
         volumes: reports.filter(is_abnormal).collect(),
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{ControlCommand, Message, NodeId, RepairMessage, VolumeId};
+use tervol_protocol::{ControlCommand, Fenced, Message, NodeId, RepairMessage, ServerId, VolumeId};
 use tervol_replication::{Context, JobOutput, Replica, ServerState};
 
 use crate::effects::{Effects, ReplicaEffects, ReplicaKey};
+use crate::telemetry::TelemetryCollector;
 
 pub(crate) struct ReplicaSet {
     pub server: ServerState,
     pub effects: Effects,
+    pub telemetry: TelemetryCollector,
     pub replicas: FxHashMap<VolumeId, Replica>,
     /// Replicas with an input since their last `advance`.
     scheduled: BTreeSet<VolumeId>,
@@ -20,11 +22,18 @@ pub(crate) struct ReplicaSet {
 
 impl ReplicaSet {
     pub fn new(server: ServerState, effects: Effects) -> Self {
-        Self { server, effects, replicas: FxHashMap::default(), scheduled: BTreeSet::new(), waiting: BTreeSet::new() }
+        Self {
+            server,
+            effects,
+            telemetry: TelemetryCollector::default(),
+            replicas: FxHashMap::default(),
+            scheduled: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+        }
     }
 
     pub fn insert_replica(&mut self, key: ReplicaKey, create_replica: impl FnOnce(&mut Context) -> Replica) {
-        let mut io = ReplicaEffects { effects: &mut self.effects, key };
+        let mut io = ReplicaEffects { effects: &mut self.effects, key, now: self.server.now };
         let replica = create_replica(&mut Context { server: &mut self.server, io: &mut io });
         self.replicas.insert(key.volume_id, replica);
         self.scheduled.insert(key.volume_id);
@@ -36,8 +45,8 @@ impl ReplicaSet {
         action: impl FnOnce(&mut Replica, &mut Context) -> Value,
     ) -> Option<Value> {
         let replica = self.replicas.get_mut(&volume_id)?;
-        let mut io =
-            ReplicaEffects { effects: &mut self.effects, key: ReplicaKey { volume_id, replica_id: replica.get_id() } };
+        let key = ReplicaKey { volume_id, replica_id: replica.get_id() };
+        let mut io = ReplicaEffects { effects: &mut self.effects, key, now: self.server.now };
         Some(action(replica, &mut Context { server: &mut self.server, io: &mut io }))
     }
 
@@ -57,6 +66,21 @@ impl ReplicaSet {
         });
     }
 
+    /// Like `deliver`, and reports the session if the replica refuses the message as stale.
+    fn deliver_fenced<Body>(
+        &mut self,
+        sender: ServerId,
+        message: Fenced<Body>,
+        handle_message: impl FnOnce(&mut Replica, &mut Context, ServerId, Fenced<Body>),
+    ) {
+        let (volume_id, session, stale_count) =
+            (message.volume_id, message.session, self.server.counters.count_stale_messages());
+        self.deliver(volume_id, |replica, context| handle_message(replica, context, sender, message));
+        if self.server.counters.count_stale_messages() != stale_count {
+            self.telemetry.record_refusal(&self.server, &self.replicas[&volume_id], sender, session);
+        }
+    }
+
     pub fn handle_message(&mut self, source: NodeId, message: Message) {
         if !message.is_well_formed() {
             self.server.counters.malformed_messages += 1;
@@ -72,14 +96,10 @@ impl ReplicaSet {
                 });
             }
             (NodeId::Server(server_id), Message::Primary(message)) => {
-                self.deliver(message.volume_id, |replica, context| {
-                    replica.handle_primary_message(context, server_id, message)
-                });
+                self.deliver_fenced(server_id, message, Replica::handle_primary_message);
             }
             (NodeId::Server(server_id), Message::Follower(message)) => {
-                self.deliver(message.volume_id, |replica, context| {
-                    replica.handle_follower_message(context, server_id, message)
-                });
+                self.deliver_fenced(server_id, message, Replica::handle_follower_message);
             }
             (NodeId::Server(server_id), Message::Repair(message)) => {
                 let (RepairMessage::Request { volume_id, .. } | RepairMessage::Reply { volume_id, .. }) = message;
@@ -111,7 +131,10 @@ impl ReplicaSet {
     /// Delivers finished log writes and storage jobs.
     pub fn deliver_completions(&mut self) {
         let durable_ticket = self.effects.store.get_durable_ticket();
-        while let Some((_, key)) = self.effects.pending_writes.pop_front_if(|write| write.0 <= durable_ticket) {
+        while let Some((_, key, start_time)) =
+            self.effects.pending_writes.pop_front_if(|write| write.0 <= durable_ticket)
+        {
+            self.server.counters.wal_latency.record_latency(self.server.now - start_time);
             self.deliver_to_key(key, |replica, _| replica.handle_write_completion());
         }
         while let Some(result) = self.effects.jobs.poll_output() {

@@ -21,6 +21,9 @@ pub struct ClusterStatus {
     pub degraded_volume_count: usize,
     pub unavailable_volume_count: usize,
     pub rebuild_count: usize,
+    pub repair: RepairSummary,
+    /// The 200 offline servers with the most replicas.
+    pub offline_servers: Vec<OfflineServer>,
     /// Events of each kind since the cluster was created.
     pub event_counts: BTreeMap<EventKind, u64>,
     /// At most 200 volumes that are not healthy or are rebuilding, worst first.
@@ -35,4 +38,35 @@ pub struct ControllerStatus {
     pub is_reachable: bool,
     /// False from a restart or replacement until the member has everything that it may have forgotten.
     pub is_caught_up: bool,
+}
+
+/// Redundancy, and the work that remains to restore it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RepairSummary {
+    /// Volumes with two reachable in-sync replicas.
+    pub two_replica_volume_count: usize,
+    pub one_replica_volume_count: usize,
+    pub no_replica_volume_count: usize,
+    /// Volumes whose rebuild has a target and waits for a slot.
+    pub queued_volume_count: usize,
+    /// Volumes that wait for an offline server to return, or for its replacement delay to pass.
+    pub waiting_volume_count: usize,
+    /// Volumes whose missing replica no server can take.
+    pub blocked_volume_count: usize,
+    pub replacement_delay_seconds: u64,
+    /// Of the running and queued rebuilds. A queued volume is assumed to be as full as the running ones.
+    pub remaining_bytes: u64,
+    /// The sum over all base lanes.
+    pub bytes_per_second: u64,
+    /// Until the running and queued rebuilds end, at the current rate. `None` while there is no rate.
+    pub remaining_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OfflineServer {
+    pub name: String,
+    pub mode: super::ServerMode,
+    /// Restarts when the controller leader changes.
+    pub offline_seconds: u64,
+    pub replica_count: usize,
 }

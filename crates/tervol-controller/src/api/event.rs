@@ -1,8 +1,8 @@
 //! The event log.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Epoch, Lsn, ReplicaId, Revision};
-use utoipa::ToSchema;
+use tervol_protocol::{Epoch, Lsn, Proof, ReplicaId, Revision};
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
@@ -20,8 +20,24 @@ pub struct Event {
     pub proof: Option<ProofRecord>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+    strum::VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum EventKind {
     ServerRegistered,
     VolumeCreated,
@@ -41,9 +57,11 @@ pub enum EventKind {
     ServerModeChanged,
     MoveStarted,
     Retirement,
+    StaleSessionRefused,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display)]
+#[display("session_id={session_id} epoch={epoch} base_lsn={base_lsn} target_lsn={target_lsn} digest={digest}")]
 pub struct ProofRecord {
     pub replica_id: ReplicaId,
     pub epoch: Epoch,
@@ -53,4 +71,50 @@ pub struct ProofRecord {
     pub target_lsn: Lsn,
     /// Hexadecimal.
     pub digest: String,
+}
+
+impl From<Proof> for ProofRecord {
+    fn from(Proof { replica_id, session, base_lsn, target_lsn, digest }: Proof) -> Self {
+        let session_id = format!("{:x}", session.id.0);
+        Self { replica_id, epoch: session.epoch, session_id, base_lsn, target_lsn, digest: digest.to_string() }
+    }
+}
+
+/// The most events that one response holds.
+pub const MAX_EVENT_PAGE_SIZE: usize = 1000;
+
+/// Selects the last `limit` events that meet all given conditions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct EventQuery {
+    pub volume: Option<String>,
+    pub server: Option<String>,
+    /// Kinds, separated by commas.
+    pub kind: Option<String>,
+    /// Events with a greater sequence number.
+    pub after: u64,
+    /// Events with a lower sequence number. Pass the first one of a page to get the page before it.
+    pub before: Option<u64>,
+    pub since_unix_milliseconds: u64,
+    /// 100 by default, and at most 1,000.
+    pub limit: usize,
+}
+
+impl Default for EventQuery {
+    fn default() -> Self {
+        Self { volume: None, server: None, kind: None, after: 0, before: None, since_unix_milliseconds: 0, limit: 100 }
+    }
+}
+
+impl EventQuery {
+    /// An empty result selects every kind.
+    pub fn parse_kinds(&self) -> Result<Vec<EventKind>, super::ApiError> {
+        let parse_kind = |name: &str| {
+            name.parse().map_err(|_| {
+                let expected = <EventKind as strum::VariantNames>::VARIANTS.join(", ");
+                super::ApiError::MalformedRequest { reason: format!("kind={name:?} is not one of {expected}") }
+            })
+        };
+        self.kind.iter().flat_map(|names| names.split(',')).map(parse_kind).collect()
+    }
 }

@@ -52,6 +52,8 @@ pub struct ReplicaStatus {
     pub server: String,
     pub state: ReplicaState,
     pub replica_id: ReplicaId,
+    /// Of the replica's last promotion. `None` if it has been a member since the volume was created.
+    pub proof: Option<super::ProofRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,21 +1,27 @@
 //! Cluster status, events and rebuild limits.
 
-use reqwest::{Method, RequestBuilder};
+use reqwest::Method;
 
 use super::{ApiClient, ClientError};
-use crate::api::{ClusterStatus, Event, RebuildLimits};
+use crate::api::{ClusterStatus, Event, EventQuery, MAX_EVENT_PAGE_SIZE, RebuildLimits};
 
 impl ApiClient {
     pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
         self.send_request(Method::GET, "status", |request| request).await
     }
 
-    /// Returns the last `limit` events whose sequence number is greater than `after`, oldest first.
-    pub async fn list_events(&self, volume: Option<&str>, after: u64, limit: usize) -> Result<Vec<Event>, ClientError> {
-        let add_query = |request: RequestBuilder| {
-            request.query(&[("volume", volume)]).query(&[("after", after)]).query(&[("limit", limit)])
-        };
-        self.send_request(Method::GET, "events", add_query).await
+    /// Returns the last `query.limit` matching events, oldest first, from as many pages as needed.
+    pub async fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>, ClientError> {
+        let (mut query, mut events) = (query.clone(), Vec::new());
+        loop {
+            let page: Vec<Event> = self.send_request(Method::GET, "events", |request| request.query(&query)).await?;
+            let page_size = page.len();
+            events.splice(..0, page);
+            if page_size < MAX_EVENT_PAGE_SIZE || page_size >= query.limit {
+                return Ok(events);
+            }
+            (query.before, query.limit) = (Some(events[0].sequence), query.limit - page_size);
+        }
     }
 
     pub async fn get_rebuild_limits(&self) -> Result<RebuildLimits, ClientError> {

@@ -17,6 +17,8 @@ mod repair;
 mod requests;
 mod servers;
 mod status;
+mod summary;
+mod telemetry;
 mod verify;
 mod view;
 
@@ -55,6 +57,8 @@ pub(crate) struct Leader {
     admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
     verifications: BTreeMap<u64, Verification>,
     outbox: Outbox,
+    /// The sum of what the servers have reported to this leader.
+    guest_latency: tervol_protocol::GuestLatency,
 }
 
 /// What the leader has observed about one volume.
@@ -90,6 +94,7 @@ impl Leader {
             admin_replies: VecDeque::new(),
             verifications: BTreeMap::new(),
             outbox: Outbox::default(),
+            guest_latency: Default::default(),
         }
     }
 

@@ -15,7 +15,7 @@ pub(super) struct SessionProgress {
     reported_at: Timestamp,
     /// Bytes per second.
     pub transfer_rate: f64,
-    completion_rate: f64,
+    pub completion_rate: f64,
     log_rate: f64,
 }
 

@@ -40,6 +40,9 @@ impl Leader {
         if !heartbeat.has_assignments || heartbeat.config_fingerprint != server.load.config_fingerprint {
             self.send_assignments(state, server_id);
         }
+        if let Some(telemetry) = &heartbeat.telemetry {
+            self.record_telemetry(state, server_id, telemetry);
+        }
         self.dirty_volumes.extend(self.servers.get_observation(server_id).reports.keys());
         for report in &heartbeat.volumes {
             let record = state.get_volumes().get(&report.volume_id);

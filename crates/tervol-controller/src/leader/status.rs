@@ -8,8 +8,8 @@ use super::Leader;
 use super::maintenance::find_stop_blocker;
 use super::view::VolumeView;
 use crate::api::{
-    ApiError, AttachmentStatus, ClusterStatus, Event, Health, RebuildLimits, RebuildStatus, ReplicaState,
-    ReplicaStatus, ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
+    ApiError, AttachmentStatus, ClusterStatus, Health, RebuildLimits, RebuildStatus, ReplicaState, ReplicaStatus,
+    ServerDetails, ServerMode, ServerPage, ServerStatus, VerifyStatus, VolumePage, VolumeStatus,
 };
 use crate::{ClusterState, ServerRecord, VolumeRecord};
 
@@ -17,9 +17,9 @@ const MAX_DEGRADED_VOLUME_COUNT: usize = 200;
 const MAX_PAGE_SIZE: usize = 1000;
 
 pub struct StatusReader<'a> {
-    now: Timestamp,
-    state: &'a ClusterState,
-    leader: &'a Leader,
+    pub(super) now: Timestamp,
+    pub(super) state: &'a ClusterState,
+    pub(super) leader: &'a Leader,
 }
 
 impl<'a> StatusReader<'a> {
@@ -59,6 +59,8 @@ impl<'a> StatusReader<'a> {
             degraded_volume_count: count_volumes(Health::Degraded),
             unavailable_volume_count: count_volumes(Health::Unavailable),
             rebuild_count: volumes.iter().filter(|(_, is_rebuilding, _)| *is_rebuilding).count(),
+            repair: self.summarize_repair(volumes.iter().map(|(.., record)| *record)),
+            offline_servers: self.list_offline_servers(),
             event_counts: self.state.get_event_counts().clone(),
             degraded_volumes: (volumes.iter().take(MAX_DEGRADED_VOLUME_COUNT))
                 .map(|(.., record)| self.describe_volume(record))
@@ -130,18 +132,6 @@ impl<'a> StatusReader<'a> {
         VolumePage { volumes, next_after }
     }
 
-    /// Returns the last `limit` events with a sequence number greater than `after`, oldest first.
-    pub fn list_events(&self, volume: Option<&str>, after: u64, limit: usize) -> Vec<Event> {
-        let mut events: Vec<_> = (self.state.get_events().iter().rev())
-            .take_while(|event| event.sequence > after)
-            .filter(|event| volume.is_none() || event.volume.as_deref() == volume)
-            .take(limit)
-            .cloned()
-            .collect();
-        events.reverse();
-        events
-    }
-
     pub fn get_rebuild_limits(&self) -> RebuildLimits {
         self.state.get_limits()
     }
@@ -152,7 +142,7 @@ impl<'a> StatusReader<'a> {
         Ok(verification.status.clone())
     }
 
-    fn build_view(&self, record: &'a VolumeRecord) -> VolumeView<'a> {
+    pub(super) fn build_view(&self, record: &'a VolumeRecord) -> VolumeView<'a> {
         VolumeView::new(self.now, self.leader.options, self.state, record, &self.leader.servers)
     }
 
@@ -162,6 +152,7 @@ impl<'a> StatusReader<'a> {
             server: self.state.get_server_name(location.server_id).to_owned(),
             state: if is_available { state } else { ReplicaState::Offline },
             replica_id: location.replica_id,
+            proof: record.replicas.get(&location.replica_id).and_then(|replica| replica.proof).map(Into::into),
         };
         let members = (config.members.iter())
             .map(|member| describe_replica(&member.location, view.is_in_sync(member), ReplicaState::InSync));
@@ -211,6 +202,6 @@ impl<'a> StatusReader<'a> {
 }
 
 /// A removed server keeps its record, so that its name stays unusable until the operator activates it again.
-fn is_listed(record: &ServerRecord) -> bool {
+pub(super) fn is_listed(record: &ServerRecord) -> bool {
     record.mode != ServerMode::Removed || !record.load.volumes.is_empty()
 }

@@ -107,6 +107,11 @@ pub enum Command {
         server_id: ServerId,
         cause: MoveCause,
     },
+    /// Only logs an event.
+    LogRefusal {
+        server_id: ServerId,
+        report: tervol_protocol::StaleSessionReport,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]

@@ -114,16 +114,13 @@ impl Transaction<'_> {
         let index = learners.iter().position(|learner| learner.location.replica_id == proof.replica_id)?;
         record.config.members.push(Member { location: learners.remove(index).location, has_vote: true });
         let joined_revision = Some(Revision(self.allocate_id()));
-        record.replicas.insert(proof.replica_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
-        let detail = format!("session_id={:x} target_lsn={}", proof.session.id.0, proof.target_lsn);
-        self.log_replica_event(EventKind::Promotion, record, proof.replica_id, detail).proof = Some(ProofRecord {
-            replica_id: proof.replica_id,
-            epoch: proof.session.epoch,
-            session_id: format!("{:x}", proof.session.id.0),
-            base_lsn: proof.base_lsn,
-            target_lsn: proof.target_lsn,
-            digest: proof.digest.to_string(),
-        });
+        record.replicas.insert(
+            proof.replica_id,
+            ReplicaRecord { joined_revision, proof: Some(proof), ..ReplicaRecord::default() },
+        );
+        let proof = ProofRecord::from(proof);
+        let event = self.log_replica_event(EventKind::Promotion, record, proof.replica_id, proof.to_string());
+        event.proof = Some(proof);
         Some(())
     }
 

@@ -4,6 +4,7 @@ mod attachment;
 mod command;
 mod election;
 mod membership;
+mod refusal;
 mod registration;
 mod volume;
 
@@ -79,6 +80,8 @@ pub struct VolumeRecord {
     /// The latest proposal that was accepted or refused, so that its retransmissions log no event.
     pub(crate) last_proposal: Option<(Epoch, ConfigVersion)>,
     attach_requests: VecDeque<AttachRequest>,
+    /// The latest stale sessions that have an event, each with the server that refused it.
+    logged_refusals: VecDeque<(ServerId, tervol_protocol::Session)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ pub(crate) struct ReplicaRecord {
     pub joined_revision: Option<Revision>,
     pub is_disk_replaced: bool,
     pub mismatch_count: u32,
+    /// Of the replica's last promotion. It outlives the event.
+    pub proof: Option<tervol_protocol::Proof>,
 }
 
 /// The effects of one command that the leader must publish.
@@ -217,6 +222,7 @@ impl Transaction<'_> {
             Command::StartMove { volume_id, config_version, replica_id, server_id, cause } => {
                 self.start_move(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *server_id, *cause)
             }
+            Command::LogRefusal { server_id, report } => self.log_refusal(*server_id, report),
             Command::SetClock { unix_milliseconds } => {
                 self.state.unix_milliseconds = *unix_milliseconds;
                 Some(())

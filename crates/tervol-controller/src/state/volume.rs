@@ -56,6 +56,7 @@ impl Transaction<'_> {
             election_cause: None,
             replicas: members.iter().map(|member| (member.location.replica_id, replica)).collect(),
             last_proposal: None,
+            logged_refusals: VecDeque::new(),
             attach_requests: VecDeque::new(),
             config: VolumeConfig {
                 cluster_id: self.state.get_cluster_id(),

@@ -210,6 +210,7 @@ impl Fixture {
             is_disk_full: *is_disk_full,
             is_disk_stalled: *is_disk_stalled,
             volumes: reports.clone(),
+            telemetry: None,
         }
     }
 

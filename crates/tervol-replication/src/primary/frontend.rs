@@ -73,6 +73,7 @@ impl Frontend {
                 if sequence == stream.request_count + 1 && pending_count < MAX_STREAM_REQUESTS =>
             {
                 stream.request_count = sequence;
+                stream.record_arrival(context.server.now, sequence, &operation);
                 context.server.guest_traffic_time = Some(context.server.now);
                 match (validate_operation(&operation, local.config.size_bytes), operation) {
                     (Err(error), _) => stream.complete_operation(context, sequence, Err(error)),

@@ -1,7 +1,9 @@
 //! The numbering of one gateway stream's requests and replies.
 
+use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    GatewayId, GuestReply, GuestReplyBody, Lane, Message, NodeId, OperationError, OperationOutput, StreamId, VolumeId,
+    GatewayId, GuestReply, GuestReplyBody, Lane, LatencyKind, Message, NodeId, Operation, OperationError,
+    OperationOutput, StreamId, Timestamp, VolumeId,
 };
 
 use crate::Context;
@@ -33,15 +35,34 @@ pub(super) struct Stream {
     pub reply_count: u64,
     gateway_id: GatewayId,
     volume_id: VolumeId,
+    /// Of the unanswered reads and writes, by request sequence.
+    arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
 }
 
 impl Stream {
     pub fn new(volume_id: VolumeId, gateway_id: GatewayId, id: StreamId) -> Self {
-        Self { id, state: StreamState::Opening, request_count: 0, reply_count: 0, gateway_id, volume_id }
+        Self {
+            id,
+            arrival_times: FxHashMap::default(),
+            state: StreamState::Opening,
+            request_count: 0,
+            reply_count: 0,
+            gateway_id,
+            volume_id,
+        }
     }
 
     pub fn send(&self, context: &mut Context, body: GuestReplyBody) {
         send_reply(context, self.gateway_id, self.volume_id, self.id, body);
+    }
+
+    pub fn record_arrival(&mut self, now: Timestamp, sequence: u64, operation: &Operation) {
+        let kind = match operation {
+            Operation::Read { .. } => LatencyKind::Read,
+            Operation::Write { .. } => LatencyKind::Write,
+            _ => return,
+        };
+        self.arrival_times.insert(sequence, (kind, now));
     }
 
     pub fn complete_operation(
@@ -50,6 +71,9 @@ impl Stream {
         sequence: u64,
         result: Result<OperationOutput, OperationError>,
     ) {
+        if let Some((kind, arrival_time)) = self.arrival_times.remove(&sequence) {
+            context.server.counters.guest_latency.record_latency(kind, context.server.now - arrival_time);
+        }
         self.reply_count += 1;
         self.send(context, GuestReplyBody::Completed { reply_sequence: self.reply_count, sequence, result });
     }

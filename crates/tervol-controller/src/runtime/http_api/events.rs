@@ -1,12 +1,10 @@
 //! The event log.
 
 use axum::extract::{Query, State};
-use serde::Deserialize;
-use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Routes, SharedContext, read_status};
-use crate::api::Event;
+use crate::api::{Event, EventQuery};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_events))
@@ -15,16 +13,5 @@ pub(super) fn build_routes() -> Routes {
 /// Returns the last matching events, oldest first.
 #[utoipa::path(get, path = "/v1/events", params(EventQuery), responses((status = OK, body = Vec<Event>)))]
 async fn list_events(State(context): SharedContext, Query(query): Query<EventQuery>) -> ApiResult {
-    let limit = query.limit;
-    read_status(&context, |reader| Ok(reader.list_events(query.volume.as_deref(), query.after, limit))).await
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-struct EventQuery {
-    volume: Option<String>,
-    #[serde(default)]
-    after: u64,
-    #[serde(default = "super::get_default_page_size")]
-    limit: usize,
+    read_status(&context, |reader| reader.list_events(&query)).await
 }
