@@ -38,14 +38,55 @@ pub enum ConnectionError {
     HandshakeTimeout { timeout: Duration },
 }
 
-/// Serves `stream` until the client disconnects. Writes to `stream` must be unbuffered.
-pub async fn serve_connection<S, B>(mut stream: S, backend: &B) -> Result<(), ConnectionError>
+/// A handshake in which the server has accepted STARTTLS.
+pub struct SecuredHandshake(Handshake);
+
+/// Refuses every option until the client requests TLS. Returns `None` if the client leaves instead.
+pub async fn await_starttls(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> Result<Option<SecuredHandshake>, ConnectionError> {
+    let (mut handshake, mut input) = (Handshake::require_tls(), BytesMut::new());
+    loop {
+        match apply_timeout(exchange_option(stream, &mut input, &mut handshake)).await? {
+            Step::Continue => {}
+            Step::StartTls => {
+                apply_timeout(send_output(stream, &mut handshake)).await?;
+                return Ok(Some(SecuredHandshake(handshake)));
+            }
+            _ => {
+                let _ = apply_timeout(send_output(stream, &mut handshake)).await;
+                return Ok(None);
+            }
+        }
+    }
+}
+
+/// Continues `handshake` on the TLS session `stream`, and serves it until the client disconnects.
+pub async fn serve_secured_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    handshake: SecuredHandshake,
+    backend: &impl Backend,
+) -> Result<(), ConnectionError> {
+    serve_stream(stream, handshake.0, backend).await
+}
+
+/// Serves `stream`, without TLS, until the client disconnects.
+pub async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    backend: &impl Backend,
+) -> Result<(), ConnectionError> {
+    serve_stream(stream, Handshake::new(), backend).await
+}
+
+async fn serve_stream<S, B>(mut stream: S, handshake: Handshake, backend: &B) -> Result<(), ConnectionError>
 where
     S: AsyncRead + AsyncWrite + Unpin,
     B: Backend,
 {
     let mut input = BytesMut::new();
-    let Some((export, negotiated)) = negotiate_export(&mut stream, &mut input, backend).await? else { return Ok(()) };
+    let Some((export, negotiated)) = negotiate_export(&mut stream, &mut input, handshake, backend).await? else {
+        return Ok(());
+    };
     let mut transmission = Transmission {
         stream,
         export,
@@ -62,12 +103,13 @@ where
 async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
     stream: &mut S,
     input: &mut BytesMut,
+    mut handshake: Handshake,
     backend: &B,
 ) -> Result<Option<(B::Export, Negotiated)>, ConnectionError> {
-    let mut handshake = Handshake::new();
     loop {
         match apply_timeout(exchange_option(stream, input, &mut handshake)).await? {
             Step::Continue => {}
+            Step::StartTls => unreachable!("only `await_starttls` drives a handshake that requires TLS"),
             Step::Abort => {
                 // The client need not wait for the acknowledgment.
                 let _ = apply_timeout(send_output(stream, &mut handshake)).await;
@@ -97,7 +139,8 @@ async fn apply_timeout<T>(future: impl Future<Output = Result<T, ConnectionError
 }
 
 async fn send_output(stream: &mut (impl AsyncWrite + Unpin), handshake: &mut Handshake) -> Result<(), ConnectionError> {
-    Ok(stream.write_all(&std::mem::take(&mut handshake.output)).await?)
+    stream.write_all(&std::mem::take(&mut handshake.output)).await?;
+    Ok(stream.flush().await?)
 }
 
 async fn exchange_option<S: AsyncRead + AsyncWrite + Unpin>(
@@ -137,6 +180,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
         // executed later, when they could overwrite the writes of its next connection.
         self.send_replies(context)?;
+        // A TLS stream buffers what its socket does not take.
+        let is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         let reply_count = self.replies.get_reply_count();
         if self.receive_requests(context)?.is_ready() {
             return Poll::Ready(Ok(()));
@@ -144,7 +189,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         if self.replies.get_reply_count() > reply_count {
             context.waker().wake_by_ref();
         }
-        if self.is_disconnecting && self.get_request_count() == 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if self.is_disconnecting && self.get_request_count() == 0 && is_flushed {
+            Poll::Ready(Ok(()))
+        } else {
+            Poll::Pending
+        }
     }
 
     fn get_request_count(&self) -> usize {

@@ -46,7 +46,7 @@ fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option
         loop {
             match handshake.parse_step(&mut buffer) {
                 Ok(None) => break,
-                Ok(Some(Step::Continue)) => {}
+                Ok(Some(Step::Continue | Step::StartTls)) => {}
                 Ok(Some(Step::List)) => handshake.answer_list(Ok(vec!["db".to_owned()])),
                 Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES),
                 Ok(Some(Step::Open(query))) => {

@@ -20,6 +20,7 @@ const FLAG_NO_ZEROES: u32 = 1 << 1;
 const OPT_EXPORT_NAME: u32 = 1;
 const OPT_ABORT: u32 = 2;
 const OPT_LIST: u32 = 3;
+const OPT_STARTTLS: u32 = 5;
 const OPT_INFO: u32 = 6;
 const OPT_GO: u32 = 7;
 const OPT_STRUCTURED_REPLY: u32 = 8;
@@ -33,6 +34,7 @@ const REP_META_CONTEXT: u32 = 4;
 const REP_ERR_UNSUP: u32 = (1 << 31) + 1;
 const REP_ERR_POLICY: u32 = (1 << 31) + 2;
 const REP_ERR_INVALID: u32 = (1 << 31) + 3;
+const REP_ERR_TLS_REQD: u32 = (1 << 31) + 5;
 const REP_ERR_UNKNOWN: u32 = (1 << 31) + 6;
 const REP_ERR_SHUTDOWN: u32 = (1 << 31) + 7;
 const REP_ERR_TOO_BIG: u32 = (1 << 31) + 9;
@@ -59,6 +61,8 @@ const ALLOCATION_CONTEXT: &[u8] = b"base:allocation";
 pub(crate) enum Step {
     Continue,
     Abort,
+    /// Send the output, then perform the TLS handshake.
+    StartTls,
     /// Call [`Handshake::answer_list`].
     List,
     /// Call [`Handshake::answer_export`] without opening the export.
@@ -88,10 +92,19 @@ enum State {
     Discard { option: u32, length: u32, remaining_bytes: usize },
 }
 
+/// With `Required`, the server is in the protocol's FORCEDTLS mode.
+#[derive(Clone, Copy, PartialEq)]
+enum TlsState {
+    Unsupported,
+    Required,
+    Started,
+}
+
 pub(crate) struct Handshake {
     /// The bytes to send next. The driver drains them after every step.
     pub output: Vec<u8>,
     state: State,
+    tls: TlsState,
     client_flags: u32,
     has_structured_replies: bool,
     /// The export for which `base:allocation` is selected.
@@ -105,7 +118,13 @@ impl Handshake {
         output.put_u64(OPTION_MAGIC);
         output.put_u16((FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) as u16);
         let state = State::ClientFlags;
-        Self { output, state, client_flags: 0, has_structured_replies: false, allocation_export: None }
+        let tls = TlsState::Unsupported;
+        Self { output, state, tls, client_flags: 0, has_structured_replies: false, allocation_export: None }
+    }
+
+    /// Returns a handshake whose steps are `Continue`, `Abort` or `StartTls` until the client has requested TLS.
+    pub fn require_tls() -> Self {
+        Self { tls: TlsState::Required, ..Self::new() }
     }
 
     /// Consumes at most one option. Returns `None` if `input` is too short.
@@ -145,6 +164,9 @@ impl Handshake {
         if option == OPT_EXPORT_NAME && length as usize > MAX_STRING_BYTES {
             return Err(ProtocolError::InvalidExportName { length });
         }
+        if option == OPT_EXPORT_NAME && self.tls == TlsState::Required {
+            return Err(ProtocolError::TlsRequired);
+        }
         if option != OPT_EXPORT_NAME && self.client_flags & FLAG_FIXED_NEWSTYLE == 0 {
             return Err(ProtocolError::FixedNewstyleRequired { option });
         }
@@ -170,6 +192,23 @@ impl Handshake {
             OPT_ABORT => {
                 self.put_reply(option, REP_ACK, &[]);
                 Some(Step::Abort)
+            }
+            OPT_STARTTLS if self.tls == TlsState::Started => {
+                Some(self.refuse_option(option, REP_ERR_INVALID, "TLS has already started"))
+            }
+            OPT_STARTTLS if self.tls == TlsState::Required => {
+                // Plaintext after the request must not pass for part of the TLS session.
+                if !input.is_empty() {
+                    return Err(ProtocolError::DataAfterStartTls { length: input.len() });
+                }
+                data.is_empty().then(|| {
+                    self.tls = TlsState::Started;
+                    self.put_reply(option, REP_ACK, &[]);
+                    Step::StartTls
+                })
+            }
+            _ if self.tls == TlsState::Required => {
+                Some(self.refuse_option(option, REP_ERR_TLS_REQD, "this port requires TLS with a client certificate"))
             }
             OPT_LIST => data.is_empty().then_some(Step::List),
             OPT_STRUCTURED_REPLY => data.is_empty().then(|| {

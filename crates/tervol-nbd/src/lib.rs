@@ -16,6 +16,6 @@ mod request;
 mod wire;
 
 pub use backend::*;
-pub use connection::{ConnectionError, serve_connection};
+pub use connection::{ConnectionError, SecuredHandshake, await_starttls, serve_connection, serve_secured_connection};
 pub use listener::{ListenError, Listener, format_export_uri};
 pub use wire::{MAX_PAYLOAD_BYTES, ProtocolError};

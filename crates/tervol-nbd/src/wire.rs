@@ -26,6 +26,10 @@ pub enum ProtocolError {
     FixedNewstyleRequired { option: u32 },
     #[error("the export name of length={length} is too long or is not UTF-8")]
     InvalidExportName { length: u32 },
+    #[error("the client selected an export without starting TLS")]
+    TlsRequired,
+    #[error("length={length} bytes followed the STARTTLS request before its reply")]
+    DataAfterStartTls { length: usize },
 }
 
 pub(crate) fn truncate_message(message: &str) -> &[u8] {
