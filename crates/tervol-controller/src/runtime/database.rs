@@ -18,7 +18,7 @@ const FILE_NAME: &str = "controller.redb";
 const FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const WRITE_QUEUE_CAPACITY: usize = 256;
-/// The log and the state are in memory, so the file is read only at startup and for a peer's snapshot.
+/// The log is in memory, so the file is read only at startup.
 const CACHE_BYTES: usize = 16 << 20;
 
 const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");

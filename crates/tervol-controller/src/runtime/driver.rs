@@ -71,7 +71,7 @@ pub(super) async fn drive_core(
                 writes.clear();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
-                writes.extend(term.map(|_| write_batch(Batch(vec![command]))));
+                writes.extend(term.map(|_| write_batch(Batch([command].into()))));
             } else if let Some(Ok(index)) = write_result
                 && !core.is_leading()
             {
@@ -141,7 +141,7 @@ fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Re
 
 fn build_batch(commands: &[Command]) -> Batch {
     let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Batch([&[Command::SetClock { unix_milliseconds }], commands].concat())
+    Batch([&[Command::SetClock { unix_milliseconds }], commands].concat().into())
 }
 
 fn log_new_events(core: &ControllerCore, logged_sequence: &mut u64) {

@@ -8,7 +8,9 @@ mod http_server;
 mod log_store;
 mod raft_rpc;
 mod recovery;
+mod snapshot_file;
 mod state_machine;
+mod thread_pool;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -34,11 +36,19 @@ use self::log_store::LogStore;
 use self::raft_rpc::Peers;
 use self::recovery::Recovery;
 use self::state_machine::StateMachine;
+use self::thread_pool::ThreadPool;
 use crate::api::ApiError;
 use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
 
 /// Log entries between snapshots, which bounds both the log's memory and the replay after a restart.
 const SNAPSHOT_INTERVAL: u64 = 2000;
+/// An idle fleet appends few entries, but each has every server's WAL position. So snapshots also follow time.
+const SNAPSHOT_TIMEOUTS: u32 = 600;
+/// A member that lags a snapshot by more entries receives the snapshot.
+const RETAINED_ENTRY_COUNT: u64 = 256;
+/// Applying an entry blocks one of them while the driver holds the core.
+const RAFT_THREAD_COUNT: usize = 2;
+const MAX_HANDSHAKE_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct RuntimeConfig {
@@ -69,6 +79,8 @@ pub enum RuntimeError {
     Network(#[from] NetworkError),
     #[error("cannot create the HTTP client: {0}")]
     HttpClient(#[from] reqwest::Error),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
     #[error("Raft stopped: {0}")]
     Raft(Box<dyn std::error::Error + Send + Sync>),
 }
@@ -82,7 +94,7 @@ impl RuntimeError {
 /// One Raft log entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, derive_more::Display)]
 #[display("{} commands", _0.len())]
-struct Batch(Vec<Command>);
+struct Batch(Arc<[Command]>);
 
 openraft::declare_raft_types!(TypeConfig: D = Batch, R = (), Node = EmptyNode);
 
@@ -139,20 +151,27 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         return Err(RuntimeError::UnknownMember { name, members: config.members.into_keys().collect() });
     }
     let failure_timeout = config.options.failure_timeout;
-    let database = Database::open(&config.data_directory)?;
+    // The core's thread serves every node. If Raft shared it, a burst of messages or handshakes would end the leadership.
+    let raft_pool = ThreadPool::start("raft", RAFT_THREAD_COUNT).map_err(RuntimeError::Thread)?;
+    let thread_count =
+        std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_HANDSHAKE_THREAD_COUNT));
+    let handshake_pool = ThreadPool::start("handshake", thread_count).map_err(RuntimeError::Thread)?;
+    let directory = config.data_directory.clone();
+    let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members).await?;
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, failure_timeout)?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).await.map_err(|error| RuntimeError::Listen { address, error })?;
     let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller").await?;
-    let network = Network::start(NetworkOptions {
-        credentials: config.credentials.clone(),
-        listen_address: Some(config.listen_address),
-        source_ip: None,
-        controller_addresses: Vec::new(),
-        failure_timeout,
-    })
-    .await?;
+    let network = handshake_pool
+        .run_task(Network::start(NetworkOptions {
+            credentials: config.credentials.clone(),
+            listen_address: Some(config.listen_address),
+            source_ip: None,
+            controller_addresses: Vec::new(),
+            failure_timeout,
+        }))
+        .await?;
     let context = Arc::new(Context {
         name,
         failure_timeout,
@@ -166,21 +185,24 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     });
     let router = http_api::build_router().merge(raft_rpc::build_router(&context.name)).with_state(context.clone());
     let mut server_task = JoinSet::new();
-    server_task.spawn(http_server::serve_connections(listener, config.credentials, router));
+    server_task.spawn(http_server::serve_connections(listener, config.credentials.clone(), router));
 
     let result = tokio::select! {
-        result = run_raft(&context, &database, network, metrics) => result,
+        result = run_raft(&context, &config, &raft_pool, &database, network, metrics) => result,
         result = recovery::exchange_histories(&context, &database) => result,
         () = shutdown => Ok(()),
     };
     if let Some(raft) = context.raft.get() {
         raft.shutdown().await.map_err(RuntimeError::from_raft)?;
     }
+    tokio::join!(raft_pool.stop(failure_timeout), handshake_pool.stop(failure_timeout));
     result
 }
 
 async fn run_raft(
     context: &Context,
+    config: &RuntimeConfig,
+    raft_pool: &ThreadPool,
     database: &Database,
     network: Network,
     mut metrics: MetricsEndpoint,
@@ -190,12 +212,13 @@ async fn run_raft(
         never = driver::answer_scrapes(context, &mut metrics) => match never {},
     };
     let log_reader = &log_store.clone();
-    let state_machine =
-        StateMachine::load(database.clone(), context.shared.clone()).map_err(|error| database.wrap_error(error))?;
+    let state_machine = StateMachine::load(&config.data_directory, context.shared.clone())
+        .map_err(|error| RuntimeError::Storage { path: config.data_directory.clone(), error })?;
     let raft_config = Arc::new(build_raft_config(context.failure_timeout));
-    let raft =
-        Raft::new(compute_member_id(&context.name), raft_config, context.peers.clone(), log_store, state_machine);
-    let raft = raft.await.map_err(RuntimeError::from_raft)?;
+    // A pooled HTTP connection runs on the runtime that opened it, so Raft has a client of its own.
+    let peers = Arc::new(Peers::new(config)?);
+    let raft = Raft::new(compute_member_id(&context.name), raft_config, peers, log_store, state_machine);
+    let raft = raft_pool.run_task(raft).await.map_err(RuntimeError::from_raft)?;
     let raft = context.raft.get_or_init(|| raft);
     let driver = driver::drive_core(context, raft, network, metrics);
     let enable_elections = async {
@@ -204,7 +227,14 @@ async fn run_raft(
         raft.runtime_config().elect(true);
         Ok(())
     };
-    tokio::try_join!(enable_elections, driver).map(|_| ())
+    tokio::try_join!(enable_elections, driver, trigger_snapshots(raft, context.failure_timeout)).map(|_| ())
+}
+
+async fn trigger_snapshots(raft: &Raft, failure_timeout: Duration) -> Result<(), RuntimeError> {
+    loop {
+        tokio::time::sleep(failure_timeout * SNAPSHOT_TIMEOUTS).await;
+        raft.trigger().snapshot().await.map_err(RuntimeError::from_raft)?;
+    }
 }
 
 /// Returns when this member may run Raft, which can depend on the other members.
@@ -227,6 +257,7 @@ fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
         install_snapshot_timeout: raft_rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
         max_payload_entries: 64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
         enable_pre_vote: Some(true),
         // A former leader may have lost entries, and would reuse their log IDs.
         enable_leader_restore: Some(false),

@@ -26,7 +26,7 @@ use tervol_transport::{Identity, Role};
 
 use super::enrollment::{Barrier, Enrollment};
 use super::recovery::History;
-use super::state_machine::{Snapshot, decode_with_header, encode_with_header};
+use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
 use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
 use crate::api::ApiError;
 use crate::client::build_http_client;

@@ -1,75 +1,59 @@
 //! Applies committed entries to the core. Only snapshots of it are durable; a restart replays the log after one.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tokio::task::spawn_blocking;
 
-use super::database::{Change, Database};
-use super::{SharedCore, TypeConfig};
+use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
+use super::{Batch, SharedCore, TypeConfig};
 use crate::ClusterState;
-
-const SNAPSHOT_KEY: &str = "snapshot";
-
-pub(super) type Snapshot = SnapshotOf<TypeConfig, Vec<u8>>;
 
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
     applied: SnapshotMetaOf<TypeConfig>,
-    snapshots: SnapshotStore,
+    /// With their log indexes. Includes every applied batch that the stored snapshot lacks.
+    recent_batches: Vec<(u64, Batch)>,
+    file: Arc<SnapshotFile>,
 }
 
-/// Serializes writers, so that a slow build cannot overwrite a newer snapshot that was installed meanwhile.
+/// Replays `batches` on the stored snapshot. Encoding the core's own state would hold its lock, and so delay failovers.
 #[derive(Clone)]
-struct SnapshotStore {
-    database: Database,
-    stored_log_id: Arc<tokio::sync::Mutex<Option<LogIdOf<TypeConfig>>>>,
-}
-
 pub(super) struct SnapshotBuilder {
-    snapshot: Snapshot,
-    snapshots: SnapshotStore,
+    meta: SnapshotMetaOf<TypeConfig>,
+    batches: Vec<(u64, Batch)>,
+    file: Arc<SnapshotFile>,
 }
 
-impl SnapshotStore {
-    async fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let mut stored_log_id = self.stored_log_id.lock().await;
-        if snapshot.meta.last_log_id >= *stored_log_id {
-            let bytes = encode_with_header(&snapshot.meta, &snapshot.snapshot)?;
-            self.database.write(vec![Change::PutValue(SNAPSHOT_KEY, bytes)]).await?;
-            *stored_log_id = snapshot.meta.last_log_id;
-        }
-        Ok(())
+impl SnapshotBuilder {
+    fn replay_batches(self) -> io::Result<Snapshot> {
+        let (mut state, first_index) = match self.file.read()? {
+            Some(stored) if stored.meta.last_log_id >= self.meta.last_log_id => return Ok(stored),
+            Some(stored) => (decode_state(&stored.snapshot)?, get_next_index(&stored)),
+            None => (ClusterState::default(), 0),
+        };
+        let batches = self.batches.iter().filter(|(index, _)| *index >= first_index);
+        batches.flat_map(|(_, batch)| batch.0.iter()).for_each(|command| drop(state.apply(command)));
+        let snapshot = Snapshot { meta: self.meta, snapshot: postcard::to_stdvec(&state).map_err(io::Error::other)? };
+        self.file.save(&snapshot)?;
+        Ok(snapshot)
     }
 }
 
-fn read_snapshot(database: &Database) -> io::Result<Option<Snapshot>> {
-    let Some(bytes) = database.read_value(SNAPSHOT_KEY)? else { return Ok(None) };
-    decode_with_header(&bytes).map(|(meta, snapshot)| Some(Snapshot { meta, snapshot }))
-}
-
-/// Returns one line of JSON, followed by `data`.
-pub(super) fn encode_with_header(header: &impl serde::Serialize, data: &[u8]) -> io::Result<Vec<u8>> {
-    Ok([&serde_json::to_vec(header)?, b"\n".as_slice(), data].concat())
-}
-
-pub(super) fn decode_with_header<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> io::Result<(T, Vec<u8>)> {
-    let header_length = bytes.iter().position(|byte| *byte == b'\n').ok_or(io::ErrorKind::UnexpectedEof)?;
-    Ok((serde_json::from_slice(&bytes[..header_length])?, bytes[header_length + 1..].to_vec()))
-}
-
 impl StateMachine {
-    pub fn load(database: Database, shared: Arc<SharedCore>) -> io::Result<Self> {
+    pub fn load(directory: &Path, shared: Arc<SharedCore>) -> io::Result<Self> {
         let mut applied = SnapshotMetaOf::<TypeConfig>::default();
-        if let Some(snapshot) = read_snapshot(&database)? {
+        let (file, snapshot) = SnapshotFile::open(directory)?;
+        if let Some(snapshot) = snapshot {
             shared.lock().0.core.replace_state(decode_state(&snapshot.snapshot)?);
             applied = snapshot.meta;
         }
-        let snapshots = SnapshotStore { database, stored_log_id: Arc::new(applied.last_log_id.into()) };
-        Ok(Self { shared, applied, snapshots })
+        Ok(Self { shared, applied, recent_batches: Vec::new(), file: Arc::new(file) })
     }
 }
 
@@ -100,6 +84,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     let (mut locked, now) = self.shared.lock();
                     batch.0.iter().for_each(|command| locked.core.apply(now, command));
                     self.shared.input_signal.notify_one();
+                    self.recent_batches.push((entry.log_id.index, batch));
                 }
             }
             if let Some(responder) = responder {
@@ -110,23 +95,25 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
-        let snapshot = postcard::to_stdvec(self.shared.lock().0.core.get_state()).expect("the state is serializable");
-        SnapshotBuilder {
-            snapshot: Snapshot { meta: self.applied.clone(), snapshot },
-            snapshots: self.snapshots.clone(),
-        }
+        let first_index = self.file.get_next_index();
+        self.recent_batches.retain(|(index, _)| *index >= first_index);
+        SnapshotBuilder { meta: self.applied.clone(), batches: self.recent_batches.clone(), file: self.file.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<TypeConfig>, snapshot: Vec<u8>) -> io::Result<()> {
-        let state = decode_state(&snapshot)?;
-        self.snapshots.save(&Snapshot { meta: meta.clone(), snapshot }).await?;
+        let (file, snapshot) = (self.file.clone(), Snapshot { meta: meta.clone(), snapshot });
+        let store_snapshot =
+            move || decode_state(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state));
+        let state = spawn_blocking(store_snapshot).await??;
         self.shared.lock().0.core.replace_state(state);
         self.applied = meta.clone();
+        self.recent_batches.clear();
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        read_snapshot(&self.snapshots.database)
+        let file = self.file.clone();
+        spawn_blocking(move || file.read()).await?
     }
 }
 
@@ -134,20 +121,22 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     type SnapshotData = Vec<u8>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.snapshots.save(&self.snapshot).await?;
-        Ok(self.snapshot.clone())
+        let builder = self.clone();
+        spawn_blocking(move || builder.replay_batches()).await?
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use openraft::StorageError;
     use openraft::testing::log::{StoreBuilder, Suite};
+    use openraft::{Entry, StorageError};
     use tempfile::TempDir;
+    use tervol_protocol::ClusterId;
 
     use super::*;
-    use crate::ControllerOptions;
+    use crate::runtime::database::Database;
     use crate::runtime::log_store::LogStore;
+    use crate::{Command, ControllerOptions};
 
     struct TemporaryStoreBuilder;
 
@@ -156,7 +145,29 @@ mod tests {
             let directory = TempDir::new().unwrap();
             let database = Database::open(directory.path()).unwrap();
             let shared = Arc::new(SharedCore::new(ControllerOptions::default()));
-            Ok((directory, LogStore::load(database.clone()).unwrap(), StateMachine::load(database, shared).unwrap()))
+            let state_machine = StateMachine::load(directory.path(), shared).unwrap();
+            Ok((directory, LogStore::load(database).unwrap(), state_machine))
+        }
+    }
+
+    #[tokio::test]
+    async fn build_snapshots_that_equal_the_applied_state() {
+        let (_directory, _, mut machine) = TemporaryStoreBuilder.build().await.unwrap();
+        for index in 0..6 {
+            let commands = [
+                Command::InitializeCluster { cluster_id: ClusterId(index + 1) },
+                Command::SetClock { unix_milliseconds: index },
+            ];
+            let entry = Entry {
+                log_id: openraft::testing::log_id::<TypeConfig>(1, 1, index),
+                payload: EntryPayload::Normal(Batch(commands.into())),
+            };
+            machine.apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
+            if index % 2 == 1 {
+                let snapshot = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+                assert_eq!(snapshot.snapshot, postcard::to_stdvec(machine.shared.lock().0.core.get_state()).unwrap());
+                assert_eq!(machine.recent_batches.len(), 2);
+            }
         }
     }
 

@@ -1,0 +1,102 @@
+//! The latest snapshot. It has a file of its own, so that writing it does not delay the log.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use openraft::type_config::alias::SnapshotOf;
+use tervol_protocol::compute_checksum;
+
+use super::TypeConfig;
+
+const FILE_NAME: &str = "controller.snapshot";
+
+pub(super) type Snapshot = SnapshotOf<TypeConfig, Vec<u8>>;
+
+/// `read` and `save` block.
+pub(super) struct SnapshotFile {
+    directory: PathBuf,
+    /// Serializes writers, so that a slow build cannot overwrite a newer snapshot that was installed meanwhile.
+    write_lock: Mutex<()>,
+    /// The index of the first log entry that the stored snapshot does not include.
+    next_index: AtomicU64,
+}
+
+pub(super) fn get_next_index(snapshot: &Snapshot) -> u64 {
+    snapshot.meta.last_log_id.map_or(0, |log_id| log_id.index + 1)
+}
+
+impl SnapshotFile {
+    pub fn open(directory: &Path) -> io::Result<(Self, Option<Snapshot>)> {
+        let file = Self { directory: directory.into(), write_lock: Mutex::default(), next_index: AtomicU64::new(0) };
+        let snapshot = file.read()?;
+        file.next_index.store(snapshot.as_ref().map_or(0, get_next_index), Ordering::Release);
+        Ok((file, snapshot))
+    }
+
+    pub fn get_next_index(&self) -> u64 {
+        self.next_index.load(Ordering::Acquire)
+    }
+
+    pub fn read(&self) -> io::Result<Option<Snapshot>> {
+        let path = self.directory.join(FILE_NAME);
+        let is_expected = self.get_next_index() > 0;
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !is_expected => return Ok(None),
+            result => result?,
+        };
+        match bytes.split_first_chunk() {
+            Some((checksum, content)) if compute_checksum(content).to_le_bytes() == *checksum => {
+                decode_with_header(content).map(|(meta, snapshot)| Some(Snapshot { meta, snapshot }))
+            }
+            _ => Err(io::Error::other(format!("path={path:?} fails its checksum"))),
+        }
+    }
+
+    /// Replaces the file atomically, unless it holds a newer snapshot.
+    pub fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let _guard = self.write_lock.lock().expect("no thread panics while it writes a snapshot");
+        if get_next_index(snapshot) < self.get_next_index() {
+            return Ok(());
+        }
+        let content = encode_with_header(&snapshot.meta, &snapshot.snapshot)?;
+        let temporary_path = self.directory.join(FILE_NAME).with_extension("partial");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&compute_checksum(&content).to_le_bytes())?;
+        file.write_all(&content)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, self.directory.join(FILE_NAME))?;
+        File::open(&self.directory)?.sync_all()?;
+        self.next_index.store(get_next_index(snapshot), Ordering::Release);
+        Ok(())
+    }
+}
+
+/// Returns one line of JSON, followed by `data`.
+pub(super) fn encode_with_header(header: &impl serde::Serialize, data: &[u8]) -> io::Result<Vec<u8>> {
+    Ok([&serde_json::to_vec(header)?, b"\n".as_slice(), data].concat())
+}
+
+pub(super) fn decode_with_header<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> io::Result<(T, Vec<u8>)> {
+    let header_length = bytes.iter().position(|byte| *byte == b'\n').ok_or(ErrorKind::UnexpectedEof)?;
+    Ok((serde_json::from_slice(&bytes[..header_length])?, bytes[header_length + 1..].to_vec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_damaged_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, _) = SnapshotFile::open(directory.path()).unwrap();
+        file.save(&Snapshot { meta: Default::default(), snapshot: vec![1, 2, 3] }).unwrap();
+        assert_eq!(file.read().unwrap().unwrap().snapshot, [1, 2, 3]);
+        let mut bytes = fs::read(directory.path().join(FILE_NAME)).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+        assert!(file.read().unwrap_err().to_string().contains("fails its checksum"));
+    }
+}
