@@ -29,6 +29,7 @@ pub fn get_region_blocks(regions: Range<u64>) -> Range<u64> {
 /// Bytes with one CRC32C per 4 KiB, counted from the first byte. The last chunk may be shorter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payload {
+    #[serde(deserialize_with = "crate::shared_buffer::deserialize_bytes")]
     pub data: Bytes,
     pub checksums: Vec<u32>,
 }

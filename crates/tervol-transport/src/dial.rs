@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::Role;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
 use crate::tls::get_server_name;
+use crate::tls_stream::TlsStream;
 
 /// The kernel retransmits a SYN only after a second, so further attempts start in parallel at this interval.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,19 +40,20 @@ impl Endpoint {
         expected: NodeId,
         lane: Lane,
     ) -> Result<Established, HandshakeError> {
-        let mut stream = match expected {
-            NodeId::Controller => self.controller_connector.connect(get_server_name(Role::Controller), socket).await?,
-            _ => self.server_connector.connect(get_server_name(Role::Server), socket).await?,
+        let (config, role) = match expected {
+            NodeId::Controller => (&self.controller_client_config, Role::Controller),
+            _ => (&self.server_client_config, Role::Server),
         };
-        let (peer, identity) = identify_peer(stream.get_ref().1)?;
+        let (mut stream, peer) =
+            TlsStream::connect(socket, config.clone(), get_server_name(role), identify_peer).await?;
+        let (peer, identity) = peer?;
         if peer != expected {
             return Err(HandshakeError::WrongPeer { expected, identity });
         }
         Hello { lane, incarnation: self.incarnation, leader_term: 0 }.write_to(&mut stream).await?;
         let hello = Hello { lane, ..Hello::read_from(&mut stream).await? };
-        let (socket, tls) = stream.into_inner();
-        let (tls, peer_name) = (tls.into(), identity.name);
-        Ok(Established { socket, tls, peer, peer_name, hello, is_dialed: true, close_guard: None })
+
+        Ok(Established { stream, peer, peer_name: identity.name, hello, is_dialed: true, close_guard: None })
     }
 
     pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {

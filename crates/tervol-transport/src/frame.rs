@@ -1,9 +1,11 @@
 //! Frames: a little-endian `u32` length, then a postcard message.
 
-use tervol_protocol::Message;
+use tervol_protocol::{Message, decode_shared};
 
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 4;
+/// A frame of this size gets a buffer of its own, which its payload may keep.
+const MIN_SHARED_FRAME_BYTES: usize = 32 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum FrameError {
@@ -24,12 +26,10 @@ impl Frame {
         postcard::experimental::serialized_size(&self.0).expect("messages serialize")
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        let start = output.len();
-        output.extend_from_slice(&[0; HEADER_BYTES]);
-        postcard::to_io(&self.0, &mut *output).expect("messages serialize");
-        let length = (output.len() - start - HEADER_BYTES) as u32;
-        output[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    /// `frame_bytes` is the result of [`Self::compute_length`].
+    pub fn encode(&self, frame_bytes: usize, output: &mut impl std::io::Write) {
+        output.write_all(&(frame_bytes as u32).to_le_bytes()).expect("the output is in memory");
+        postcard::to_io(&self.0, output).expect("messages serialize");
     }
 }
 
@@ -51,10 +51,16 @@ impl FrameDecoder {
                 continue;
             }
             let missing_bytes = get_required_bytes(&self.incomplete_frame)? - self.incomplete_frame.len();
+            self.incomplete_frame.reserve_exact(missing_bytes);
             let (part, remainder) = input.split_at(missing_bytes.min(input.len()));
             self.incomplete_frame.extend_from_slice(part);
             input = remainder;
-            if self.incomplete_frame.len() == get_required_bytes(&self.incomplete_frame)? {
+            if self.incomplete_frame.len() < get_required_bytes(&self.incomplete_frame)? {
+                continue;
+            }
+            if self.incomplete_frame.len() >= MIN_SHARED_FRAME_BYTES {
+                frames.push(decode_shared(std::mem::take(&mut self.incomplete_frame).into(), decode_frame)?);
+            } else {
                 frames.push(decode_frame(&self.incomplete_frame)?);
                 self.incomplete_frame.clear();
             }
@@ -88,7 +94,8 @@ mod tests {
 
     fn generate_stream(random: &mut StdRng) -> (Vec<Frame>, Vec<u8>) {
         let generate_frame = |_| {
-            let data: Vec<u8> = (0..1 << random.random_range(0..14)).map(|_| random.random()).collect();
+            let max_exponent = if random.random_ratio(1, 20) { 18 } else { 14 };
+            let data: Vec<u8> = (0..1 << random.random_range(0..max_exponent)).map(|_| random.random()).collect();
             let operation = Operation::Write { offset: random.random(), payload: Payload::new(data.into()) };
             let body = GuestRequestBody::Operation { sequence: random.random(), operation };
             let request = GuestRequest { volume_id: Default::default(), stream_id: Default::default(), body };
@@ -96,7 +103,7 @@ mod tests {
         };
         let frames: Vec<_> = (0..6).map(generate_frame).collect();
         let mut stream = Vec::new();
-        frames.iter().for_each(|frame| frame.encode(&mut stream));
+        frames.iter().for_each(|frame| frame.encode(frame.compute_length(), &mut stream));
         (frames, stream)
     }
 

@@ -3,16 +3,18 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::{ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tervol_protocol::{Lane, NodeId};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Identity;
+use crate::tls_stream::TlsStream;
 
 const MAGIC: u32 = u32::from_be_bytes(*b"TRVL");
 /// Increment with every incompatible change of the frames or messages.
@@ -45,9 +47,9 @@ pub(crate) enum HandshakeError {
 
 /// The state that a node's handshakes share.
 pub(crate) struct Endpoint {
-    pub acceptor: TlsAcceptor,
-    pub server_connector: TlsConnector,
-    pub controller_connector: TlsConnector,
+    pub acceptor_config: Arc<ServerConfig>,
+    pub server_client_config: Arc<ClientConfig>,
+    pub controller_client_config: Arc<ClientConfig>,
     pub source_ip: Option<IpAddr>,
     /// Random per process, so that peers recognize a restart.
     pub incarnation: u64,
@@ -83,8 +85,7 @@ impl Endpoint {
 
 /// An authenticated connection on which no frame has been sent.
 pub(crate) struct Established {
-    pub socket: TcpStream,
-    pub tls: rustls::Connection,
+    pub stream: TlsStream,
     pub peer: NodeId,
     pub peer_name: String,
     pub hello: Hello,
@@ -108,7 +109,7 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    pub async fn write_to(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    pub async fn write_to(self, stream: &mut TlsStream) -> io::Result<()> {
         let fields: [&[u8]; 5] = [
             &MAGIC.to_be_bytes(),
             &PROTOCOL_VERSION.to_be_bytes(),
@@ -116,22 +117,22 @@ impl Hello {
             &self.incarnation.to_be_bytes(),
             &self.leader_term.to_be_bytes(),
         ];
-        stream.write_all(&fields.concat()).await?;
-        stream.flush().await
+        stream.write_bytes(&fields.concat()).await
     }
 
-    pub async fn read_from(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HandshakeError> {
-        let magic = stream.read_u32().await?;
+    pub async fn read_from(stream: &mut TlsStream) -> Result<Self, HandshakeError> {
+        let magic = u32::from_be_bytes(stream.read_bytes().await?);
         if magic != MAGIC {
             return Err(HandshakeError::WrongMagic { magic });
         }
-        let peer_version = stream.read_u32().await?;
+        let peer_version = u32::from_be_bytes(stream.read_bytes().await?);
         if peer_version != PROTOCOL_VERSION {
             return Err(HandshakeError::VersionMismatch { peer_version });
         }
-        let lane_index = stream.read_u8().await?;
+        let [lane_index] = stream.read_bytes().await?;
         let lane = *LANES.get(usize::from(lane_index)).ok_or(HandshakeError::UnknownLane { lane_index })?;
-        Ok(Self { lane, incarnation: stream.read_u64().await?, leader_term: stream.read_u64().await? })
+        let incarnation = u64::from_be_bytes(stream.read_bytes().await?);
+        Ok(Self { lane, incarnation, leader_term: u64::from_be_bytes(stream.read_bytes().await?) })
     }
 }
 
@@ -142,11 +143,11 @@ mod tests {
     #[tokio::test]
     async fn name_both_versions_on_mismatch() {
         let expected = Hello { lane: Lane::Base, incarnation: 7, leader_term: 9 };
-        let mut encoded = Vec::new();
-        expected.write_to(&mut encoded).await.unwrap();
-        assert_eq!(Hello::read_from(&mut &encoded[..]).await.unwrap(), expected);
-        encoded[7] = 99;
-        let message = Hello::read_from(&mut &encoded[..8]).await.unwrap_err().to_string();
+        let (mut dialer, mut acceptor) = crate::tls_stream::tests::connect_streams().await;
+        expected.write_to(&mut dialer).await.unwrap();
+        assert_eq!(Hello::read_from(&mut acceptor).await.unwrap(), expected);
+        dialer.write_bytes([MAGIC, 99].map(u32::to_be_bytes).as_flattened()).await.unwrap();
+        let message = Hello::read_from(&mut acceptor).await.unwrap_err().to_string();
         assert!(message.contains("peer_version=99"), "{message}");
         assert!(message.contains(&format!("local_version={PROTOCOL_VERSION}")), "{message}");
     }

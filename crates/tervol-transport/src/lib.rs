@@ -11,9 +11,13 @@ mod link;
 mod listener;
 mod metrics;
 mod network;
+mod offload;
 mod polling;
+mod record;
+mod sender;
 mod standby;
 mod tls;
+mod tls_stream;
 mod wakeups;
 
 pub use credentials::{CertificateAuthority, Credentials, CredentialsError};

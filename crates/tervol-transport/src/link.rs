@@ -1,6 +1,5 @@
 //! One lane to one peer: its send queue, its connection and its dial.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,6 +11,8 @@ use tokio::task::JoinHandle;
 use crate::connection::Connection;
 use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::handshake::{Endpoint, Established, HandshakeError};
+use crate::offload::SendThreads;
+use crate::sender::SendQueue;
 
 /// Queued messages share their payloads with the sender's log or cache, so this is rarely additional memory.
 const MAX_QUEUE_BYTES: usize = 512 << 20;
@@ -22,13 +23,11 @@ pub(crate) struct Link {
     /// Whether the link is in a list of links to read or to write.
     pub is_read_scheduled: bool,
     pub is_write_scheduled: bool,
-
     peer_name: String,
     waker: Waker,
     /// Frames are sent only on the first, which keeps them in order. A second exists after simultaneous dials.
     connections: Vec<Connection>,
-    queue: VecDeque<(Frame, usize)>,
-    queue_bytes: usize,
+    queue: SendQueue,
     dial: Option<JoinHandle<Result<Established, HandshakeError>>>,
     /// Delays the next dial and suppresses its log message.
     has_dial_failed: bool,
@@ -43,12 +42,10 @@ impl Link {
             lane,
             is_read_scheduled: false,
             is_write_scheduled: false,
-
             peer_name: format!("{peer:?}"),
             waker,
             connections: Vec::new(),
-            queue: VecDeque::new(),
-            queue_bytes: 0,
+            queue: SendQueue::default(),
             dial: None,
             has_dial_failed: false,
             is_disconnected: false,
@@ -67,18 +64,18 @@ impl Link {
         std::mem::take(&mut self.is_disconnected) && self.lane == Lane::Foreground
     }
 
-    pub fn enqueue_frame(&mut self, frame: Frame) {
+    /// Returns the length of the frame.
+    pub fn enqueue_frame(&mut self, frame: Frame) -> usize {
         let frame_bytes = frame.compute_length();
         if frame_bytes > MAX_FRAME_BYTES {
             tracing::error!(peer = self.peer_name, frame_bytes, MAX_FRAME_BYTES, "dropped an oversized message");
-            return;
+            return 0;
         }
-        let size_bytes = frame_bytes + size_of::<Frame>();
-        self.queue_bytes += size_bytes;
-        self.queue.push_back((frame, size_bytes));
-        if self.queue_bytes > MAX_QUEUE_BYTES {
-            self.close(&format!("queue_bytes={} exceeds the limit of {MAX_QUEUE_BYTES}", self.queue_bytes));
+        let queue_bytes = self.queue.push_frame(frame, frame_bytes);
+        if queue_bytes > MAX_QUEUE_BYTES {
+            self.close(&format!("queue_bytes={queue_bytes} exceeds the limit of {MAX_QUEUE_BYTES}"));
         }
+        frame_bytes
     }
 
     /// Drops the connections and the queued frames, and reports a disconnect.
@@ -93,8 +90,7 @@ impl Link {
     }
 
     pub fn clear_queue(&mut self) {
-        self.queue = VecDeque::new();
-        self.queue_bytes = 0;
+        self.queue = SendQueue::default();
     }
 
     pub fn start_dial(&mut self, endpoint: &Arc<Endpoint>, address: String) {
@@ -134,13 +130,16 @@ impl Link {
         let connection = Connection::new(established);
         // A node dials only while it has no connection. An existing one has therefore been abandoned, unless it
         // results from a simultaneous dial in the other direction.
+        let first_time = self.get_connection().map(|first| first.established_at);
         self.connections.retain(|existing| {
             existing.is_dialed != connection.is_dialed
                 && existing.established_at.elapsed() < endpoint.get_handshake_timeout()
         });
+        if self.get_connection().map(|first| first.established_at) != first_time {
+            self.queue = self.queue.take_frames();
+        }
         self.connections.push(connection);
         self.has_dial_failed = false;
-
         self.waker.wake_by_ref();
     }
 
@@ -159,21 +158,14 @@ impl Link {
     }
 
     pub fn has_unsent_frames(&self) -> bool {
-        self.get_connection().is_some_and(|connection| connection.has_unsent_bytes() || !self.queue.is_empty())
+        self.get_connection()
+            .is_some_and(|connection| self.queue.get_size_bytes() > 0 || connection.sender.has_unsent_bytes())
     }
 
     /// Returns the count of bytes written, or `None` if the link wakes when it can continue.
-    pub fn write_frames(&mut self, limit_bytes: usize) -> Option<usize> {
-        let mut frames = std::iter::from_fn(|| {
-            let (frame, size_bytes) = self.queue.pop_front()?;
-            self.queue_bytes -= size_bytes;
-            Some(frame)
-        });
-        match self.connections.first_mut()?.write_frames(
-            &mut Context::from_waker(&self.waker),
-            &mut frames,
-            limit_bytes,
-        ) {
+    pub fn write_frames(&mut self, limit_bytes: usize, threads: &mut SendThreads) -> Option<usize> {
+        let mut context = Context::from_waker(&self.waker);
+        match self.connections.first_mut()?.sender.poll_send(&mut context, &self.queue, limit_bytes, threads) {
             Poll::Ready(Ok(written_bytes)) => return Some(written_bytes),
             Poll::Ready(Err(error)) => self.close(&error),
             Poll::Pending => {}

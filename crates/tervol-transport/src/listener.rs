@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tervol_protocol::{Lane, NodeId};
-use tokio::io::AsyncReadExt;
+
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::server::TlsStream;
 
 use crate::Identity;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
+use crate::tls_stream::TlsStream;
 
 /// A controller that is not the leader holds one handshake per node of the cluster.
 const MAX_PENDING_HANDSHAKES: usize = 65_536;
@@ -70,22 +70,21 @@ async fn accept_peer(
     // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
     let leader_term = tokio::select! {
         biased;
-        _ = stream.read_u8() => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
         result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
     };
     Hello { lane: hello.lane, incarnation: endpoint.incarnation, leader_term }.write_to(&mut stream).await?;
-    let (socket, tls) = stream.into_inner();
-    let (tls, peer_name) = (tls.into(), identity.name);
-    Ok(Established { socket, tls, peer, peer_name, hello, is_dialed: false, close_guard: None })
+
+    Ok(Established { stream, peer, peer_name: identity.name, hello, is_dialed: false, close_guard: None })
 }
 
 async fn receive_hello(
     socket: TcpStream,
     endpoint: &Endpoint,
-) -> Result<(TlsStream<TcpStream>, NodeId, Identity, Hello), HandshakeError> {
+) -> Result<(TlsStream, NodeId, Identity, Hello), HandshakeError> {
     socket.set_nodelay(true)?;
-    let mut stream = endpoint.acceptor.accept(socket).await?;
-    let (peer, identity) = identify_peer(stream.get_ref().1)?;
+    let (mut stream, peer) = TlsStream::accept(socket, endpoint.acceptor_config.clone(), identify_peer).await?;
+    let (peer, identity) = peer?;
 
     let hello = Hello::read_from(&mut stream).await;
     if let Err(HandshakeError::VersionMismatch { .. }) = hello {
@@ -95,6 +94,6 @@ async fn receive_hello(
             .await?;
     }
     let hello = hello?;
-    endpoint.configure_socket(stream.get_ref().0, hello.lane)?;
+    endpoint.configure_socket(&stream.socket, hello.lane)?;
     Ok((stream, peer, identity, hello))
 }

@@ -1,4 +1,4 @@
-//! The message network of one node. All frame I/O runs inside the caller's task; only handshakes are spawned.
+//! The message network of one node. Frame I/O runs inside the caller's task, except for large sends.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -20,8 +20,10 @@ use crate::frame::Frame;
 use crate::handshake::{Endpoint, Established};
 use crate::link::Link;
 use crate::listener::{accept_connections, bind_listener};
+use crate::offload::SendThreads;
 use crate::polling::Poller;
 use crate::standby::maintain_connection;
+use crate::tls_stream::{build_acceptor_config, build_dialer_config};
 use crate::wakeups::Wakeups;
 use crate::{Credentials, Role};
 
@@ -101,7 +103,8 @@ pub struct Network {
     leader_queue_time: Option<Instant>,
     must_yield: bool,
     poller: Option<Poller>,
-    /// Transferred since the bulk lanes were last served.
+    send_threads: SendThreads,
+    /// Queued or received since the bulk lanes were last served.
     foreground_bytes: usize,
     read_buffer: Vec<u8>,
     received_frames: Vec<Frame>,
@@ -114,9 +117,9 @@ impl Network {
     pub async fn start(options: NetworkOptions) -> Result<Self, NetworkError> {
         let NetworkOptions { credentials, listen_address, source_ip, controller_addresses, failure_timeout } = options;
         let endpoint = Arc::new(Endpoint {
-            acceptor: Arc::new(credentials.build_server_config()).into(),
-            server_connector: Arc::new(credentials.build_client_config(Role::Server)).into(),
-            controller_connector: Arc::new(credentials.build_client_config(Role::Controller)).into(),
+            acceptor_config: build_acceptor_config(&credentials),
+            server_client_config: build_dialer_config(&credentials, Role::Server),
+            controller_client_config: build_dialer_config(&credentials, Role::Controller),
             source_ip: source_ip.or(listen_address.map(|address| address.ip())).filter(|ip| !ip.is_unspecified()),
             incarnation: rand::random(),
             failure_timeout,
@@ -153,6 +156,7 @@ impl Network {
             leader_queue_time: None,
             must_yield: false,
             poller: None,
+            send_threads: SendThreads::default(),
             foreground_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_frames: Vec::new(),
@@ -167,6 +171,11 @@ impl Network {
     /// Under a latency-bound load, keeps the runtime's thread awake for `poll_duration` after each foreground transfer.
     pub fn enable_polling(&mut self, poll_duration: Duration) {
         self.poller = Poller::start(poll_duration);
+    }
+
+    /// Lets `thread_count` threads encrypt and send large batches. `None` chooses by the number of cores.
+    pub fn enable_send_threads(&mut self, thread_count: Option<usize>) {
+        self.send_threads = SendThreads::start(thread_count);
     }
 
     /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.
@@ -196,7 +205,8 @@ impl Network {
             let Some(address) = self.addresses.get(&destination) else { return };
             link.start_dial(&self.endpoint, address.clone());
         }
-        link.enqueue_frame(Frame(message));
+        let frame_bytes = link.enqueue_frame(Frame(message));
+        self.foreground_bytes += if lane == Lane::Foreground { frame_bytes } else { 0 };
         self.schedule_write(index);
     }
 
@@ -215,7 +225,7 @@ impl Network {
     pub fn flush(&mut self) {
         for _ in 0..self.foreground.writers.len() {
             let index = self.foreground.writers.pop_front().expect("the loop is bounded by the length");
-            self.foreground_bytes += self.write_link(index, FOREGROUND_BATCH_BYTES);
+            self.write_link(index, FOREGROUND_BATCH_BYTES);
         }
     }
 
@@ -256,8 +266,9 @@ impl Network {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
             self.foreground_bytes += self.read_link(index, FOREGROUND_BATCH_BYTES, events);
         }
-        if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
-            poller.record_transfer(self.foreground_bytes);
+        if self.foreground_bytes > 0 {
+            let is_polling = self.poller.as_ref().is_some_and(|poller| poller.record_transfer(self.foreground_bytes));
+            self.send_threads.sample_load(is_polling);
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };
@@ -290,7 +301,10 @@ impl Network {
 
     fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
         self.links[index].is_write_scheduled = false;
-        self.links[index].write_frames(limit_bytes).inspect(|_| self.schedule_write(index)).unwrap_or(0)
+        self.links[index]
+            .write_frames(limit_bytes, &mut self.send_threads)
+            .inspect(|_| self.schedule_write(index))
+            .unwrap_or(0)
     }
 
     fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {

@@ -82,6 +82,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     });
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
+    network.enable_send_threads(config.send_threads);
     let metrics = start_metrics(config.metrics_address, "tervol_server").await?;
     let data_directory = directory.join(config.data_directory);
     let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
@@ -108,6 +109,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     });
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
+    network.enable_send_threads(config.send_threads);
     let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?;
     let (counter_sender, counters) = tokio::sync::watch::channel(Default::default());
     tokio::task::spawn_local(async move {

@@ -101,6 +101,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 rack: None,
                 failure_timeout,
                 poll_duration: None,
+                send_threads: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),
             };
             write_config(&node.config_file, &config)
@@ -114,6 +115,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 controllers,
                 failure_timeout,
                 poll_duration: None,
+                send_threads: None,
                 force_attach: false,
             };
             write_config(&node.config_file, &config)

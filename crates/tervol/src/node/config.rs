@@ -48,6 +48,8 @@ pub struct ServerConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
+    /// Threads that encrypt and send large batches. Defaults to 2, or to 0 with fewer than four cores.
+    pub send_threads: Option<usize>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
 }
@@ -66,6 +68,8 @@ pub struct GatewayConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
+    /// Threads that encrypt and send large batches. Defaults to 2, or to 0 with fewer than four cores.
+    pub send_threads: Option<usize>,
     /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
     #[serde(default)]
     pub force_attach: bool,
