@@ -1,5 +1,7 @@
 //! Drives one connection through the handshake and the transmission phase.
 
+pub(crate) mod suspension;
+
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
@@ -87,15 +89,7 @@ where
     let Some((export, negotiated)) = negotiate_export(&mut stream, &mut input, handshake, backend).await? else {
         return Ok(());
     };
-    let mut transmission = Transmission {
-        stream,
-        export,
-        parser: RequestParser::new(negotiated, input),
-        replies: ReplyQueue::new(negotiated.has_structured_replies),
-        in_flight: Slab::new(),
-        memory_bytes: 0,
-        is_disconnecting: false,
-    };
+    let mut transmission = Transmission::new(stream, export, negotiated, input);
     poll_fn(|context| transmission.poll_until_closed(context)).await
 }
 
@@ -168,10 +162,24 @@ struct Transmission<S, E> {
     /// The keys are the commands' tags. Cookies are only echoed, so a client that reuses one harms nothing.
     in_flight: Slab<Header>,
     memory_bytes: u64,
+    request_limit: usize,
     is_disconnecting: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
+    fn new(stream: S, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
+        Self {
+            stream,
+            export,
+            parser: RequestParser::new(negotiated, input),
+            replies: ReplyQueue::new(negotiated.has_structured_replies),
+            in_flight: Slab::new(),
+            memory_bytes: 0,
+            request_limit: MAX_CONNECTION_REQUESTS,
+            is_disconnecting: false,
+        }
+    }
+
     fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionError>> {
         while let Poll::Ready((tag, result)) = self.export.poll_completion(context) {
             let header = self.in_flight.remove(tag);
@@ -225,7 +233,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     fn receive_requests(&mut self, context: &mut Context<'_>) -> Result<Poll<()>, ConnectionError> {
         let mut batch_bytes = 0;
         while !self.is_disconnecting
-            && self.get_request_count() < MAX_CONNECTION_REQUESTS
+            && self.get_request_count() < self.request_limit
             && self.memory_bytes <= MAX_CONNECTION_BYTES
         {
             match self.parser.parse_request()? {

@@ -1,29 +1,22 @@
-//! The owner-only Unix socket, and the loop that accepts its connections.
+//! The owner-only Unix socket.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::fs::Mode;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
-use tokio::task::JoinSet;
 
-use crate::{Backend, ConnectionError, serve_connection};
+use crate::{Backend, Server};
 
 /// The size of `sun_path`, less its terminator.
 const MAX_SOCKET_PATH_BYTES: usize = 107;
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTIONS: usize = 1024;
 const LISTEN_BACKLOG: u32 = 1024;
-/// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
-const SEND_BUFFER_BYTES: usize = 1 << 20;
-/// Follows a failed accept, such as for lack of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ListenError {
@@ -69,21 +62,22 @@ impl Listener {
         Ok(Self { socket, path })
     }
 
+    /// Adopts the socket that an earlier process has bound to `path`.
+    pub fn restore(socket: OwnedFd, path: &Path) -> io::Result<Self> {
+        Ok(Self { socket: UnixListener::from_std(socket.into())?, path: path.to_owned() })
+    }
+
+    pub fn get_socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    pub(crate) async fn accept_connection(&self) -> io::Result<UnixStream> {
+        Ok(self.socket.accept().await?.0)
+    }
+
     /// Serves each connection in its own task. Dropping the future closes them all.
     pub async fn serve_connections(self, backend: Arc<impl Backend>) -> Infallible {
-        let mut connections = JoinSet::new();
-        loop {
-            tokio::select! {
-                result = self.socket.accept(), if connections.len() < MAX_CONNECTIONS => match result {
-                    Ok((stream, _)) => _ = connections.spawn(serve_stream(stream, backend.clone())),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an NBD connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
-                Some(_) = connections.join_next() => {}
-            }
-        }
+        Server::new(self, backend, Vec::new()).serve_connections().await
     }
 }
 
@@ -107,14 +101,4 @@ fn create_socket(path: &Path) -> io::Result<UnixListener> {
     rustix::fs::fchmod(&socket, Mode::RUSR | Mode::WUSR)?;
     socket.bind(path)?;
     socket.listen(LISTEN_BACKLOG)
-}
-
-async fn serve_stream(stream: UnixStream, backend: Arc<impl Backend>) {
-    // The default size is only slower.
-    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
-    match serve_connection(stream, &*backend).await {
-        Ok(()) => {}
-        Err(ConnectionError::Io(error)) => tracing::debug!(%error, "NBD connection was lost"),
-        Err(error) => tracing::warn!(%error, "closed an NBD connection"),
-    }
 }

@@ -92,6 +92,21 @@ impl ReplyQueue {
         self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes });
     }
 
+    /// Queues the result of [`Self::copy_output`], which counts as one reply.
+    pub fn push_encoded_replies(&mut self, output: Bytes) {
+        if !output.is_empty() {
+            self.push_tail();
+            self.push_segment(output);
+            self.unsent_replies.push_back(UnsentReply { end_position: self.queued_bytes, memory_bytes: 0 });
+        }
+    }
+
+    /// Returns all unsent bytes.
+    pub fn copy_output(&self) -> Bytes {
+        let segments = self.segments.iter().map(|segment| &segment[..]);
+        segments.chain([&self.tail[..]]).collect::<Vec<_>>().concat().into()
+    }
+
     /// Points `slices` at the next bytes to send, and returns how many it filled.
     pub fn fill_slices<'a>(&'a mut self, slices: &mut [IoSlice<'a>]) -> usize {
         self.push_tail();

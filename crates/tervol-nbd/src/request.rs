@@ -81,6 +81,31 @@ impl RequestParser {
         Self { negotiated, input, state: State::Header }
     }
 
+    pub fn get_negotiated(&self) -> Negotiated {
+        self.negotiated
+    }
+
+    pub fn is_discarding(&self) -> bool {
+        matches!(self.state, State::Discard { .. })
+    }
+
+    /// Returns the input with which a new parser continues like this one, which must not be discarding a payload.
+    pub fn copy_input(&self) -> bytes::Bytes {
+        assert!(!self.is_discarding(), "the discarded part of a payload cannot be copied");
+        let mut input = BytesMut::new();
+        if let State::Payload(header, data) = &self.state {
+            input.put_u32(REQUEST_MAGIC);
+            input.put_u16(header.flags);
+            input.put_u16(header.command_type);
+            input.put_u64(header.cookie);
+            input.put_u64(header.offset);
+            input.put_u32(header.length);
+            input.put_slice(data);
+        }
+        input.put_slice(&self.input);
+        input.freeze()
+    }
+
     /// Returns the destination of the next received bytes. Call it only after `parse_request` returned `None`.
     pub fn get_receive_buffer(&mut self) -> impl BufMut {
         match &mut self.state {

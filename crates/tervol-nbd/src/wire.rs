@@ -8,7 +8,7 @@ pub(crate) const MAX_STRING_BYTES: usize = 4096;
 pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// The outcome of the handshake.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Negotiated {
     pub size_bytes: u64,
     pub has_structured_replies: bool,

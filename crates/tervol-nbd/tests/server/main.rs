@@ -5,4 +5,5 @@ mod listener;
 mod memory_backend;
 mod raw_client;
 mod real_clients;
+mod suspension;
 mod transmission;

@@ -80,6 +80,16 @@ impl Disk {
 #[derive(Clone, Default)]
 pub struct MemoryBackend(Arc<Mutex<Disk>>);
 
+impl MemoryBackend {
+    pub fn new(size_bytes: u64) -> Self {
+        Self(Arc::new(Mutex::new(Disk { size_bytes, ..Disk::default() })))
+    }
+
+    pub fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().unwrap()
+    }
+}
+
 impl Backend for MemoryBackend {
     type Export = MemoryExport;
 
@@ -149,7 +159,7 @@ impl TestServer {
         let directory = tempfile::tempdir().unwrap();
         // The space makes real clients check the URI's escaping.
         let socket_path = directory.path().join("nbd server.sock");
-        let backend = MemoryBackend(Arc::new(Mutex::new(Disk { size_bytes, ..Disk::default() })));
+        let backend = MemoryBackend::new(size_bytes);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(Listener::bind(&socket_path)).unwrap();
         runtime.spawn(listener.serve_connections(Arc::new(backend.clone())));
@@ -161,7 +171,7 @@ impl TestServer {
     }
 
     pub fn lock_disk(&self) -> MutexGuard<'_, Disk> {
-        self.backend.0.lock().unwrap()
+        self.backend.lock_disk()
     }
 
     pub fn wait_until(&self, condition: impl Fn(&Disk) -> bool) {

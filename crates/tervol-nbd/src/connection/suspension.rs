@@ -1,0 +1,114 @@
+//! Stops a connection between requests, so that this or another process can continue it.
+
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::task::Poll;
+
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+
+use super::{ConnectionError, MAX_CONNECTION_REQUESTS, Transmission, negotiate_export};
+use crate::handshake::Handshake;
+use crate::wire::Negotiated;
+use crate::{Backend, Export};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Running,
+    /// Connections start no request, and stop once they have none in flight.
+    Draining,
+    /// Between attempts to drain. A connection that has missed one runs a single request at a time. That costs it
+    /// little, since its queue was slow, and lets it drain quickly the next time.
+    Retrying,
+}
+
+/// What a process needs besides the socket and the export to continue a connection.
+#[derive(Serialize, Deserialize)]
+pub struct ConnectionState {
+    negotiated: Negotiated,
+    /// Received, but not started.
+    input: Bytes,
+    /// Replies, or the remainder of one, that the socket has not taken.
+    output: Bytes,
+}
+
+/// A connection in the transmission phase without a request in flight.
+pub struct IdleConnection<E> {
+    transmission: Transmission<UnixStream, E>,
+    is_slow: bool,
+}
+
+impl<E: Export> IdleConnection<E> {
+    pub fn restore(socket: OwnedFd, export: E, state: ConnectionState) -> io::Result<Self> {
+        let stream = UnixStream::from_std(socket.into())?;
+        let mut transmission = Transmission::new(stream, export, state.negotiated, state.input.into());
+        transmission.replies.push_encoded_replies(state.output);
+        Ok(Self { transmission, is_slow: false })
+    }
+
+    pub fn get_socket(&self) -> BorrowedFd<'_> {
+        self.transmission.stream.as_fd()
+    }
+
+    pub fn get_export(&self) -> &E {
+        &self.transmission.export
+    }
+
+    pub fn save_state(&self) -> ConnectionState {
+        let Transmission { parser, replies, .. } = &self.transmission;
+        ConnectionState {
+            negotiated: parser.get_negotiated(),
+            input: parser.copy_input(),
+            output: replies.copy_output(),
+        }
+    }
+
+    /// Returns `None` if the client left without opening an export.
+    pub(crate) async fn negotiate(
+        mut stream: UnixStream,
+        backend: &impl Backend<Export = E>,
+    ) -> Result<Option<Self>, ConnectionError> {
+        let mut input = BytesMut::new();
+        let outcome = negotiate_export(&mut stream, &mut input, Handshake::new(), backend).await?;
+        let transmission = outcome.map(|(export, negotiated)| Transmission::new(stream, export, negotiated, input));
+        Ok(transmission.map(|transmission| Self { transmission, is_slow: false }))
+    }
+
+    /// Serves requests until the connection has drained. Returns `None` if the client disconnected.
+    pub(crate) async fn serve_requests(
+        mut self,
+        mut phases: watch::Receiver<Phase>,
+    ) -> Result<Option<Self>, ConnectionError> {
+        loop {
+            let phase = *phases.borrow_and_update();
+            self.is_slow &= phase != Phase::Running;
+            let transmission = &mut self.transmission;
+            transmission.request_limit = match phase {
+                Phase::Draining => 0,
+                Phase::Retrying if self.is_slow => 1,
+                _ => MAX_CONNECTION_REQUESTS,
+            };
+            let poll_transmission = poll_fn(|context| {
+                if transmission.poll_until_closed(context)?.is_ready() {
+                    return Poll::Ready(Ok::<_, ConnectionError>(false));
+                }
+                let is_drained = phase == Phase::Draining
+                    && transmission.in_flight.is_empty()
+                    && !transmission.is_disconnecting
+                    && !transmission.parser.is_discarding();
+                if is_drained { Poll::Ready(Ok(true)) } else { Poll::Pending }
+            });
+            tokio::select! {
+                biased;
+                result = phases.changed() => match result {
+                    Ok(()) => self.is_slow |= phase == Phase::Draining,
+                    Err(_) => return Ok(None),
+                },
+                is_drained = poll_transmission => return Ok(is_drained?.then_some(self)),
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Accepts the connections of a [`Listener`], serves each in its own task, and suspends them for a restart.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::connection::suspension::{IdleConnection, Phase};
+use crate::{Backend, ConnectionError, Listener};
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTIONS: usize = 1024;
+/// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Follows a failed accept, such as for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Dropping it closes all connections.
+pub struct Server<B: Backend> {
+    listener: Listener,
+    backend: Arc<B>,
+    tasks: JoinSet<Option<IdleConnection<B::Export>>>,
+    idle_connections: Vec<IdleConnection<B::Export>>,
+    phase: watch::Sender<Phase>,
+}
+
+impl<B: Backend> Server<B> {
+    /// `idle_connections` are those of an earlier process.
+    pub fn new(listener: Listener, backend: Arc<B>, idle_connections: Vec<IdleConnection<B::Export>>) -> Self {
+        Self { listener, backend, tasks: JoinSet::new(), idle_connections, phase: watch::Sender::new(Phase::Running) }
+    }
+
+    pub fn get_listener(&self) -> &Listener {
+        &self.listener
+    }
+
+    /// Resumes all connections and accepts new ones. Cancel-safe.
+    pub async fn serve_connections(&mut self) -> Infallible {
+        self.run_phase(Phase::Running).await
+    }
+
+    /// Returns at a moment when no connection is in its handshake or has a request in flight. All stay
+    /// suspended until [`Self::serve_connections`]. Cancel-safe.
+    ///
+    /// Each attempt suspends connections for at most `pause_duration`, and then lets them run for four times as long.
+    pub async fn suspend_connections(&mut self, pause_duration: Duration) {
+        loop {
+            self.phase.send_replace(Phase::Draining);
+            let collect_connections = async {
+                while let Some(result) = self.tasks.join_next().await {
+                    self.idle_connections.extend(result.ok().flatten());
+                }
+            };
+            if tokio::time::timeout(pause_duration, collect_connections).await.is_ok() {
+                return;
+            }
+            let _ = tokio::time::timeout(4 * pause_duration, self.run_phase(Phase::Retrying)).await;
+        }
+    }
+
+    pub fn get_idle_connections(&self) -> &[IdleConnection<B::Export>] {
+        &self.idle_connections
+    }
+
+    async fn run_phase(&mut self, phase: Phase) -> Infallible {
+        self.phase.send_replace(phase);
+        loop {
+            for connection in self.idle_connections.drain(..) {
+                self.tasks.spawn(log_error(connection.serve_requests(self.phase.subscribe())));
+            }
+            tokio::select! {
+                result = self.listener.accept_connection(), if self.tasks.len() < MAX_CONNECTIONS => match result {
+                    Ok(stream) => _ = self.tasks.spawn(log_error(serve_stream(stream, self.backend.clone(), self.phase.subscribe()))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an NBD connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                Some(result) = self.tasks.join_next() => self.idle_connections.extend(result.ok().flatten()),
+            }
+        }
+    }
+}
+
+async fn serve_stream<B: Backend>(
+    stream: UnixStream,
+    backend: Arc<B>,
+    phases: watch::Receiver<Phase>,
+) -> Result<Option<IdleConnection<B::Export>>, ConnectionError> {
+    // The default size is only slower.
+    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
+    match IdleConnection::negotiate(stream, &*backend).await? {
+        Some(connection) => connection.serve_requests(phases).await,
+        None => Ok(None),
+    }
+}
+
+async fn log_error<T>(connection: impl Future<Output = Result<Option<T>, ConnectionError>>) -> Option<T> {
+    match connection.await {
+        Ok(result) => return result,
+        Err(ConnectionError::Io(error)) => tracing::debug!(%error, "NBD connection was lost"),
+        Err(error) => tracing::warn!(%error, "closed an NBD connection"),
+    }
+    None
+}

@@ -1,0 +1,85 @@
+//! Connections that are saved and restored at arbitrary points of their byte streams.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::prelude::*;
+use tervol_nbd::client::{Command, NbdClient};
+use tervol_nbd::{Backend, IdleConnection, Listener, Server, format_export_uri};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::memory_backend::MemoryBackend;
+
+const SIZE_BYTES: usize = 4 << 20;
+const PAUSE_DURATION: Duration = Duration::from_millis(5);
+
+/// Pipelines requests that exceed the socket buffers, so suspensions split payloads and replies.
+fn run_checked_requests(uri: &str) {
+    let (mut sender, mut receiver) = NbdClient::connect(uri).unwrap().split();
+    let (mut random, mut data) = (SmallRng::seed_from_u64(1), vec![0; SIZE_BYTES]);
+    for _ in 0..20 {
+        let length = random.random_range(1..SIZE_BYTES);
+        random.fill(&mut data[..length]);
+        sender.send_request(1, Command::Write { offset: 0, data: &data[..length] }).unwrap();
+        // This one is refused, and its payload is discarded.
+        sender.send_request(2, Command::Write { offset: SIZE_BYTES as u64, data: &data[..length] }).unwrap();
+        sender.send_request(3, Command::Read { offset: 0, length: SIZE_BYTES as u32 }).unwrap();
+        let mut replies = [(); 3].map(|()| receiver.receive_reply().unwrap());
+        replies.sort_by_key(|reply| reply.cookie);
+        assert_eq!(replies.each_ref().map(|reply| reply.error_code), [0, 28, 0]);
+        assert!(replies[2].data == data, "length={length}");
+    }
+}
+
+#[tokio::test]
+async fn continue_connection_from_saved_state() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(SIZE_BYTES as u64)));
+    // A dropped listener removes its path, so the ones that are replaced get another.
+    let (listener, unused_path) = (Listener::bind(&path).await.unwrap(), directory.path().join("unused"));
+    let socket = listener.get_socket().try_clone_to_owned().unwrap();
+    let mut server = Server::new(Listener::restore(socket, &unused_path).unwrap(), backend.clone(), Vec::new());
+    let uri = format_export_uri(&path, "db");
+    let client = spawn_blocking(move || run_checked_requests(&uri));
+    let mut restored_count = 0;
+    while !client.is_finished() {
+        let _ = timeout(Duration::from_millis(1), server.serve_connections()).await;
+        server.suspend_connections(PAUSE_DURATION).await;
+        let mut connections = Vec::new();
+        for connection in server.get_idle_connections() {
+            let state = postcard::to_stdvec(&connection.save_state()).unwrap();
+            let socket: OwnedFd = connection.get_socket().try_clone_to_owned().unwrap();
+            let export = backend.open_export("db").await.unwrap();
+            connections.push(IdleConnection::restore(socket, export, postcard::from_bytes(&state).unwrap()).unwrap());
+            restored_count += 1;
+        }
+        let socket = server.get_listener().get_socket().try_clone_to_owned().unwrap();
+        server = Server::new(Listener::restore(socket, &unused_path).unwrap(), backend.clone(), connections);
+    }
+    client.await.unwrap();
+    assert!(restored_count > 0);
+}
+
+#[tokio::test]
+async fn suspend_only_after_requests_in_flight_have_completed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    backend.lock_disk().is_stalled = true;
+    let uri = format_export_uri(&path, "db");
+    let client = spawn_blocking(move || {
+        let mut client = NbdClient::connect(&uri).unwrap();
+        client.write_at(0, b"data").unwrap();
+        client
+    });
+    while backend.lock_disk().command_count == 0 {
+        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
+    }
+    assert!(timeout(20 * PAUSE_DURATION, server.suspend_connections(PAUSE_DURATION)).await.is_err());
+    backend.lock_disk().resume_completions();
+    server.suspend_connections(PAUSE_DURATION).await;
+    assert_eq!(server.get_idle_connections().len(), 1);
+    client.await.unwrap();
+}
