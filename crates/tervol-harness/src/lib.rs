@@ -27,6 +27,7 @@ pub mod compare;
 pub mod export;
 pub mod faults;
 pub mod figures;
+pub mod linux_guest;
 pub mod load;
 pub mod network;
 pub mod process;

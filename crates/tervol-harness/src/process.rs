@@ -1,7 +1,8 @@
 //! Running commands, polling with a timeout, and locating the `tervol` binary.
 
+use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -69,4 +70,43 @@ pub fn locate_binary() -> Result<PathBuf> {
         bail!("{} does not exist: build it or set TERVOL_BINARY", path.display());
     }
     Ok(path)
+}
+
+/// A child process that is killed when it is dropped.
+pub struct ChildGuard(Child);
+
+impl ChildGuard {
+    pub fn spawn(command: &mut Command) -> Result<Self> {
+        command.spawn().map(Self).with_context(|| format!("cannot run {command:?}"))
+    }
+
+    pub fn check_running(&mut self) -> Result<()> {
+        self.try_wait()?.map_or(Ok(()), |status| bail!("pid={} has exited with {status}", self.id()))
+    }
+
+    pub fn wait_for_success(&mut self, timeout: Duration) -> Result<()> {
+        let status = wait_until(timeout, || self.try_wait()?.context("the process is still running"))?;
+        ensure!(status.success(), "pid={} failed with {status}", self.id());
+        Ok(())
+    }
+}
+
+impl Deref for ChildGuard {
+    type Target = Child;
+
+    fn deref(&self) -> &Child {
+        &self.0
+    }
+}
+
+impl DerefMut for ChildGuard {
+    fn deref_mut(&mut self) -> &mut Child {
+        &mut self.0
+    }
+}
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.kill().and_then(|()| self.wait());
+    }
 }

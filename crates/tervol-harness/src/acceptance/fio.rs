@@ -6,14 +6,14 @@
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tervol_nbd::client::NbdClient;
 
-use crate::process::run_command;
+use crate::process::{ChildGuard, run_command};
 use crate::volume::{BLOCK_SIZE, Operation, split_range};
 
 /// Upper bound on the size of fio's per-block header, which holds a timestamp.
@@ -74,7 +74,7 @@ impl Fio {
         let output_path = self.working_directory.join("fio-output.json");
         let mut command = self.create_random_write_command(Target::Nbd(uri), UNLIMITED_WRITE_COUNT);
         command.arg(format!("--rate_iops={writes_per_second}")).arg("--output").arg(&output_path);
-        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn().context("cannot run fio")?;
+        let child = ChildGuard::spawn(command.stdin(Stdio::null()).stdout(Stdio::null()))?;
         Ok(RunningWrites { child, output_path })
     }
 
@@ -109,7 +109,7 @@ impl Fio {
 }
 
 pub struct RunningWrites {
-    child: Child,
+    child: ChildGuard,
     output_path: PathBuf,
 }
 
@@ -132,13 +132,6 @@ impl RunningWrites {
             p99_latency_ms: get_number(&job, "/write/clat_ns/percentile/99.000000")? / 1e6,
             max_latency_ms: get_number(&job, "/write/lat_ns/max")? / 1e6,
         })
-    }
-}
-
-impl Drop for RunningWrites {
-    fn drop(&mut self) {
-        // Both fail only if fio has been reaped already.
-        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 
