@@ -1,5 +1,7 @@
 //! The steps of the control-plane benchmark. It observes the cluster through the public API only.
 
+mod operations;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -32,12 +34,31 @@ pub struct BenchmarkArguments {
     /// Short, so that the steps that outlast it end soon
     #[arg(long, default_value = "15s")]
     replacement_delay: humantime::Duration,
+    /// Processes that run the simulated servers, with one thread each
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=200))]
+    workers: u32,
+    /// The steps to run after the idle measurement
+    #[arg(long, value_delimiter = ',', default_value = "failures,operations")]
+    steps: Vec<StepGroup>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum StepGroup {
+    /// Servers, racks and controller leaders die; then a partition and a cold start
+    Failures,
+    /// Rebalance, drain, cordon, maintenance, removal and controller replacement
+    Operations,
 }
 
 struct Benchmark {
     processes: Processes,
     size: FleetSize,
+    online_count: u32,
     replacement_delay: Duration,
+}
+
+fn get_rack(rack: u32) -> Range<u32> {
+    rack * SERVERS_PER_RACK..(rack + 1) * SERVERS_PER_RACK
 }
 
 fn print_figure(step: &str, name: &str, value: f64) {
@@ -50,17 +71,24 @@ fn count_events(status: &ClusterStatus, kind: EventKind) -> u64 {
 
 pub async fn run_benchmark(arguments: BenchmarkArguments) -> Result<()> {
     let (size, replacement_delay) = (arguments.size, arguments.replacement_delay.into());
-    let processes = Processes::start(arguments.binary, size.servers, replacement_delay)?;
-    let mut benchmark = Benchmark { processes, size, replacement_delay };
+    // One more rack is added later.
+    let processes =
+        Processes::start(arguments.binary, size.servers + SERVERS_PER_RACK, arguments.workers, replacement_delay)?;
+    let mut benchmark = Benchmark { processes, size, online_count: size.servers, replacement_delay };
     benchmark.create_fleet().await?;
     benchmark.measure_idle_cost().await?;
-    let get_rack = |rack: u32| rack * SERVERS_PER_RACK..(rack + 1) * SERVERS_PER_RACK;
-    benchmark.kill_servers("server", 0..1, false).await?;
-    benchmark.kill_servers("server_and_leader", 1..2, true).await?;
-    benchmark.kill_servers("rack", get_rack(1), false).await?;
-    benchmark.kill_servers("rack_and_leader", get_rack(2), true).await?;
-    benchmark.partition_third().await?;
-    benchmark.restart_fleet().await
+    if arguments.steps.contains(&StepGroup::Failures) {
+        benchmark.kill_servers("server", 0..1, false).await?;
+        benchmark.kill_servers("server_and_leader", 1..2, true).await?;
+        benchmark.kill_servers("rack", get_rack(1), false).await?;
+        benchmark.kill_servers("rack_and_leader", get_rack(2), true).await?;
+        benchmark.partition_third().await?;
+        benchmark.restart_fleet().await?;
+    }
+    if arguments.steps.contains(&StepGroup::Operations) {
+        benchmark.run_operations().await?;
+    }
+    Ok(())
 }
 
 impl Benchmark {
@@ -84,10 +112,10 @@ impl Benchmark {
     async fn wait_for_health(&self) -> Result<ClusterStatus> {
         let is_ready = |status: &ClusterStatus| {
             status.health == Health::Healthy
-                && status.online_server_count == self.size.servers as usize
+                && status.online_server_count == self.online_count as usize
                 && status.controllers.iter().all(|controller| controller.is_reachable && controller.is_caught_up)
         };
-        self.wait_for_status(Duration::from_secs(1), is_ready).await
+        self.wait_for_status(Duration::from_millis(250), is_ready).await
     }
 
     /// Starts the servers in groups that are spread over the racks.

@@ -17,8 +17,6 @@ use tokio::process::{Child, Command};
 use crate::worker::{Condition, ConditionChange};
 
 pub const CONTROLLER_NAMES: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
-/// Each is one thread. A server dials all three controllers at once, so one process would also run out of descriptors.
-const WORKER_COUNT: u32 = 4;
 
 pub struct Processes {
     pub client: ApiClient,
@@ -36,11 +34,11 @@ fn allocate_address() -> Result<SocketAddr> {
 
 impl Processes {
     /// The servers are not running yet.
-    pub fn start(binary: PathBuf, server_count: u32, replacement_delay: Duration) -> Result<Self> {
+    pub fn start(binary: PathBuf, server_count: u32, worker_count: u32, replacement_delay: Duration) -> Result<Self> {
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
         let raised_limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
         rustix::process::setrlimit(rustix::process::Resource::Nofile, raised_limit)?;
-        let (directory, authority) = (TempDir::with_prefix("tervol-fleet-")?, CertificateAuthority::generate()?);
+        let (mut directory, authority) = (TempDir::with_prefix("tervol-fleet-")?, CertificateAuthority::generate()?);
         let authority_path = directory.path().join("authority.pem");
         authority.save(&authority_path)?;
         let allocate_addresses =
@@ -61,7 +59,7 @@ impl Processes {
             );
             fs::write(directory.path().join(format!("{name}.toml")), config)?;
         }
-        let servers_per_worker = server_count.div_ceil(WORKER_COUNT);
+        let servers_per_worker = server_count.div_ceil(worker_count);
         let start_worker = |first_index: u32| {
             let mut command = Command::new(std::env::current_exe()?);
             let indexes = [first_index, server_count.min(first_index + servers_per_worker)];
@@ -70,6 +68,8 @@ impl Processes {
         };
         let workers =
             (0..server_count).step_by(servers_per_worker as usize).map(start_worker).collect::<Result<_, _>>()?;
+        // Keeps the controllers' logs.
+        directory.disable_cleanup(std::env::var_os("TERVOL_KEEP_DIRECTORY").is_some());
         let admin = authority.issue_credentials(&Identity::new("admin", Role::Admin), &[])?;
         let client = ApiClient::new(&admin, api_addresses)?.with_leader_timeout(Duration::from_secs(120));
         let mut processes = Self { client, binary, controllers: BTreeMap::new(), workers, directory };
@@ -89,6 +89,10 @@ impl Processes {
 
     pub async fn kill_controller(&mut self, name: &str) -> Result<()> {
         Ok(self.controllers.remove(name).with_context(|| format!("{name} is not running"))?.kill().await?)
+    }
+
+    pub fn wipe_controller(&self, name: &str) -> Result<()> {
+        Ok(fs::remove_dir_all(self.directory.path().join(name))?)
     }
 
     pub async fn set_condition(&mut self, indexes: impl Iterator<Item = u32>, condition: Condition) -> Result<()> {

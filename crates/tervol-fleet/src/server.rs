@@ -134,6 +134,10 @@ impl SimulatedServer {
                 configs.into_iter().fold(is_first, |is_changed, config| self.install_config(config) | is_changed)
             }
             ControlCommand::Volume(config) if self.has_assignments => self.install_config(config),
+            ControlCommand::PrepareHandover { volume_id, epoch, target } => {
+                requests.push(ControlRequest::HandoverReady { volume_id, epoch, target });
+                false
+            }
             _ => false,
         }
     }
@@ -175,6 +179,7 @@ impl SimulatedServer {
                 |member: &Member| !member.has_vote || environment.outages.contains_key(&member.location.server_id);
             config.primary.is_none()
                 || config.members.len() < 2
+                || config.retiring_member.is_some()
                 || config.members.iter().any(is_failed)
                 || config.learners.iter().any(|learner| learner.session_id.is_some())
         };
@@ -233,7 +238,7 @@ impl SimulatedServer {
 }
 
 impl Replica {
-    /// Follows the real primary's order: evict, and then promote. A new session starts its copy again.
+    /// Follows the real primary's order: evict, retire, and then promote. A new session starts its copy again.
     fn lead_volume(&mut self, now: Timestamp, environment: &Environment) -> Option<ControlRequest> {
         let config = &self.config;
         let VolumeConfig { volume_id, epoch, config_version, .. } = *config;
@@ -254,6 +259,14 @@ impl Replica {
         let healthy_count = iter_healthy().count();
         if healthy_count < config.members.len() {
             return (healthy_count > 1 || active.is_some()).then(|| propose(None));
+        }
+        // A retiring primary first hands its role over.
+        let is_backup = |id: &ReplicaId| config.primary.is_some_and(|primary| primary.replica_id != *id);
+        if let Some(retiring_id) = config.retiring_member.filter(|id| is_backup(id) && healthy_count > REPLICA_COUNT) {
+            let members =
+                iter_healthy().map(|member| member.location.replica_id).filter(|id| *id != retiring_id).collect();
+            let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof: None };
+            return Some(ControlRequest::ProposeMembers(proposal));
         }
         let ((learner, _), (session, complete_at)) = active.zip(self.rebuild)?;
         let replica_id = learner.replica_id;
