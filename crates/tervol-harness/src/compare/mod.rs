@@ -1,6 +1,7 @@
 //! Runs the same fio workloads on Tervol, Ceph RBD and the roofline targets in turn, each on a new cluster.
 
 mod ceph;
+mod report;
 mod roofline;
 mod system;
 mod workload;
@@ -14,6 +15,7 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 
 use self::ceph::Ceph;
+use self::report::{Report, format_runs};
 use self::roofline::{NullNbd, RawDisk, measure_round_trip};
 use self::system::{System, Tervol};
 use self::workload::{FioSummary, VolumeSet, Workload, fill_targets};
@@ -28,6 +30,8 @@ const OSD_OVERHEAD_BYTES: u64 = 2 << 30;
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum SystemKind {
     Tervol,
+    /// Tervol with a metadata cache for 1% of one volume set's table, on the random workloads
+    SmallCache,
     Ceph,
     Disk,
     NullNbd,
@@ -35,7 +39,7 @@ enum SystemKind {
 
 #[derive(clap::Args)]
 pub struct CompareArguments {
-    #[arg(long, value_delimiter = ',', default_value = "tervol,ceph,disk,null-nbd")]
+    #[arg(long, value_delimiter = ',', default_value = "tervol,small-cache,ceph,disk,null-nbd")]
     systems: Vec<SystemKind>,
     /// [default: all]
     #[arg(long, value_delimiter = ',')]
@@ -49,23 +53,28 @@ pub struct CompareArguments {
     /// Duration of each workload. Pure reads and `write-latency` run for a third of it
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// A write workload is repeated for longer until it has filled Tervol's WAL this many times
+    #[arg(long, default_value_t = 3)]
+    wal_turns: u32,
+    /// A line for the configuration of Tervol's servers, such as 'send_threads = 0'; repeatable
+    #[arg(long)]
+    server_setting: Vec<String>,
     /// Total size of each set of prefilled volumes
     #[arg(long, default_value = "1GiB")]
     size: ByteSize,
 }
-
-/// The value of each run, by workload, metric and system.
-type Results = BTreeMap<(Workload, &'static str), BTreeMap<String, Vec<f64>>>;
 
 pub fn run_comparison(mut arguments: CompareArguments) -> Result<()> {
     if arguments.workloads.is_empty() {
         arguments.workloads = Workload::value_variants().to_vec();
     }
     arguments.workloads.sort_unstable();
-    if arguments.binaries.is_empty() && arguments.systems.contains(&SystemKind::Tervol) {
+    if arguments.binaries.is_empty()
+        && arguments.systems.iter().any(|kind| matches!(kind, SystemKind::Tervol | SystemKind::SmallCache))
+    {
         arguments.binaries.push(locate_binary()?);
     }
-    let (mut results, mut round_trips) = (Results::new(), Vec::new());
+    let (mut results, mut round_trips) = (Report::default(), Vec::new());
     for _ in 0..arguments.runs {
         let mut measure = |label: &str, system: &dyn System| {
             measure_system(&arguments, label, system, &mut results).with_context(|| format!("system={label} failed"))
@@ -73,8 +82,19 @@ pub fn run_comparison(mut arguments: CompareArguments) -> Result<()> {
         for kind in &arguments.systems {
             match kind {
                 SystemKind::Tervol => arguments.binaries.iter().try_for_each(|binary| {
-                    measure(&binary.file_name().unwrap_or_default().to_string_lossy(), &Tervol::start(binary)?)
+                    measure(
+                        &binary.file_name().unwrap_or_default().to_string_lossy(),
+                        &Tervol::start(binary, &arguments.server_setting)?,
+                    )
                 }),
+                SystemKind::SmallCache => measure(
+                    "small-cache",
+                    &Tervol::start_with_small_cache(
+                        &arguments.binaries[0],
+                        &arguments.server_setting,
+                        arguments.size.0,
+                    )?,
+                ),
                 SystemKind::Ceph => measure("ceph", &Ceph::start(3 * arguments.size.0 + OSD_OVERHEAD_BYTES)?),
                 SystemKind::Disk => measure("disk", &RawDisk::start()?),
                 SystemKind::NullNbd => measure("null-nbd", &NullNbd::start()?),
@@ -82,15 +102,12 @@ pub fn run_comparison(mut arguments: CompareArguments) -> Result<()> {
         }
         round_trips.push(measure_round_trip(SETTLING_TIME)?.as_secs_f64() * 1e6);
     }
-    for ((workload, metric), systems) in &results {
-        let cells: Vec<_> = systems.iter().map(|(label, values)| format!("{label} {}", format_runs(values))).collect();
-        println!("{} {metric}: {}", workload.get_name(), cells.join("; "));
-    }
+    print!("{results}");
     println!("tcp-round-trip p50_us: {}", format_runs(&round_trips));
     Ok(())
 }
 
-fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System, results: &mut Results) -> Result<()> {
+fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System, results: &mut Report) -> Result<()> {
     let mut volume_sets = BTreeMap::new();
     for &workload in arguments.workloads.iter().filter(|workload| system.supports_workload(**workload)) {
         let volume_set = workload.get_volume_set();
@@ -107,13 +124,24 @@ fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System
             }
         }
         let pids = system.list_pids()?;
-        let initial_cpu_time = read_cpu_time(&pids)?;
-        let summary = workload.run_fio(system.create_fio_command(), targets, size_bytes, arguments.duration)?;
-        std::thread::sleep(SETTLING_TIME);
-        let cpu_time = read_cpu_time(&pids)? - initial_cpu_time;
-        for (metric, value) in select_metrics(workload, &summary, Some(cpu_time).filter(|_| !pids.is_empty())) {
+        let wal_bytes = system.get_wal_bytes()?.filter(|_| workload.is_sustained());
+        let mut duration = arguments.duration;
+        let (summary, cpu_time, wal_turns) = loop {
+            let initial_cpu_time = read_cpu_time(&pids)?;
+            let summary = workload.run_fio(system.create_fio_command(), targets, size_bytes, duration)?;
+            std::thread::sleep(SETTLING_TIME);
+            let wal_turns = wal_bytes.map(|wal_bytes| summary.written_block_bytes / wal_bytes as f64);
+            match wal_turns.map(|turns| f64::from(arguments.wal_turns) / turns) {
+                Some(factor) if factor > 1.0 => duration = duration.mul_f64(1.2 * factor),
+                _ => break (summary, read_cpu_time(&pids)? - initial_cpu_time, wal_turns),
+            }
+        };
+        for (metric, value) in select_metrics(workload, &summary, Some(cpu_time).filter(|_| !pids.is_empty()))
+            .into_iter()
+            .chain(wal_turns.map(|turns| ("wal_turns", turns)))
+        {
             eprintln!("{label} {} {metric}: {value:.0}", workload.get_name());
-            results.entry((workload, metric)).or_default().entry(label.to_owned()).or_default().push(value);
+            results.add_value(workload, metric, label, value);
         }
     }
     Ok(())
@@ -138,8 +166,4 @@ fn read_cpu_time(pids: &[i32]) -> Result<Duration> {
         tick_count += fields.split_whitespace().skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
     }
     Ok(Duration::from_secs_f64(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64))
-}
-
-fn format_runs(values: &[f64]) -> String {
-    values.iter().map(|value| format!("{value:.0}")).collect::<Vec<_>>().join(" ")
 }

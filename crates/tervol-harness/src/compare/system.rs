@@ -9,6 +9,9 @@ use super::workload::{FioTarget, Workload};
 use crate::network::Network;
 use crate::{ClusterOptions, LocalCluster};
 
+/// A table page of 4 KiB describes 1 MiB.
+const DATA_BYTES_PER_TABLE_BYTE: u64 = 256;
+
 /// Dropping a system stops its processes and deletes its data.
 pub trait System: Sync {
     fn create_volume(&self, name: &str, size_bytes: u64) -> Result<FioTarget>;
@@ -25,6 +28,11 @@ pub trait System: Sync {
     fn supports_workload(&self, _workload: Workload) -> bool {
         true
     }
+
+    /// The size of the log whose turns a sustained workload counts.
+    fn get_wal_bytes(&self) -> Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 /// Returns a directory on the disk that [`LocalCluster`] uses, and the namespace that deletes it on drop.
@@ -39,21 +47,53 @@ pub fn build_nbd_target(uri: &str) -> FioTarget {
     vec!["--ioengine=nbd".to_owned(), format!("--uri={uri}")]
 }
 
-/// Three servers, three controllers and one gateway, all with default settings.
-pub struct Tervol(Option<LocalCluster>);
+/// Three servers, three controllers and one gateway.
+pub struct Tervol {
+    cluster: Option<LocalCluster>,
+    has_small_cache: bool,
+}
 
 impl Tervol {
-    pub fn start(binary: &Path) -> Result<Self> {
+    /// `server_settings` are lines of the servers' configuration. Everything else has its default.
+    pub fn start(binary: &Path, server_settings: &[String]) -> Result<Self> {
         let options = ClusterOptions { server_count: 3, ..ClusterOptions::default() };
-        Ok(Self(Some(LocalCluster::start_binary(binary, options)?)))
+        let cluster = LocalCluster::start_binary(binary, options)?;
+        if !server_settings.is_empty() {
+            cluster.stop_all_nodes()?;
+            for name in cluster.list_node_names("server")? {
+                let path = cluster.get_cluster_directory().join(format!("config/{name}.toml"));
+                std::fs::write(&path, std::fs::read_to_string(&path)? + &server_settings.join("\n"))?;
+            }
+            cluster.start_all_nodes()?;
+        }
+        Ok(Self { cluster: Some(cluster), has_small_cache: false })
+    }
+
+    /// The cache holds 1% of the table for `data_bytes`.
+    pub fn start_with_small_cache(binary: &Path, server_settings: &[String], data_bytes: u64) -> Result<Self> {
+        let setting = format!("metadata_cache_size = {}", data_bytes / DATA_BYTES_PER_TABLE_BYTE / 100);
+        let mut system = Self::start(binary, &[server_settings, &[setting]].concat())?;
+        system.has_small_cache = true;
+        Ok(system)
     }
 
     fn get_cluster(&self) -> &LocalCluster {
-        self.0.as_ref().expect("only `drop` takes the cluster")
+        self.cluster.as_ref().expect("only `drop` takes the cluster")
     }
 }
 
 impl System for Tervol {
+    fn supports_workload(&self, workload: Workload) -> bool {
+        !self.has_small_cache
+            || matches!(workload, Workload::RandomRead | Workload::RandomWrite | Workload::Mixed | Workload::FirstWrite)
+    }
+
+    fn get_wal_bytes(&self) -> Result<Option<u64>> {
+        let cluster = self.get_cluster();
+        let server = cluster.get_node(&cluster.list_node_names("server")?[0])?;
+        Ok(Some(std::fs::metadata(server.data_directory.join("wal"))?.len()))
+    }
+
     fn create_volume(&self, name: &str, size_bytes: u64) -> Result<FioTarget> {
         let cluster = self.get_cluster();
         cluster.run_tervol(&["volume", "create", name, "--size", &size_bytes.to_string()])?;
@@ -67,7 +107,7 @@ impl System for Tervol {
 
 impl Drop for Tervol {
     fn drop(&mut self) {
-        if let Some(cluster) = self.0.take() {
+        if let Some(cluster) = self.cluster.take() {
             cluster.close();
         }
     }

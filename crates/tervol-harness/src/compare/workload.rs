@@ -53,18 +53,24 @@ pub enum Workload {
     SectorWrite,
     /// 4 KiB random requests at depth 128, of which 70% are reads
     Mixed,
-    /// 64 KiB random trims at depth 128
+    /// 16 KiB random trims at depth 128, each of allocated data
     Trim,
+    /// 4 KiB uniform random writes to 16 volumes, at depth 8 each
+    SixteenVolumes,
     /// 4 KiB Zipf (1.1) writes to 16 volumes, at depth 8 each
     ZipfWrite,
     /// 4 KiB random writes to 200 volumes, at depth 1 each
     ManyVolumes,
     /// 4 KiB random writes at depth 128 to an empty 500 GiB volume
     FirstWrite,
+    /// 4 KiB random requests at depth 128 to that volume, of which 70% are reads
+    SparseMixed,
 }
 
 pub struct FioSummary {
     pub request_count: f64,
+    /// The size of the 4 KiB blocks that were written, wholly or in part.
+    pub written_block_bytes: f64,
     pub requests_per_second: f64,
     pub megabytes_per_second: f64,
     /// Of the writes, if the workload has both reads and writes.
@@ -79,11 +85,24 @@ impl Workload {
 
     pub fn get_volume_set(self) -> VolumeSet {
         match self {
-            Self::ZipfWrite => VolumeSet::Sixteen,
+            Self::SixteenVolumes | Self::ZipfWrite => VolumeSet::Sixteen,
             Self::ManyVolumes => VolumeSet::TwoHundred,
-            Self::FirstWrite => VolumeSet::Sparse,
+            Self::FirstWrite | Self::SparseMixed => VolumeSet::Sparse,
             _ => VolumeSet::Single,
         }
+    }
+
+    /// Returns whether the workload only overwrites, so that its deferred work limits it once the WAL has turned.
+    pub fn is_sustained(self) -> bool {
+        matches!(
+            self,
+            Self::RandomWrite
+                | Self::SequentialWrite
+                | Self::SectorWrite
+                | Self::SixteenVolumes
+                | Self::ZipfWrite
+                | Self::ManyVolumes
+        )
     }
 
     /// One fio job saturates a core before the system under test does, so depth 128 is split over four.
@@ -96,8 +115,9 @@ impl Workload {
             Self::RandomWrite | Self::FirstWrite => "rw=randwrite bs=4k iodepth=32 numjobs=4",
             Self::SequentialWrite => "rw=write bs=1m iodepth=8",
             Self::SectorWrite => "rw=randwrite bs=512 iodepth=32 numjobs=4",
-            Self::Mixed => "rw=randrw rwmixread=70 bs=4k iodepth=32 numjobs=4",
-            Self::Trim => "rw=randtrim bs=64k iodepth=32 numjobs=4",
+            Self::Mixed | Self::SparseMixed => "rw=randrw rwmixread=70 bs=4k iodepth=32 numjobs=4",
+            Self::Trim => "rw=randtrim bs=16k iodepth=128 random_generator=lfsr time_based=0",
+            Self::SixteenVolumes => "rw=randwrite bs=4k iodepth=8",
             Self::ZipfWrite => "rw=randwrite bs=4k iodepth=8 random_distribution=zipf:1.1",
         }
     }
@@ -112,7 +132,7 @@ impl Workload {
         // These leave no deferred work that the run would have to outlast.
         let is_short = matches!(self, Self::ReadLatency | Self::RandomRead | Self::SequentialRead | Self::WriteLatency);
         let runtime = if is_short { runtime / 3 } else { runtime };
-        let options = format!("{} time_based runtime={}ms", self.get_options(), runtime.as_millis());
+        let options = format!("time_based runtime={}ms {}", runtime.as_millis(), self.get_options());
         run_jobs(fio, &options, targets, size_bytes).with_context(|| format!("workload={self:?} failed"))
     }
 }
@@ -123,9 +143,10 @@ pub fn fill_targets(fio: Command, targets: &[FioTarget], size_bytes: u64) -> Res
 }
 
 fn run_jobs(mut fio: Command, options: &str, targets: &[FioTarget], size_bytes: u64) -> Result<FioSummary> {
+    fio.args(["--randrepeat=0", "--random_generator=tausworthe64"]);
     let options = format!("output-format=json thread group_reporting norandommap lat_percentiles=1 {options}");
     fio.args(options.split(' ').map(|option| format!("--{option}"))).arg(format!("--size={size_bytes}"));
-    fio.args(["--randrepeat=0", "--random_generator=tausworthe64"]);
+
     for target in targets {
         fio.arg("--name=job").args(target);
     }
@@ -139,10 +160,12 @@ fn parse_summary(output: &str) -> Result<FioSummary> {
     ensure!(job["error"] == 0, "fio reported error={}", job["error"]);
     let directions = ["write", "trim", "read"].map(|direction| &job[direction]);
     let sum_field = |field| directions.iter().filter_map(|direction| direction[field].as_f64()).sum::<f64>();
+    let get_write_field = |field| job["write"][field].as_f64().unwrap_or_default();
     let timed = directions.iter().find(|direction| direction["total_ios"] != 0).context("fio completed no request")?;
     let get_percentile = |key| timed["lat_ns"]["percentile"][key].as_f64().context("fio reported no percentiles");
     Ok(FioSummary {
         request_count: sum_field("total_ios"),
+        written_block_bytes: get_write_field("io_bytes").max(4096.0 * get_write_field("total_ios")),
         requests_per_second: sum_field("iops"),
         megabytes_per_second: sum_field("bw_bytes") / 1e6,
         p50_us: get_percentile("50.000000")? / 1e3,
