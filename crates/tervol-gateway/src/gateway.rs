@@ -283,6 +283,15 @@ impl GatewayCore {
                 self.detaches.remove(&volume_id);
                 self.end_attachment(volume_id, IoError::VolumeDeleted);
             }
+            // A deposed leader may not know the grant yet, but its revision then precedes the attachment.
+            ControlCommand::NotGranted { volume_id, revision, .. } => {
+                if self.detaches.get(&volume_id).is_some_and(|detach| revision > detach.revision) {
+                    self.detaches.remove(&volume_id);
+                }
+                if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
+                    self.end_attachment(volume_id, IoError::Fenced);
+                }
+            }
             ControlCommand::VolumeList { request_id, volumes } => {
                 let query_id = QueryId(request_id);
                 if self.queries.remove(&query_id).is_some() {

@@ -98,6 +98,11 @@ impl VolumeConfig {
     }
 }
 
+/// A pattern of a grant is a volume name, or a prefix followed by `*`.
+pub fn matches_volume_pattern(pattern: &str, volume_name: &str) -> bool {
+    pattern.strip_suffix('*').map_or(pattern == volume_name, |prefix| volume_name.starts_with(prefix))
+}
+
 /// Rebuild limits that servers apply. Operators can change them while the cluster runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RebuildSettings {

@@ -62,6 +62,10 @@ pub enum ControlRequest {
     GetVolume {
         volume_id: VolumeId,
     },
+    /// Between the transports of a node and the leader. Answered by `Revocations`.
+    GetRevocations {
+        after_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +115,18 @@ pub enum ControlCommand {
         request_id: u64,
         result: Result<VolumeConfig, AttachError>,
     },
+    /// Replaces `Volume` for a gateway that has no grant for the volume at `revision`.
+    NotGranted {
+        cluster_id: ClusterId,
+        volume_id: VolumeId,
+        revision: Revision,
+    },
+    /// Between the transports of the leader and a node: the entries that changed after `after_version`.
+    Revocations {
+        after_version: u64,
+        version: u64,
+        revocations: Vec<Revocation>,
+    },
 }
 
 impl ControlCommand {
@@ -120,6 +136,7 @@ impl ControlCommand {
             Self::RegistrationRequired { cluster_id, .. }
             | Self::Assignments { cluster_id, .. }
             | Self::VolumeDeleted { cluster_id, .. }
+            | Self::NotGranted { cluster_id, .. }
             | Self::Volume(VolumeConfig { cluster_id, .. }) => Some(*cluster_id),
             _ => None,
         }
@@ -286,4 +303,16 @@ pub enum AttachError {
     UnknownVolume { name: String },
     #[error("volume {name:?} is attached to another gateway")]
     AttachedElsewhere { name: String },
+    #[error("volume {name:?} is not granted to this gateway: see `tervol grant add`")]
+    NotGranted { name: String },
+}
+
+/// The credentials of `holder` with a serial below `min_serial` are refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// `<name>.<role>`
+    pub holder: String,
+    pub min_serial: u64,
+    /// The version of the list in which this entry last changed.
+    pub version: u64,
 }

@@ -12,6 +12,7 @@ use tervol_protocol::{
 
 use crate::follower::Follower;
 use crate::log::Log;
+use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
 use crate::repair::Repairer;
 use crate::{Context, JobOutput, JobTag, ServerState};
@@ -216,6 +217,10 @@ impl Replica {
     }
 
     pub fn handle_guest_request(&mut self, context: &mut Context, gateway_id: GatewayId, request: GuestRequest) {
+        if let Err(reply) = authorize_stream(&self.local.config, gateway_id, request.stream_id) {
+            context.server.counters.fenced_guest_requests += u64::from(reply == GuestReplyBody::Fenced);
+            return stream::send_reply(context, gateway_id, request.volume_id, request.stream_id, reply);
+        }
         match &mut self.role {
             Role::Primary(primary) if request.stream_id.epoch == self.local.header.sealed_epoch => {
                 primary.handle_guest_request(&mut self.local, context, gateway_id, request);

@@ -2,6 +2,7 @@
 
 mod client;
 mod events;
+mod grant;
 mod image;
 mod rebuild;
 mod server;
@@ -23,6 +24,9 @@ pub enum AdminCommand {
     /// Create, inspect and delete volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
+    /// Choose the volumes that each gateway may use
+    #[command(subcommand)]
+    Grant(grant::GrantCommand),
     /// Show recent elections, evictions, rebuild sessions and promotions
     Events(events::EventsCommand),
     /// Even out replicas and primaries over the active servers, and return when done
@@ -37,6 +41,7 @@ impl AdminCommand {
         match self {
             Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
             Self::Volume(command) => command.execute(client).await,
+            Self::Grant(command) => command.execute(client).await,
             Self::Events(command) => command.execute(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.execute(client).await,

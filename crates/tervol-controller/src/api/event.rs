@@ -58,6 +58,9 @@ pub enum EventKind {
     MoveStarted,
     Retirement,
     StaleSessionRefused,
+    GrantAdded,
+    GrantRemoved,
+    CredentialsRevoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display)]

@@ -1,5 +1,6 @@
 //! Request and response bodies of the HTTP JSON API.
 
+mod access;
 mod cluster;
 mod error;
 mod event;
@@ -8,6 +9,7 @@ mod server;
 mod verification;
 mod volume;
 
+pub use self::access::*;
 pub use self::cluster::*;
 pub use self::error::*;
 pub use self::event::*;

@@ -1,5 +1,6 @@
 //! A typed client of the HTTP API that finds the leader and retries across leader changes.
 
+mod access;
 mod cluster;
 mod servers;
 mod volumes;

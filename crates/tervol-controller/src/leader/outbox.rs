@@ -29,9 +29,13 @@ impl Outbox {
         }
     }
 
-    /// Sends the volume's config, or the fact that it was deleted.
+    /// Sends the volume's config, or the fact that it was deleted or is not granted to `destination`.
     pub fn send_volume(&mut self, state: &ClusterState, destination: NodeId, volume_id: VolumeId) {
         match state.get_volumes().get(&volume_id) {
+            Some(record) if matches!(destination, NodeId::Gateway(id) if !state.is_granted(id, &record.config.name)) => {
+                let (cluster_id, revision) = (state.get_cluster_id(), state.get_revision());
+                self.send(destination, ControlCommand::NotGranted { cluster_id, volume_id, revision });
+            }
             Some(record) => self.send(destination, ControlCommand::Volume(record.config.clone())),
             // A greater ID was created under a later leader, which this one does not know of yet.
             None if volume_id.0 > state.get_revision().0 => {}

@@ -196,9 +196,10 @@ impl Leader {
                     name: record.config.name.clone(),
                     size_bytes: record.config.size_bytes,
                 };
+                let is_granted = |record: &&VolumeRecord| state.is_granted(gateway_id, &record.config.name);
                 let volumes = match name {
-                    Some(name) => state.find_volume(&name).into_iter().map(summarize).collect(),
-                    None => state.iter_volumes_after("").map(summarize).collect(),
+                    Some(name) => state.find_volume(&name).into_iter().filter(is_granted).map(summarize).collect(),
+                    None => state.iter_volumes_after("").filter(is_granted).map(summarize).collect(),
                 };
                 self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes });
             }

@@ -12,7 +12,7 @@ use tervol_protocol::{ClusterId, Node, Timestamp};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
-use crate::api::EventKind;
+use crate::api::{ApiError, EventKind};
 use crate::{Command, ControllerCore};
 
 /// Commands that arrive while this many entries are uncommitted wait in the core and form a larger batch.
@@ -20,6 +20,7 @@ const MAX_WRITES_IN_FLIGHT: usize = 4;
 const MAX_BATCH_LENGTH: usize = 1024;
 /// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
 const QUORUM_LOSS_TIMEOUTS: u32 = 2;
+const COMMIT_TIMEOUTS: u32 = 5;
 
 #[derive(Serialize)]
 struct Counters<'a> {
@@ -137,6 +138,16 @@ fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Re
     let has_quorum = context.peers.members.len() == 1
         || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < quorum_timeout);
     Ok((metrics.state.is_leader() && has_quorum).then_some(metrics.current_term))
+}
+
+/// Returns once idempotent `commands` are applied. They need no decision of the reconciler, so they bypass it.
+pub(super) async fn commit_commands(context: &Context, commands: Vec<Command>) -> Result<(), ApiError> {
+    let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
+    let write = raft.client_write(build_batch(&commands));
+    match tokio::time::timeout(context.failure_timeout * COMMIT_TIMEOUTS, write).await {
+        Ok(Ok(_)) => Ok(()),
+        _ => Err(ApiError::NotLeader),
+    }
 }
 
 fn build_batch(commands: &[Command]) -> Batch {

@@ -27,6 +27,10 @@ impl Transaction<'_> {
         name: &str,
         is_forced: bool,
     ) -> Option<()> {
+        if !self.state.is_granted(gateway_id, name) {
+            self.applied.attach_result = Some(Err(AttachError::NotGranted { name: name.to_owned() }));
+            return None;
+        }
         let Some(mut record) = self.state.find_volume(name).cloned() else {
             self.applied.attach_result = Some(Err(AttachError::UnknownVolume { name: name.to_owned() }));
             return None;

@@ -112,6 +112,19 @@ pub enum Command {
         server_id: ServerId,
         report: tervol_protocol::StaleSessionReport,
     },
+    AddGrant {
+        gateway_id: GatewayId,
+        gateway: String,
+        pattern: String,
+    },
+    RemoveGrant {
+        gateway_id: GatewayId,
+        pattern: String,
+    },
+    RevokeCredentials {
+        holder: String,
+        min_serial: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]

@@ -1,5 +1,6 @@
 //! The replicated state machine. Every safety rule of the control plane is checked here.
 
+mod access;
 mod attachment;
 mod command;
 mod election;
@@ -17,6 +18,7 @@ use tervol_protocol::{
     VolumeConfig, VolumeId,
 };
 
+pub(crate) use self::access::validate_grant;
 use self::attachment::AttachRequest;
 pub use self::command::{Command, ElectionCause, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
@@ -39,6 +41,7 @@ pub struct ClusterState {
     unsettled_volumes: BTreeSet<VolumeId>,
     limits: RebuildLimits,
     limits_version: u64,
+    access: access::AccessState,
     unix_milliseconds: u64,
     events: VecDeque<Event>,
     event_counts: BTreeMap<EventKind, u64>,
@@ -234,6 +237,9 @@ impl Transaction<'_> {
             Command::CreateVolume { name, size_bytes, token, servers, revision } => {
                 self.create_volume(name, *size_bytes, *token, servers, *revision)
             }
+            Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
+            Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
+            Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
             Command::DeleteVolume { volume_id } => self.delete_volume(*volume_id),
             Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),
             Command::Elect { winner, reports } => self.elect_primary(winner, reports),

@@ -82,6 +82,7 @@ impl Transaction<'_> {
         }
         let config = self.remove_volume(volume_id)?.config;
         self.state.volume_ids_by_name.remove(&config.name);
+        self.remove_volume_grants(&config.name);
         self.state.last_deletion_revision = Revision(self.allocate_id());
         self.log_event(EventKind::VolumeDeleted, Some(&config.name), None, format!("volume_id={volume_id}"));
         self.applied.changes.push(VolumeChange { volume_id, previous_config: Some(config) });

@@ -84,6 +84,13 @@ impl Fixture {
             term: 0,
         };
         fixture.replace_leader();
+        for gateway_id in [GatewayId(1), GatewayId(2)] {
+            fixture.commit(Command::AddGrant {
+                gateway_id,
+                gateway: format!("gateway-{gateway_id}"),
+                pattern: "*".into(),
+            });
+        }
         fixture.run_for(TIMEOUT * 4);
         fixture
     }
@@ -96,6 +103,13 @@ impl Fixture {
         let mut servers: Vec<_> = fixture.get_config().iter_locations().map(|location| location.server_id).collect();
         servers.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
         (fixture, servers.try_into().unwrap())
+    }
+
+    /// Applies a command that bypasses the reconciler.
+    pub fn commit(&mut self, command: Command) {
+        self.core.apply(self.now, &command);
+        self.log.push(command);
+        self.settle();
     }
 
     pub fn replace_leader(&mut self) {

@@ -4,6 +4,7 @@ mod admin;
 mod election;
 mod failover;
 mod fixture;
+mod grants;
 mod membership;
 mod operations;
 mod registration;

@@ -1,6 +1,7 @@
 //! The primary of one epoch: sequences records, commits them, and drives its followers.
 
 mod admission;
+pub(crate) mod authorization;
 mod frontend;
 pub(crate) mod link;
 mod membership;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use tervol_controller::api::ServerMode;
 use tervol_controller::{AdminRequest, ClusterState, Command, ControllerCore, ControllerOptions};
-use tervol_protocol::{NodeId, ReplicaLocation, Timestamp, VolumeConfig};
+use tervol_protocol::{GatewayId, NodeId, ReplicaLocation, Timestamp, VolumeConfig};
 
 use super::{Event, Input, Simulation, advance_node, get_volume_name};
 use crate::config::choose;
@@ -35,6 +35,16 @@ impl Simulation {
     /// The committed state.
     pub fn get_cluster_state(&self) -> &ClusterState {
         &self.controllers.committed
+    }
+
+    /// Commits a grant for every gateway, before the first leader starts.
+    pub(super) fn grant_all_volumes(&mut self) {
+        for gateway in (0..self.config.gateway_count).map(|gateway| Address::Gateway(gateway).to_string()) {
+            let command =
+                Command::AddGrant { gateway_id: GatewayId::from_name(&gateway), gateway, pattern: "*".into() };
+            self.controllers.committed.apply(&command);
+            self.controllers.log.push(command);
+        }
     }
 
     /// The committed config.

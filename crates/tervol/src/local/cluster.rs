@@ -42,7 +42,16 @@ impl LocalCluster {
         } else {
             let (subnet, reservation) = reserve_subnet()?;
             let settings = settings.merge_with(Settings::default());
-            (ClusterState { directory: directory.clone(), subnet, settings, nodes: Vec::new() }, Some(reservation))
+            (
+                ClusterState {
+                    directory: directory.clone(),
+                    subnet,
+                    settings,
+                    granted_gateway_count: 0,
+                    nodes: Vec::new(),
+                },
+                Some(reservation),
+            )
         };
         let (previous, settings) = (state.settings, settings.merge_with(state.settings));
         ensure!(
@@ -85,7 +94,24 @@ impl LocalCluster {
             self.spawn_node(index, lifetime).await?;
         }
         self.lock.unlock()?;
-        wait_for_cluster(&self.state, &self.create_client()?).await
+        let client = self.create_client()?;
+        wait_for_cluster(&self.state, &client).await?;
+        self.grant_new_gateways(&client).await
+    }
+
+    async fn grant_new_gateways(&mut self, client: &Client) -> Result<()> {
+        let gateways: Vec<_> = self.state.iter_nodes(Role::Gateway).map(|node| node.name.clone()).collect();
+        if gateways.len() <= self.state.granted_gateway_count {
+            return Ok(());
+        }
+        for gateway in &gateways[self.state.granted_gateway_count..] {
+            client.api.add_grant(gateway, "*").await?;
+        }
+        // Another command may have changed the state while the lock was released.
+        self.lock.lock()?;
+        self.state = ClusterState { granted_gateway_count: gateways.len(), ..load_state(&self.directory)? };
+        self.save_state()?;
+        Ok(self.lock.unlock()?)
     }
 
     /// Does not wait for the controllers, so it also works while they have no quorum.

@@ -86,6 +86,9 @@ pub struct ClusterState {
     /// The /24 of all nodes.
     pub subnet: Ipv4Addr,
     pub settings: Settings,
+    /// The gateways that have received their initial grant of all volumes. The user may have removed it since.
+    #[serde(default)]
+    pub granted_gateway_count: usize,
     pub nodes: Vec<NodeState>,
 }
 

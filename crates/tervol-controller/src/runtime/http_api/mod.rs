@@ -4,6 +4,7 @@
 mod authorization;
 mod cluster;
 mod events;
+mod grants;
 mod openapi;
 mod rebuilds;
 mod servers;
@@ -51,6 +52,7 @@ fn collect_routes() -> Routes {
     Routes::new()
         .merge(cluster::build_routes())
         .merge(events::build_routes())
+        .merge(grants::build_routes())
         .merge(openapi::build_routes())
         .merge(rebuilds::build_routes())
         .merge(servers::build_routes())
@@ -85,6 +87,11 @@ async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
     let confirmation = tokio::time::timeout(context.failure_timeout, raft.ensure_linearizable(ReadPolicy::ReadIndex));
     matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)
+}
+
+async fn read_state<T>(context: &Context, read: impl FnOnce(&crate::ClusterState) -> T) -> Result<T, ApiError> {
+    confirm_leadership(context).await?;
+    Ok(read(context.shared.lock().0.core.get_state()))
 }
 
 async fn read_status<T: Serialize>(

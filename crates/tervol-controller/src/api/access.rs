@@ -1,0 +1,22 @@
+//! Grants and revocations.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The volumes that one gateway may use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GatewayGrants {
+    pub gateway: String,
+    /// Each is a volume's name, or a prefix followed by `*`.
+    pub patterns: Vec<String>,
+}
+
+/// The credentials of a name and role whose serial is below `min_serial` are refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevocationEntry {
+    pub name: String,
+    pub role: String,
+    /// A serial is the time of issue in microseconds since 1970.
+    pub min_serial: u64,
+}

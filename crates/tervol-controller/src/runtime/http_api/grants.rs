@@ -1,0 +1,45 @@
+//! The volumes that each gateway may use.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use tervol_protocol::GatewayId;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Routes, SharedContext, read_state};
+use crate::Command;
+use crate::api::{ApiError, GatewayGrants};
+use crate::runtime::driver::commit_commands;
+use crate::state::validate_grant;
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(list_grants)).routes(routes!(add_grant, remove_grant))
+}
+
+/// Returns the grants of every gateway.
+#[utoipa::path(get, path = "/v1/grants", responses((status = OK, body = Vec<GatewayGrants>)))]
+async fn list_grants(State(context): SharedContext) -> ApiResult {
+    let describe = |(gateway, patterns): (&str, _)| GatewayGrants { gateway: gateway.into(), patterns };
+    let mut grants: Vec<_> = read_state(&context, |state| state.iter_grants().map(describe).collect()).await?;
+    grants.sort_by(|left, right| left.gateway.cmp(&right.gateway));
+    Ok(Json(grants).into_response())
+}
+
+/// Lets a gateway use one volume, or all whose names start with the text before a final `*`.
+#[utoipa::path(put, path = "/v1/grants/{gateway}/{pattern}", responses((status = OK, body = ())))]
+async fn add_grant(State(context): SharedContext, Path((gateway, pattern)): Path<(String, String)>) -> ApiResult {
+    validate_grant(&gateway, &pattern)?;
+    if !read_state(&context, |state| pattern.ends_with('*') || state.find_volume(&pattern).is_some()).await? {
+        return Err(ApiError::UnknownVolume { name: pattern });
+    }
+    let gateway_id = GatewayId::from_name(&gateway);
+    Ok(Json(commit_commands(&context, vec![Command::AddGrant { gateway_id, gateway, pattern }]).await?).into_response())
+}
+
+/// Removes a grant, and ends the gateway's attachments that no other grant covers.
+#[utoipa::path(delete, path = "/v1/grants/{gateway}/{pattern}", responses((status = OK, body = ())))]
+async fn remove_grant(State(context): SharedContext, Path((gateway, pattern)): Path<(String, String)>) -> ApiResult {
+    validate_grant(&gateway, &pattern)?;
+    let gateway_id = GatewayId::from_name(&gateway);
+    Ok(Json(commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern }]).await?).into_response())
+}

@@ -1,0 +1,129 @@
+//! Which volumes each gateway may use, and which credentials are revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
+
+use super::{ClusterState, Transaction, validate_name};
+use crate::api::{ApiError, EventKind};
+
+/// A gateway's name is as long as a certificate permits.
+const MAX_GATEWAY_NAME_LENGTH: usize = 238;
+
+pub(crate) fn validate_grant(gateway: &str, pattern: &str) -> Result<(), ApiError> {
+    let is_gateway_valid = gateway.len() <= MAX_GATEWAY_NAME_LENGTH
+        && gateway.contains(|character: char| character != '.')
+        && gateway.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    let is_pattern_valid = pattern == "*" || validate_name(pattern.strip_suffix('*').unwrap_or(pattern)).is_ok();
+    let reason = match (is_gateway_valid, is_pattern_valid) {
+        (true, true) => return Ok(()),
+        (false, _) => format!("gateway={gateway:?} is not a name of letters, digits, '-', '_' and '.'"),
+        (_, false) => format!("pattern={pattern:?} is neither a volume name nor a prefix followed by '*'"),
+    };
+    Err(ApiError::MalformedRequest { reason })
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct AccessState {
+    grants: BTreeMap<GatewayId, GatewayGrants>,
+    /// By holder.
+    revocations: BTreeMap<String, Revocation>,
+    revocation_version: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct GatewayGrants {
+    gateway: String,
+    /// Each ends with the deletion of its volume, so a later volume of the same name does not inherit it.
+    names: BTreeSet<String>,
+    /// Patterns that end with `*`.
+    wildcards: BTreeSet<String>,
+}
+
+impl GatewayGrants {
+    fn covers_volume(&self, name: &str) -> bool {
+        self.names.contains(name) || self.wildcards.iter().any(|pattern| matches_volume_pattern(pattern, name))
+    }
+
+    fn select_set(&mut self, pattern: &str) -> &mut BTreeSet<String> {
+        if pattern.ends_with('*') { &mut self.wildcards } else { &mut self.names }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.wildcards.is_empty()
+    }
+}
+
+impl ClusterState {
+    pub fn is_granted(&self, gateway_id: GatewayId, volume_name: &str) -> bool {
+        self.access.grants.get(&gateway_id).is_some_and(|grants| grants.covers_volume(volume_name))
+    }
+
+    /// Returns each gateway's name and patterns.
+    pub fn iter_grants(&self) -> impl Iterator<Item = (&str, Vec<String>)> {
+        let grants = self.access.grants.values();
+        grants.map(|grants| (grants.gateway.as_str(), grants.wildcards.union(&grants.names).cloned().collect()))
+    }
+
+    pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
+        self.access.revocations.values()
+    }
+
+    pub fn get_revocation_version(&self) -> u64 {
+        self.access.revocation_version
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn add_grant(&mut self, gateway_id: GatewayId, gateway: &str, pattern: &str) -> Option<()> {
+        let volume = (!pattern.ends_with('*')).then_some(pattern);
+        if let Some(name) = volume {
+            self.state.find_volume(name)?;
+        }
+        let grants = self.state.access.grants.entry(gateway_id).or_default();
+        gateway.clone_into(&mut grants.gateway);
+        grants.select_set(pattern).insert(pattern.to_owned()).then_some(())?;
+        self.log_event(EventKind::GrantAdded, volume, None, format!("gateway={gateway} pattern={pattern}"));
+        Some(())
+    }
+
+    /// Also ends the attachments that no remaining grant covers, which makes their primaries refuse the gateway.
+    pub(super) fn remove_grant(&mut self, gateway_id: GatewayId, pattern: &str) -> Option<()> {
+        let grants = self.state.access.grants.get_mut(&gateway_id)?;
+        grants.select_set(pattern).remove(pattern).then_some(())?;
+        let gateway = grants.gateway.clone();
+        if grants.is_empty() {
+            self.state.access.grants.remove(&gateway_id);
+        }
+        let volume = (!pattern.ends_with('*')).then_some(pattern);
+        self.log_event(EventKind::GrantRemoved, volume, None, format!("gateway={gateway} pattern={pattern}"));
+        let attachments: Vec<_> = (self.state.volumes.values())
+            .filter_map(|record| Some((&record.config, record.config.attachment?)))
+            .filter(|(config, attachment)| {
+                attachment.gateway_id == gateway_id && !self.state.is_granted(gateway_id, &config.name)
+            })
+            .map(|(config, attachment)| (config.volume_id, attachment.generation))
+            .collect();
+        for (volume_id, generation) in attachments {
+            self.detach_volume(volume_id, generation);
+        }
+        Some(())
+    }
+
+    pub(super) fn remove_volume_grants(&mut self, volume_name: &str) {
+        self.state.access.grants.retain(|_, grants| !(grants.names.remove(volume_name) && grants.is_empty()));
+    }
+
+    pub(super) fn revoke_credentials(&mut self, holder: &str, min_serial: u64) -> Option<()> {
+        let access = &mut self.state.access;
+        if access.revocations.get(holder).is_some_and(|revocation| revocation.min_serial >= min_serial) {
+            return None;
+        }
+        access.revocation_version += 1;
+        let revocation = Revocation { holder: holder.to_owned(), min_serial, version: access.revocation_version };
+        access.revocations.insert(holder.to_owned(), revocation);
+        self.log_event(EventKind::CredentialsRevoked, None, None, format!("holder={holder} min_serial={min_serial}"));
+        Some(())
+    }
+}

@@ -1,0 +1,83 @@
+//! A gateway learns of, and attaches, only the volumes that are granted to it.
+
+use tervol_controller::{AdminRequest, Command};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+const GATEWAY_ID: GatewayId = GatewayId(7);
+const RESTRICTED: NodeId = NodeId::Gateway(GATEWAY_ID);
+
+fn add_grant(fixture: &mut Fixture, pattern: &str) {
+    fixture.commit(Command::AddGrant { gateway_id: GATEWAY_ID, gateway: "restricted".into(), pattern: pattern.into() });
+}
+
+fn remove_grant(fixture: &mut Fixture, pattern: &str) {
+    fixture.commit(Command::RemoveGrant { gateway_id: GATEWAY_ID, pattern: pattern.into() });
+}
+
+fn exchange_request(fixture: &mut Fixture, request: ControlRequest) -> ControlCommand {
+    fixture.sent.clear();
+    fixture.deliver(RESTRICTED, request);
+    fixture.settle();
+    assert_eq!(fixture.sent.len(), 1);
+    fixture.sent.remove(0).1
+}
+
+fn list_names(fixture: &mut Fixture, name: Option<&str>) -> Vec<String> {
+    match exchange_request(fixture, ControlRequest::ListVolumes { request_id: 1, name: name.map(Into::into) }) {
+        ControlCommand::VolumeList { volumes, .. } => volumes.into_iter().map(|volume| volume.name).collect(),
+        reply => panic!("reply={reply:?}"),
+    }
+}
+
+#[test]
+fn hide_and_refuse_volume_without_grant() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    fixture.create_volume("db2").unwrap();
+    fixture.create_volume("web-1").unwrap();
+    assert!(list_names(&mut fixture, None).is_empty());
+    add_grant(&mut fixture, "db2");
+    add_grant(&mut fixture, "web-*");
+    assert_eq!(list_names(&mut fixture, None), ["db2", "web-1"]);
+    assert!(list_names(&mut fixture, Some("db")).is_empty());
+
+    let expected = fixture.get_config();
+    assert_eq!(fixture.attach(RESTRICTED, 1, true), Some(Err(AttachError::NotGranted { name: "db".into() })));
+    let (volume_id, generation) = (expected.volume_id, expected.attachment.unwrap().generation);
+    for request in [
+        ControlRequest::GetVolume { volume_id },
+        ControlRequest::Detach { volume_id, generation },
+        ControlRequest::SuspectPrimary { volume_id, epoch: expected.epoch },
+    ] {
+        assert!(matches!(exchange_request(&mut fixture, request), ControlCommand::NotGranted { .. }));
+    }
+    assert_eq!(fixture.get_config(), expected);
+}
+
+#[test]
+fn end_attachment_with_its_last_grant() {
+    let (mut fixture, servers) = Fixture::with_volume(3);
+    add_grant(&mut fixture, "db");
+    add_grant(&mut fixture, "d*");
+    let expected = fixture.attach(RESTRICTED, 1, true).unwrap().unwrap();
+    remove_grant(&mut fixture, "db");
+    assert_eq!(fixture.get_config().attachment, Some(expected));
+    fixture.sent.clear();
+    remove_grant(&mut fixture, "d*");
+    let config = fixture.get_config();
+    assert_eq!(config.attachment, None);
+    assert!(fixture.sent.contains(&(NodeId::Server(servers[0]), ControlCommand::Volume(config))));
+    assert!(fixture.sent.iter().any(|sent| matches!(sent, (RESTRICTED, ControlCommand::NotGranted { .. }))));
+}
+
+#[test]
+fn drop_grant_with_its_volume() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    add_grant(&mut fixture, "db");
+    assert_eq!(list_names(&mut fixture, None), ["db"]);
+    fixture.execute(AdminRequest::DeleteVolume { name: "db".into() }).unwrap();
+    fixture.create_volume("db").unwrap();
+    assert!(list_names(&mut fixture, None).is_empty());
+}

@@ -1,0 +1,68 @@
+//! `tervol grant`
+
+use anyhow::{Result, ensure};
+use tervol_protocol::matches_volume_pattern;
+
+use super::Client;
+use crate::output::{Format, format_table, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum GrantCommand {
+    /// Let a gateway use volumes
+    Add(GrantArguments),
+    /// Remove grants; the gateway's guests lose the volumes at once
+    Remove(GrantArguments),
+    /// List the grants of every gateway
+    List(Format),
+}
+
+#[derive(clap::Args)]
+pub struct GrantArguments {
+    /// The name in the gateway's credentials
+    gateway: String,
+    /// A volume's name, or a prefix followed by '*', which also covers future volumes
+    #[arg(required = true, value_name = "PATTERN")]
+    patterns: Vec<String>,
+}
+
+impl GrantCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let api = &client.api;
+        match self {
+            Self::Add(GrantArguments { gateway, patterns }) => {
+                for pattern in patterns {
+                    api.add_grant(&gateway, &pattern).await?;
+                    print_line(format_args!("Granted {pattern} to {gateway}"))?;
+                }
+                Ok(())
+            }
+            Self::Remove(GrantArguments { gateway, patterns }) => remove_grants(client, &gateway, &patterns).await,
+            Self::List(format) => format.print_value(&api.list_grants().await?, |grants| {
+                let rows = grants.iter().map(|grants| format!("{}\t{}", grants.gateway, grants.patterns.join(" ")));
+                format_table("GATEWAY\tVOLUMES", rows)
+            }),
+        }
+    }
+}
+
+/// A typing error or a wider grant must not leave the operator believing that access has ended.
+async fn remove_grants(client: &Client, gateway: &str, patterns: &[String]) -> Result<()> {
+    let grants = client.api.list_grants().await?.into_iter().find(|grants| grants.gateway == gateway);
+    let mut granted = grants.map(|grants| grants.patterns).unwrap_or_default();
+    for pattern in patterns {
+        ensure!(granted.contains(pattern), "gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
+    }
+    granted.retain(|pattern| !patterns.contains(pattern));
+    for pattern in patterns {
+        client.api.remove_grant(gateway, pattern).await?;
+        print_line(format_args!("Removed {pattern} from {gateway}"))?;
+        let is_overlapping = |other: &&String| {
+            matches_volume_pattern(other, pattern.trim_end_matches('*'))
+                || matches_volume_pattern(pattern, other.trim_end_matches('*'))
+        };
+        if let Some(other) = granted.iter().find(is_overlapping) {
+            eprintln!("warning: {gateway} keeps access through its grant {other:?}");
+        }
+    }
+    Ok(())
+}
