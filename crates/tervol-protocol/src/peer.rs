@@ -34,6 +34,8 @@ pub enum PrimaryMessage {
         sequence: u64,
         versions: BlockVersions,
     },
+    /// From the sender of the base lane: its chunks are delayed by a standing queue.
+    BaseLaneCongested,
     /// The digests of all regions before `end_region` matched.
     Verified {
         end_region: u64,
@@ -83,14 +85,11 @@ pub enum FollowerMessage {
         watermarks: Vec<Watermark>,
         is_suspect: bool,
     },
-    /// Sent before any disk I/O, so that the round trip measures only the network.
-    BaseChunkReceived {
-        sequence: u64,
-        has_guest_traffic: bool,
-    },
-    /// The chunk is merged and written.
+    /// Cumulative. It does not wait for the disk.
+    BaseChunkReceived(ChunkReceipt),
+    /// These chunks are merged and written.
     BaseChunkWritten {
-        sequence: u64,
+        sequences: Range<u64>,
     },
     /// The answer to the digest record at `lsn`; `None` if a block in its scope is damaged.
     Digest {
@@ -122,6 +121,16 @@ pub struct BaseAssignment {
     pub limits: BaseLimits,
 }
 
+/// Lets the base lane send another chunk. The learner holds it back while its link is busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkReceipt {
+    pub sequence: u64,
+    /// On the learner's monotonic clock. Only pacing uses it.
+    pub arrival_microseconds: u64,
+    pub hold_microseconds: u64,
+    pub has_guest_traffic: bool,
+}
+
 /// The blocks with `watermark < stamp <= base_lsn`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BaseImage {
@@ -145,7 +154,7 @@ pub struct BaseProgress {
 pub struct BaseLimits {
     pub log_lane_bytes: u64,
     pub is_log_lane_congested: bool,
-    /// At most `max_unverified_count` regions from `verified_region` on may be read.
+    /// At most `max_unverified_count` regions from `verified_region` on may be sent.
     pub verified_region: u64,
     pub max_unverified_count: u64,
 }

@@ -11,7 +11,7 @@ use tervol_protocol::{
 };
 
 use crate::Counters;
-use crate::rebuild::pacing::ServerPacer;
+use crate::rebuild::pacing::{LinkPacer, RateLimiter};
 
 /// The effects of one replica. No method blocks.
 pub trait ReplicaIo {
@@ -73,7 +73,7 @@ pub enum JobTag {
     GuestRead { epoch: Epoch, read_id: u64 },
     PartialWriteRead { epoch: Epoch, block: u64, read_id: u64 },
     BaseRead { session: Session, region: u64 },
-    BaseWrite { session: Session, sender: ServerId, sequence: u64 },
+    BaseWrite { session: Session, sender: ServerId, sequences: Range<u64> },
     PrimaryDigest { epoch: Epoch, lsn: Lsn },
     FollowerDigest { session: Session, lsn: Lsn },
     LearnerCheckpoint { session: Session, is_complete: bool },
@@ -123,7 +123,9 @@ pub struct ServerState {
     /// When this server last served a guest request, as a primary or as a backup.
     pub(crate) guest_traffic_time: Option<Timestamp>,
     pub(crate) retained_bytes: u64,
-    pub(crate) pacer: ServerPacer,
+    pub(crate) rate_limiter: RateLimiter,
+    pub(crate) ingress_pacer: LinkPacer,
+    pub(crate) egress_pacer: LinkPacer,
 }
 
 impl ServerState {
@@ -141,12 +143,23 @@ impl ServerState {
             peer_receive_times: FxHashMap::default(),
             guest_traffic_time: None,
             retained_bytes: 0,
-            pacer: ServerPacer::default(),
+            rate_limiter: RateLimiter::default(),
+            ingress_pacer: LinkPacer::default(),
+            egress_pacer: LinkPacer::default(),
         }
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
         self.retained_bytes
+    }
+
+    /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
+    pub fn record_received_message(&mut self, message: &Message) {
+        self.ingress_pacer.record_message(self.now, message);
+    }
+
+    pub fn record_sent_message(&mut self, message: &Message) {
+        self.egress_pacer.record_message(self.now, message);
     }
 
     pub fn has_guest_traffic(&self) -> bool {

@@ -123,8 +123,11 @@ impl Follower {
                 return upstream.send(local, context, FollowerMessage::SessionUnknown);
             }
             // The sender may be a backup, so a chunk says nothing about the primary.
-            PrimaryMessage::BaseChunk { sequence, versions } if let Some(learner) = &self.learner => {
-                return learner.handle_base_chunk(local, context, server_id, sequence, versions);
+            PrimaryMessage::BaseChunk { sequence, versions } if let Some(learner) = &mut self.learner => {
+                return learner.handle_base_chunk(context, server_id, sequence, versions);
+            }
+            PrimaryMessage::BaseLaneCongested => {
+                return context.server.ingress_pacer.handle_congestion(context.server.now);
             }
             PrimaryMessage::ServeBase(assignment) => {
                 DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server.now, *assignment)
@@ -188,7 +191,7 @@ impl Follower {
         }
     }
 
-    /// Returns true if a base lane waits for a pause to end.
+    /// Returns true if either end of a base lane waits for a pacer.
     pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         self.acknowledge(local, context);
         self.apply_records(local, context);
@@ -199,6 +202,9 @@ impl Follower {
             local.can_vote() && !is_over_budget && local.config.find_learner(local.replica_id).is_none();
         local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         self.report_to_controller(local, context);
+        if let Some(learner) = &mut self.learner {
+            return learner.receiver.advance(local, context);
+        }
         let Some((delegated, primary)) = self.delegated_lane.as_mut().zip(self.upstream) else { return false };
         delegated.advance(local, context, primary).unwrap_or_else(|| {
             self.delegated_lane = None;

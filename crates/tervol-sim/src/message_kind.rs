@@ -67,7 +67,7 @@ impl MessageKind {
                 }
                 PrimaryMessage::StartRebuild(_) => Self::StartRebuild,
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
-                PrimaryMessage::ServeBase(_) => Self::Other,
+                PrimaryMessage::ServeBase(_) | PrimaryMessage::BaseLaneCongested => Self::Other,
                 PrimaryMessage::Verified { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,
             },

@@ -8,5 +8,6 @@ pub mod main_job;
 mod plot;
 pub mod retention;
 pub mod saturation;
+pub mod scheduling;
 mod timeline;
 mod workload;

@@ -6,12 +6,13 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 
 use super::analysis::summarize_interval;
+use super::scheduling::{measure_last_replica, measure_slow_learner};
 use crate::figures::Figures;
 use crate::status::Health;
 use crate::volume::{Operation, Request};
 use crate::{CheckedVolume, ClusterOptions, Load, LoadOptions, LocalCluster, Role};
 
-const TIMEOUT: Duration = Duration::from_secs(900);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(900);
 const BLOCK_BYTES: u64 = 4096;
 const MIB: f64 = (1 << 20) as f64;
 const LINK_BYTES_PER_SECOND: u64 = 25_000_000;
@@ -24,6 +25,10 @@ enum Experiment {
     BusyNeighbor,
     /// The learner is paused in mid-rebuild
     StalledLearner,
+    /// The target of a rebuild is 50 times slower than that of an earlier one
+    SlowLearner,
+    /// A second server dies in a storm of 32 volumes, which together have the given size
+    LastReplica,
 }
 
 #[derive(Debug, clap::Args)]
@@ -38,6 +43,8 @@ pub fn run_experiment(arguments: &RetentionArguments) -> Result<()> {
         Experiment::CatchUp => measure_catch_up,
         Experiment::BusyNeighbor => measure_busy_neighbor,
         Experiment::StalledLearner => measure_stalled_learner,
+        Experiment::SlowLearner => measure_slow_learner,
+        Experiment::LastReplica => measure_last_replica,
     };
     print!("{}", measure(arguments.volume_size.0)?);
     Ok(())
@@ -53,7 +60,7 @@ fn start_filled_cluster(size_bytes: u64, replacement_delay: Duration) -> Result<
 }
 
 /// Kills a backup. Returns the throttled target and the killed server once the copy runs.
-fn start_throttled_rebuild(cluster: &LocalCluster, volume: &CheckedVolume) -> Result<(String, String)> {
+pub(super) fn start_throttled_rebuild(cluster: &LocalCluster, volume: &CheckedVolume) -> Result<(String, String)> {
     let spares = cluster.list_spare_servers(&volume.name)?;
     spares.iter().try_for_each(|spare| cluster.throttle_node(spare, LINK_BYTES_PER_SECOND))?;
     let victim = cluster.find_server(&volume.name, Role::Backup)?;
@@ -71,7 +78,11 @@ fn create_write_options(request_bytes: u32, requests_per_second: Option<f64>) ->
 }
 
 /// Adds the greatest log that any running server held, verifies all replicas and removes the cluster.
-fn finish_experiment(cluster: LocalCluster, volumes: &[CheckedVolume], mut figures: Figures) -> Result<Figures> {
+pub(super) fn finish_experiment(
+    cluster: LocalCluster,
+    volumes: &[CheckedVolume],
+    mut figures: Figures,
+) -> Result<Figures> {
     let mut peak_bytes = 0;
     for server in cluster.list_node_names("server")? {
         if cluster.find_running_pid(&server)?.is_some() {

@@ -10,22 +10,24 @@ use tervol_protocol::{
     PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
-use super::pacing::{MAX_WINDOW_BYTES, NetworkWindow};
 use super::versions;
 use super::watermarks::find_watermark;
+use super::window::{MAX_WINDOW_BYTES, NetworkWindow};
 use crate::primary::link::Endpoint;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 const MAX_BUFFERED_REGIONS: usize = 8;
-const MAX_CHUNKS_IN_FLIGHT: usize = 256;
+pub(super) const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
+/// The chunks of a lane that is behind its schedule are at least this large.
+const OVERDUE_CHUNK_BYTES: u64 = 64 << 10;
 /// Bounds what waits for the learner's disk.
-const MAX_UNWRITTEN_BYTES: u64 = 8 << 20;
+const MAX_UNWRITTEN_BYTES: u64 = 16 << 20;
 
+#[derive(Clone, Copy)]
 struct SentChunk {
     region: u64,
     byte_count: u64,
     send_time: Timestamp,
-    is_received: bool,
 }
 
 pub(crate) struct BaseLane {
@@ -34,8 +36,12 @@ pub(crate) struct BaseLane {
     next_region: u64,
     /// Ascending regions with their unsent versions; `None` while the read is in flight.
     buffers: VecDeque<(u64, Option<BlockVersions>)>,
+    /// The regions that were sent, at least in part, and have not matched yet.
     unverified_regions: VecDeque<u64>,
-    sent_chunks: BTreeMap<u64, SentChunk>,
+    /// By sequence.
+    unreceived_chunks: VecDeque<(u64, SentChunk)>,
+    unwritten_chunks: BTreeMap<u64, SentChunk>,
+    is_congestion_unreported: bool,
     last_sequence: u64,
     window: NetworkWindow,
     next_send_time: Timestamp,
@@ -56,7 +62,9 @@ impl BaseLane {
             next_region: progress.copied_region,
             buffers: VecDeque::new(),
             unverified_regions: VecDeque::new(),
-            sent_chunks: BTreeMap::new(),
+            unreceived_chunks: VecDeque::new(),
+            unwritten_chunks: BTreeMap::new(),
+            is_congestion_unreported: false,
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
             window: NetworkWindow::new(now),
@@ -70,12 +78,12 @@ impl BaseLane {
     }
 
     pub fn get_progress(&self, server: &ServerState) -> BaseProgress {
-        let unwritten_region = self.sent_chunks.first_key_value().map(|(_, chunk)| chunk.region);
+        let unwritten_region = self.unwritten_chunks.first_key_value().map(|(_, chunk)| chunk.region);
         BaseProgress {
             copied_region: unwritten_region.or(self.buffers.front().map(|buffer| buffer.0)).unwrap_or(self.next_region),
             sent_region_count: self.sent_region_count,
             written_bytes: self.written_bytes,
-            window_bytes: self.window.get_window_bytes(server),
+            window_bytes: self.window.get_window_bytes(server.settings.is_pacing_enabled),
         }
     }
 
@@ -85,43 +93,75 @@ impl BaseLane {
     }
 
     pub fn is_timed_out(&self, server: &ServerState) -> bool {
-        let oldest_chunk = self.sent_chunks.values().next();
-        oldest_chunk.is_some_and(|chunk| server.get_elapsed(chunk.send_time) > 5 * server.failure_timeout)
+        let oldest_chunks =
+            self.unwritten_chunks.values().take(1).chain(self.unreceived_chunks.front().map(|entry| &entry.1));
+        oldest_chunks.into_iter().any(|chunk| server.get_elapsed(chunk.send_time) > 5 * server.failure_timeout)
     }
 
-    /// Returns true if the lane waits for a pause to end.
+    /// Returns true if the lane waits for the server's pacer or for the operator's limit.
     pub fn advance(&mut self, context: &mut Context, applied_lsn: Lsn, limits: BaseLimits) -> bool {
-        let mut is_waiting = false;
-        while !is_waiting && !self.buffers.is_empty() {
-            // However busy the log lane is, both lanes together carry at most five times the volume.
-            let scheduled_bytes = (self.image.region_count + 9 * self.sent_region_count) * REGION_BYTES / 2;
-            let is_overdue =
-                limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
-            let server = &*context.server;
-            is_waiting = self.is_rate_limited(server) || !is_overdue && self.window.is_paused(server);
-            if is_waiting || !is_overdue && limits.is_log_lane_congested || !self.send_chunk(context, is_overdue) {
-                break;
-            }
+        if std::mem::take(&mut self.is_congestion_unreported) {
+            self.endpoint.send(context, Lane::Foreground, PrimaryMessage::BaseLaneCongested);
         }
         self.unverified_regions
             .drain(..self.unverified_regions.partition_point(|&region| region < limits.verified_region));
+        let is_waiting = self.send_chunks(context, limits);
         if applied_lsn >= self.image.base_lsn {
-            self.start_reads(context, limits.max_unverified_count);
+            self.start_reads(context);
         }
         is_waiting
     }
 
+    fn send_chunks(&mut self, context: &mut Context, limits: BaseLimits) -> bool {
+        while let Some((region, Some(unsent))) = self.buffers.front() {
+            if self.unverified_regions.back() != Some(region) {
+                if self.unverified_regions.len() as u64 >= limits.max_unverified_count {
+                    return false;
+                }
+                self.unverified_regions.push_back(*region);
+            }
+            if unsent.runs.is_empty() {
+                self.buffers.pop_front();
+                self.sent_region_count += 1;
+                continue;
+            }
+            // However busy the log lane is, both lanes together carry at most five times the volume.
+            let scheduled_bytes = (self.image.region_count + 9 * self.sent_region_count) * REGION_BYTES / 2;
+            let is_overdue =
+                limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
+            let server = &mut *context.server;
+            let is_pacing_enabled = server.settings.is_pacing_enabled;
+            let chunk_bytes = self.window.get_chunk_bytes(is_pacing_enabled);
+            let (window_bytes, chunk_bytes) = match is_overdue {
+                true => (MAX_WINDOW_BYTES, chunk_bytes.max(OVERDUE_CHUNK_BYTES)),
+                false => (self.window.get_window_bytes(is_pacing_enabled), chunk_bytes),
+            };
+            if !is_overdue && limits.is_log_lane_congested
+                || self.unreceived_bytes + chunk_bytes > window_bytes + window_bytes / 16
+                || self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
+                || self.unwritten_chunks.len().max(self.unreceived_chunks.len()) >= MAX_CHUNKS_IN_FLIGHT
+            {
+                return false;
+            }
+            let is_paced = is_pacing_enabled && !is_overdue && server.has_guest_traffic();
+            if self.is_rate_limited(server)
+                || !server.egress_pacer.poll_turn(server.now, self.endpoint.volume_id, is_paced)
+            {
+                return true;
+            }
+            self.send_chunk(context, chunk_bytes);
+        }
+        false
+    }
+
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
-    fn start_reads(&mut self, context: &mut Context, max_unverified_count: u64) {
+    fn start_reads(&mut self, context: &mut Context) {
         while self.buffers.len() < MAX_BUFFERED_REGIONS && self.next_region < END_REGION {
             let Some(region) = context.io.find_allocated_region(self.next_region) else {
                 self.next_region = END_REGION;
                 return;
             };
-            if self.unverified_regions.len() as u64 >= max_unverified_count {
-                return;
-            }
-            self.unverified_regions.push_back(region);
+
             self.next_region = region + 1;
             // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
             let watermark = find_watermark(&self.image.watermarks, region).lsn;
@@ -139,59 +179,42 @@ impl BaseLane {
         }
     }
 
-    /// Sends the next chunk if the window allows it, or if `is_overdue`. Returns whether it made progress.
-    fn send_chunk(&mut self, context: &mut Context, is_overdue: bool) -> bool {
+    fn send_chunk(&mut self, context: &mut Context, max_bytes: u64) {
         let server = &mut *context.server;
-        let Some((region, Some(unsent))) = self.buffers.front_mut() else { return false };
-        if !unsent.runs.is_empty() {
-            let window_bytes = if is_overdue { MAX_WINDOW_BYTES } else { self.window.get_window_bytes(server) };
-            let chunk_bytes = self.window.get_chunk_bytes(server);
-            if self.unreceived_bytes + chunk_bytes > window_bytes
-                || self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
-                || self.sent_chunks.len() >= MAX_CHUNKS_IN_FLIGHT
-            {
-                return false;
-            }
-            let versions = versions::split_front(unsent, (chunk_bytes / BLOCK_BYTES) as usize);
-            let byte_count = versions::get_size_bytes(&versions);
-            self.next_send_time =
-                server.pacer.reserve_time(server.now, byte_count, server.settings.max_bytes_per_second);
-            server.counters.base_lane_bytes_sent += byte_count;
-            self.unreceived_bytes += byte_count;
-            self.sent_bytes += byte_count;
-            self.last_sequence += 1;
-            let chunk = SentChunk { region: *region, byte_count, send_time: server.now, is_received: false };
-            self.sent_chunks.insert(self.last_sequence, chunk);
-            self.endpoint.send(
-                context,
-                Lane::Base,
-                PrimaryMessage::BaseChunk { sequence: self.last_sequence, versions },
-            );
-        }
-        if unsent.runs.is_empty() {
-            self.buffers.pop_front();
-            self.sent_region_count += 1;
-        }
-        true
+        let Some((region, Some(unsent))) = self.buffers.front_mut() else { return };
+        let versions = versions::split_front(unsent, (max_bytes / BLOCK_BYTES) as usize);
+        let byte_count = versions::get_size_bytes(&versions);
+        self.next_send_time =
+            server.rate_limiter.reserve_time(server.now, byte_count, server.settings.max_bytes_per_second);
+        server.egress_pacer.record_chunk(server.now, byte_count);
+        server.counters.base_lane_bytes_sent += byte_count;
+        self.unreceived_bytes += byte_count;
+        self.sent_bytes += byte_count;
+        self.last_sequence += 1;
+        let (sequence, chunk) = (self.last_sequence, SentChunk { region: *region, byte_count, send_time: server.now });
+        self.unreceived_chunks.push_back((sequence, chunk));
+        self.unwritten_chunks.insert(sequence, chunk);
+        self.endpoint.send(context, Lane::Base, PrimaryMessage::BaseChunk { sequence, versions });
     }
 
-    pub fn handle_reply(&mut self, server: &ServerState, reply: FollowerMessage) {
+    pub fn handle_reply(&mut self, server: &mut ServerState, reply: FollowerMessage) {
         match reply {
-            FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic } => {
-                let Some(chunk) = self.sent_chunks.get_mut(&sequence).filter(|chunk| !chunk.is_received) else {
+            FollowerMessage::BaseChunkReceived(mut receipt) => {
+                let Ok(index) = self.unreceived_chunks.binary_search_by_key(&receipt.sequence, |entry| entry.0) else {
                     return;
                 };
-                chunk.is_received = true;
-                let is_window_full = self.unreceived_bytes + 2 * self.window.get_chunk_bytes(server)
-                    > self.window.get_window_bytes(server);
-                self.unreceived_bytes -= chunk.byte_count;
-                let has_guest = has_guest_traffic || server.has_guest_traffic();
-                self.window.handle_receipt(server.now, chunk.send_time, chunk.byte_count, has_guest, is_window_full);
+                let send_time = self.unreceived_chunks[index].1.send_time;
+                let byte_count = self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum();
+                self.unreceived_bytes -= byte_count;
+                receipt.has_guest_traffic |= server.has_guest_traffic();
+                if self.window.handle_receipt(server.now, send_time, byte_count, receipt) {
+                    server.egress_pacer.handle_congestion(server.now);
+                    self.is_congestion_unreported = true;
+                }
             }
-            FollowerMessage::BaseChunkWritten { sequence } => {
-                let Some(chunk) = self.sent_chunks.remove(&sequence) else { return };
-                self.unreceived_bytes -= if chunk.is_received { 0 } else { chunk.byte_count };
-                self.written_bytes += chunk.byte_count;
+            FollowerMessage::BaseChunkWritten { sequences } if !sequences.is_empty() => {
+                let chunks = self.unwritten_chunks.extract_if(sequences, |_, _| true);
+                self.written_bytes += chunks.map(|(_, chunk)| chunk.byte_count).sum::<u64>();
             }
             _ => {}
         }

@@ -5,7 +5,8 @@ use tervol_protocol::{
     StartRebuild, Timestamp,
 };
 
-use super::{versions, watermarks};
+use super::receiver::BaseReceiver;
+use super::watermarks;
 use crate::follower::Upstream;
 use crate::replica::LocalState;
 use crate::{Context, Counters, Job, JobTag};
@@ -25,6 +26,7 @@ enum Phase {
 pub(crate) struct Learner {
     upstream: Upstream,
     phase: Phase,
+    pub receiver: BaseReceiver,
     checkpoint_count: usize,
     checkpoint_region: u64,
     checkpoint_time: Timestamp,
@@ -59,8 +61,14 @@ impl Learner {
         local.log.reset(start.base, start.state.clone());
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
         let checkpoint_time = context.server.now;
-        let mut learner =
-            Self { upstream, phase: Phase::Resetting, checkpoint_count: 0, checkpoint_region: 0, checkpoint_time };
+        let mut learner = Self {
+            upstream,
+            phase: Phase::Resetting,
+            receiver: BaseReceiver::new(session),
+            checkpoint_count: 0,
+            checkpoint_region: 0,
+            checkpoint_time,
+        };
         learner.start_checkpoint(local, context);
         Some(learner)
     }
@@ -115,19 +123,14 @@ impl Learner {
     }
 
     pub fn handle_base_chunk(
-        &self,
-        local: &LocalState,
+        &mut self,
         context: &mut Context,
         sender: ServerId,
         sequence: u64,
         versions: BlockVersions,
     ) {
-        if self.phase == Phase::Copying && versions::is_valid(&versions) {
-            context.server.counters.base_lane_bytes_received += versions::get_size_bytes(&versions);
-            let (session, has_guest_traffic) = (self.upstream.session, context.server.has_guest_traffic());
-            let receipt = FollowerMessage::BaseChunkReceived { sequence, has_guest_traffic };
-            Upstream { server_id: sender, session }.send(local, context, receipt);
-            context.io.start_job(JobTag::BaseWrite { session, sender, sequence }, Job::MergeVersions(versions));
+        if self.phase == Phase::Copying {
+            self.receiver.handle_chunk(context, sender, sequence, versions);
         }
     }
 
@@ -151,11 +154,11 @@ impl Learner {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag) {
         match tag {
             // A chunk that could not be merged is caught by the digest of its region.
-            JobTag::BaseWrite { session, sender, sequence } if session == self.upstream.session => {
+            JobTag::BaseWrite { session, sender, sequences } if session == self.upstream.session => {
                 Upstream { server_id: sender, session }.send(
                     local,
                     context,
-                    FollowerMessage::BaseChunkWritten { sequence },
+                    FollowerMessage::BaseChunkWritten { sequences },
                 );
             }
             JobTag::LearnerCheckpoint { session, is_complete } if session == self.upstream.session => {

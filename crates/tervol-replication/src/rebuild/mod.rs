@@ -6,6 +6,8 @@ pub(crate) mod learner;
 pub(crate) mod log_lane;
 pub(crate) mod pacing;
 pub(crate) mod proof;
+mod receiver;
 pub(crate) mod source;
 pub(crate) mod versions;
 mod watermarks;
+mod window;

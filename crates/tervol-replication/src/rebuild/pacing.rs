@@ -1,122 +1,188 @@
-//! How fast the lanes of a rebuild send. No link speed is configured; the signal is the round-trip time.
+//! Lets base lanes use the capacity that a server's other traffic leaves. No link speed is configured.
 //!
-//! A chunk crosses the same queues as the guest traffic of both servers, so its queueing delay is what it adds to
-//! their latency. See `journal/rebuild-pacing.md`.
+//! Each direction of the link has a virtual queue. All traffic enters it, it drains a little slower than the link, and
+//! a base chunk may pass only while it is empty. The real queue is then empty too, so a guest request waits for at
+//! most one chunk. The drain rate is measured: it rises until a lane sees a standing queue, and then falls below what
+//! the link carried. See `journal/rebuild-pacing.md`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tervol_protocol::{BLOCK_BYTES, Timestamp};
+use tervol_protocol::{BLOCK_BYTES, Fenced, Message, PrimaryMessage, Timestamp, VolumeId};
 
-use crate::ServerState;
+/// Framing, TLS and TCP headers of one message.
+const MESSAGE_OVERHEAD_BYTES: u64 = 100;
+const INTERVAL: Duration = Duration::from_millis(50);
+/// The peak rate is the highest mean of `PEAK_INTERVAL_COUNT` consecutive intervals among the last `HISTORY_LENGTH`.
+const HISTORY_LENGTH: usize = 100;
+const PEAK_INTERVAL_COUNT: usize = 3;
+/// Without a chunk for this long, the estimate is discarded and traffic is not counted.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// However busy guests keep the link, base lanes get this many bytes per second and this share of the drain rate.
+const MIN_BULK_RATE: f64 = 1e6;
+const MIN_BULK_SHARE: f64 = 1.0 / 16.0;
+/// An empty virtual queue saves this much drain time, which covers the resolution of the event loop's timer.
+const MAX_CREDIT: Duration = Duration::from_millis(1);
+const MAX_BACKLOG: Duration = Duration::from_millis(30);
+/// A waiting lane asks at every turn of the event loop, so one that has not asked for this long has ended.
+const WAITER_TIMEOUT: Duration = Duration::from_millis(10);
+/// Reports within this time after a decrease describe the same queue.
+const DECREASE_INTERVAL: Duration = Duration::from_millis(150);
+/// A server that carried less than this fraction of its peak rate was not the bottleneck of a congested lane.
+const MIN_BOTTLENECK_UTILIZATION: f64 = 0.92;
+/// The part of the bulk rate that a bottleneck gives up.
+const DECREASE_FRACTION: f64 = 0.15;
+/// Growth per interval as a fraction of the bulk rate. It is least after a decrease, and then accelerates.
+const MIN_GROWTH: f64 = 0.001;
+const MAX_GROWTH: f64 = 0.25;
+const GROWTH_ACCELERATION: f64 = 1.05;
 
-const MIN_CHUNK_BYTES: u64 = 16 << 10;
-const MAX_CHUNK_BYTES: u64 = 512 << 10;
-pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
-/// Below one chunk, the window means one chunk at a time with a pause after each, which leaves the link some slack.
-const MIN_WINDOW_BYTES: f64 = MIN_CHUNK_BYTES as f64 / 2.5;
-const MAX_PAUSE: Duration = Duration::from_millis(5);
-/// The least queueing delay to aim for. With a guest on either server, it is otherwise a third of the unloaded round trip.
-const MIN_TARGET_DELAY: Duration = Duration::from_micros(200);
-const IDLE_TARGET_DELAY: Duration = Duration::from_millis(5);
-/// The unloaded round trip is measured at this interval, as the median of this many widely spaced chunks. The minimum
-/// would count the guests' own queues and late thread wake-ups as the lane's delay.
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-const PROBE_CHUNK_COUNT: usize = 15;
-const PROBE_PAUSE_RATIO: f64 = 4.0;
-/// Limit on the unloaded round trip, as a multiple of the least one of the session.
-const MAX_UNLOADED_RATIO: u32 = 3;
-
-/// The bytes that a base lane may have in the network.
-pub(crate) struct NetworkWindow {
-    window_bytes: f64,
-    unloaded_round_trip: Duration,
-    min_round_trip: Duration,
-    probe_start_time: Timestamp,
-    /// Holds fewer than `PROBE_CHUNK_COUNT` samples during a probe.
-    probe_round_trips: Vec<Duration>,
-    pause_end_time: Timestamp,
+/// Bytes per second.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    total: f64,
+    bulk: f64,
 }
 
-impl NetworkWindow {
-    pub fn new(now: Timestamp) -> Self {
-        Self {
-            window_bytes: MIN_CHUNK_BYTES as f64,
-            unloaded_round_trip: Duration::ZERO,
-            min_round_trip: Duration::MAX,
-            probe_start_time: now,
-            probe_round_trips: Vec::new(),
-            pause_end_time: now,
+/// One direction of a server's link.
+#[derive(Default)]
+pub(crate) struct LinkPacer {
+    /// Bytes per second.
+    drain_rate: f64,
+    growth: f64,
+    /// When the virtual queue is empty.
+    empty_time: Timestamp,
+    /// When the minimum share allows the next chunk.
+    guaranteed_time: Timestamp,
+    request_time: Option<Timestamp>,
+    decrease_time: Timestamp,
+    /// The lanes that wait for their turn, and when each last asked.
+    waiters: VecDeque<(VolumeId, Timestamp)>,
+    interval_start_time: Timestamp,
+    interval_bytes: Usage,
+    has_delayed_chunk: bool,
+    history: VecDeque<Usage>,
+}
+
+impl LinkPacer {
+    fn is_active(&self, now: Timestamp) -> bool {
+        self.request_time.is_some_and(|time| now - time < IDLE_TIMEOUT)
+    }
+
+    /// Counts a message that is not paced.
+    pub fn record_message(&mut self, now: Timestamp, message: &Message) {
+        let is_chunk = matches!(message, Message::Primary(Fenced { body: PrimaryMessage::BaseChunk { .. }, .. }));
+        if self.is_active(now) && !is_chunk {
+            let byte_count = postcard::experimental::serialized_size(message).unwrap_or_default();
+            self.enqueue_bytes(now, byte_count as u64);
         }
     }
 
-    fn is_probing(&self) -> bool {
-        self.probe_round_trips.len() < PROBE_CHUNK_COUNT
-    }
-
-    pub fn get_window_bytes(&self, server: &ServerState) -> u64 {
-        match server.settings.is_pacing_enabled {
-            false => MAX_WINDOW_BYTES,
-            true if self.is_probing() => MIN_CHUNK_BYTES,
-            true => MIN_CHUNK_BYTES.max(self.window_bytes as u64),
+    /// Returns whether the lane of `volume_id` may transfer a chunk now, in which case it calls `record_chunk`.
+    /// Waiting lanes take turns. `is_paced` is false if no guest would notice a queue.
+    pub fn poll_turn(&mut self, now: Timestamp, volume_id: VolumeId, is_paced: bool) -> bool {
+        if !self.is_active(now) {
+            let drain_rate = 4.0 * MIN_BULK_RATE;
+            *self = Self { drain_rate, growth: MAX_GROWTH, interval_start_time: now, ..Self::default() };
         }
+        self.request_time = Some(now);
+        self.finish_interval(now);
+        match self.waiters.iter_mut().find(|waiter| waiter.0 == volume_id) {
+            Some(waiter) => waiter.1 = now,
+            None => self.waiters.push_back((volume_id, now)),
+        }
+        let is_free = self.empty_time <= now;
+        self.has_delayed_chunk |= !is_free;
+        self.waiters.retain(|waiter| now - waiter.1 < WAITER_TIMEOUT);
+        if !is_paced {
+            self.waiters.clear();
+            return true;
+        }
+        (is_free || self.guaranteed_time <= now) && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
     }
 
-    pub fn is_paused(&self, server: &ServerState) -> bool {
-        server.settings.is_pacing_enabled && server.now < self.pause_end_time
+    pub fn record_chunk(&mut self, now: Timestamp, byte_count: u64) {
+        self.enqueue_bytes(now, byte_count);
+        self.interval_bytes.bulk += byte_count as f64;
+        let spacing = Duration::from_secs_f64(byte_count as f64 / self.get_min_bulk_rate());
+        // Base lanes that are ahead of their minimum share do not get it on top while guests are queued.
+        self.guaranteed_time = (self.guaranteed_time.max(now) + spacing).min(now + spacing + MAX_BACKLOG);
     }
 
-    pub fn get_chunk_bytes(&self, server: &ServerState) -> u64 {
-        (self.get_window_bytes(server) / 4).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+    fn get_min_bulk_rate(&self) -> f64 {
+        MIN_BULK_RATE.max(MIN_BULK_SHARE * self.drain_rate)
     }
 
-    /// `is_window_full` is false if something else limited the lane, so that the sample is no reason to grow.
-    pub fn handle_receipt(
-        &mut self,
-        now: Timestamp,
-        send_time: Timestamp,
-        chunk_bytes: u64,
-        has_guest: bool,
-        is_window_full: bool,
-    ) {
-        let round_trip = now - send_time;
-        self.min_round_trip = self.min_round_trip.min(round_trip);
-        let pause_ratio = match self.is_probing() {
-            true => PROBE_PAUSE_RATIO * f64::from(u8::from(has_guest)),
-            false => (MIN_CHUNK_BYTES as f64 / self.window_bytes - 1.0).max(0.0),
-        };
-        self.pause_end_time = now + round_trip.mul_f64(pause_ratio).min(MAX_PAUSE);
-        if self.is_probing() {
-            if send_time >= self.probe_start_time {
-                self.probe_round_trips.push(round_trip);
-                self.probe_round_trips.sort_unstable();
-                // Another lane's queue would raise the median, and each lane would then add to the other's delay.
-                let median = self.probe_round_trips[self.probe_round_trips.len() / 2];
-                self.unloaded_round_trip = median.min(MAX_UNLOADED_RATIO * self.min_round_trip);
-            }
+    fn enqueue_bytes(&mut self, now: Timestamp, byte_count: u64) {
+        self.finish_interval(now);
+        let wire_bytes = (byte_count + MESSAGE_OVERHEAD_BYTES) as f64;
+        self.interval_bytes.total += wire_bytes;
+        let start_time = self.empty_time.max(Timestamp(now.0.saturating_sub(MAX_CREDIT)));
+        let duration = Duration::from_secs_f64(wire_bytes / self.drain_rate.max(MIN_BULK_RATE));
+        self.empty_time = (start_time + duration).min(now + MAX_BACKLOG);
+    }
+
+    fn compute_recent_usage(&self, interval_count: usize) -> Usage {
+        compute_mean(self.history.range(self.history.len().saturating_sub(interval_count)..))
+    }
+
+    fn compute_peak_rate(&self) -> f64 {
+        let get_mean = |end: usize| compute_mean(self.history.range(end.saturating_sub(PEAK_INTERVAL_COUNT)..end));
+        (1..=self.history.len()).map(|end| get_mean(end).total).fold(0.0, f64::max)
+    }
+
+    fn finish_interval(&mut self, now: Timestamp) {
+        let elapsed = now - self.interval_start_time;
+        if elapsed < INTERVAL {
             return;
         }
-        let target_delay =
-            (self.unloaded_round_trip / 3).max(if has_guest { MIN_TARGET_DELAY } else { IDLE_TARGET_DELAY });
-        let delay = round_trip.saturating_sub(self.unloaded_round_trip);
-        // Symmetric limits make the median follow the target, however widely the round trips scatter.
-        let error = (1.0 - delay.div_duration_f64(target_delay)).clamp(-1.0, f64::from(u8::from(is_window_full)));
-        self.window_bytes += error * self.window_bytes.min(chunk_bytes as f64) / 8.0;
-        self.window_bytes = self.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES as f64);
-        if now - self.probe_start_time > PROBE_INTERVAL {
-            self.probe_start_time = now;
-            self.probe_round_trips.clear();
+        let (bytes, seconds) = (std::mem::take(&mut self.interval_bytes), elapsed.as_secs_f64());
+        self.interval_start_time = now;
+        if self.history.len() == HISTORY_LENGTH {
+            self.history.pop_front();
+        }
+        self.history.push_back(Usage { total: bytes.total / seconds, bulk: bytes.bulk / seconds });
+        let (recent, sustained) = (self.compute_recent_usage(PEAK_INTERVAL_COUNT), self.compute_recent_usage(10));
+        if std::mem::take(&mut self.has_delayed_chunk) {
+            // A rate that was never used is no evidence that the link can carry it.
+            let max_rate = 1.5 * self.compute_peak_rate() + 2.0 * MIN_BULK_RATE;
+            let grown_rate = self.drain_rate + self.growth * sustained.bulk.max(recent.bulk).max(MIN_BULK_RATE);
+            self.drain_rate = grown_rate.min(max_rate).max(recent.total.min(sustained.total));
+            self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
         }
     }
+
+    /// A lane through this link saw a standing queue, which may be at its other end.
+    pub fn handle_congestion(&mut self, now: Timestamp) {
+        if self.history.is_empty() || now - self.decrease_time < DECREASE_INTERVAL {
+            return;
+        }
+        self.decrease_time = now;
+        let (recent, rate) = (self.compute_recent_usage(2), self.drain_rate.min(self.compute_peak_rate()));
+        let is_bottleneck = recent.total >= MIN_BOTTLENECK_UTILIZATION * rate;
+        if is_bottleneck {
+            self.drain_rate = (rate - DECREASE_FRACTION * recent.bulk).max(MIN_BULK_RATE);
+            self.growth = MIN_GROWTH;
+        }
+    }
+}
+
+fn compute_mean<'a>(intervals: impl ExactSizeIterator<Item = &'a Usage>) -> Usage {
+    let count = intervals.len().max(1) as f64;
+    intervals.fold(Usage::default(), |sum, usage| Usage {
+        total: sum.total + usage.total / count,
+        bulk: sum.bulk + usage.bulk / count,
+    })
 }
 
 /// Enforces the operator's limit on all base lanes of a server. Each lane waits for the time that its last chunk
 /// reserved, so the lanes take turns and none starves.
 #[derive(Default)]
-pub(crate) struct ServerPacer {
+pub(crate) struct RateLimiter {
     next_send_time: Timestamp,
 }
 
-impl ServerPacer {
+impl RateLimiter {
     /// Returns the time before which the lane that sends `byte_count` must not send again.
     pub fn reserve_time(&mut self, now: Timestamp, byte_count: u64, max_bytes_per_second: Option<u64>) -> Timestamp {
         self.next_send_time = max_bytes_per_second.map_or(now, |rate| {

@@ -300,7 +300,7 @@ impl Rebuild {
         // A backlog drains through the network window, unless it has grown so long that the guest is paced.
         let backlog_window_bytes = match &self.phase {
             Phase::Copying(copy) if !self.is_guest_limited => {
-                (2 * copy.progress.window_bytes).max(MIN_BACKLOG_WINDOW_BYTES)
+                (copy.progress.window_bytes / 2).max(MIN_BACKLOG_WINDOW_BYTES)
             }
             _ => u64::MAX,
         };

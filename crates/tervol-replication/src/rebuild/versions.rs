@@ -1,6 +1,6 @@
 //! Checks and divides sets of block versions.
 
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Lsn, Payload, VersionRun};
+use tervol_protocol::{BLOCK_SIZE, BLOCKS_PER_REGION, BlockVersions, Lsn, Payload, VersionRun};
 
 /// Returns whether the payload matches the runs and its checksums.
 pub(crate) fn is_valid(versions: &BlockVersions) -> bool {
@@ -56,4 +56,37 @@ pub(crate) fn filter_blocks(versions: &BlockVersions, predicate: impl Fn(u64, Ls
         }
     }
     BlockVersions { runs, payload: Payload { data: data.into(), checksums } }
+}
+
+fn get_end_block(versions: &BlockVersions) -> Option<u64> {
+    versions.runs.last().map(|run| run.first_block + u64::from(run.block_count))
+}
+
+/// Returns whether `versions` include the last block of their region.
+pub(crate) fn has_region_end(versions: &BlockVersions) -> bool {
+    get_end_block(versions).is_none_or(|block| block.is_multiple_of(BLOCKS_PER_REGION))
+}
+
+/// Returns whether the runs of `second` follow those of `first` within one region.
+pub(crate) fn can_concatenate(first: &BlockVersions, second: &BlockVersions) -> bool {
+    get_end_block(first).zip(second.runs.first()).is_some_and(|(end_block, run)| {
+        end_block <= run.first_block && end_block.div_ceil(BLOCKS_PER_REGION) > run.first_block / BLOCKS_PER_REGION
+    })
+}
+
+/// Each of `parts` must satisfy `can_concatenate` with the next.
+pub(crate) fn concatenate(parts: Vec<BlockVersions>) -> BlockVersions {
+    let mut data = Vec::with_capacity(parts.iter().map(|part| part.payload.data.len()).sum());
+    let mut parts = parts.into_iter();
+    let mut whole = parts.next().unwrap_or_default();
+    if parts.len() > 0 {
+        data.extend_from_slice(&whole.payload.data);
+        for part in parts {
+            whole.runs.extend(part.runs);
+            whole.payload.checksums.extend(part.payload.checksums);
+            data.extend_from_slice(&part.payload.data);
+        }
+        whole.payload.data = data.into();
+    }
+    whole
 }

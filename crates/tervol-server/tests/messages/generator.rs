@@ -215,14 +215,16 @@ impl<'a> Generator<'a> {
                 watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
-            10 => FollowerMessage::BaseChunkWritten { sequence: self.choose_below(4) },
+            10 => FollowerMessage::BaseChunkWritten { sequences: self.choose_below(4)..self.choose_below(8) },
             11 | 12 => {
                 FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }
             }
-            13 => FollowerMessage::BaseChunkReceived {
+            13 => FollowerMessage::BaseChunkReceived(tervol_protocol::ChunkReceipt {
                 sequence: self.choose_below(4),
+                arrival_microseconds: self.choose_lsn().0,
+                hold_microseconds: self.choose_lsn().0,
                 has_guest_traffic: self.choose_flag(),
-            },
+            }),
             14 | 15 => FollowerMessage::BaseProgress {
                 session: self.get_learner_session(),
                 progress: self.choose_flag().then(|| self.generate_progress()),

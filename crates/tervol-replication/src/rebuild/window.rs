@@ -1,0 +1,103 @@
+//! What a base lane measures about its path: the bytes that it may have in flight, and whether a queue is standing.
+//!
+//! The pacers of both servers set the rate. The window only bounds the queue while they are too high or unused.
+
+use std::time::Duration;
+
+use tervol_protocol::{ChunkReceipt, Timestamp};
+
+pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
+/// The window holds twice the bytes that the lane delivers in the least round trip plus this time.
+const GUEST_QUEUE_TIME: Duration = Duration::from_millis(2);
+const IDLE_QUEUE_TIME: Duration = Duration::from_millis(10);
+/// A guest request may wait for one chunk, so a chunk is what the lane delivers in this time, within the limits.
+const GUEST_CHUNK_TIME: Duration = Duration::from_micros(500);
+const MIN_CHUNK_BYTES: u64 = 8 << 10;
+const MAX_GUEST_CHUNK_BYTES: u64 = 128 << 10;
+const MAX_CHUNK_BYTES: u64 = 1 << 20;
+const RATE_INTERVAL: Duration = Duration::from_millis(20);
+/// A queue is standing if it delays every chunk by `MIN_QUEUE_DELAY` for `STANDING_DURATION`. Late thread wake-ups
+/// and the guests' own bursts delay only some.
+const MIN_QUEUE_DELAY: Duration = Duration::from_micros(700);
+const STANDING_DURATION: Duration = Duration::from_millis(30);
+/// The largest expected difference between the speeds of two servers' clocks.
+const MAX_CLOCK_DRIFT: f64 = 1e-4;
+
+pub(crate) struct NetworkWindow {
+    /// Bytes per second: a decaying maximum.
+    delivery_rate: f64,
+    interval_start_time: Timestamp,
+    interval_bytes: u64,
+    min_round_trip: Duration,
+    /// The least difference between a chunk's arrival and send times, which are on different clocks.
+    min_transit_seconds: f64,
+    receipt_time: Timestamp,
+    /// The send time of the first of the consecutive chunks that were delayed.
+    queue_start_time: Option<Timestamp>,
+    has_guest: bool,
+}
+
+impl NetworkWindow {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            delivery_rate: 0.0,
+            interval_start_time: now,
+            interval_bytes: 0,
+            min_round_trip: Duration::from_millis(100),
+            min_transit_seconds: f64::INFINITY,
+            receipt_time: now,
+            queue_start_time: None,
+            has_guest: true,
+        }
+    }
+
+    pub fn get_window_bytes(&self, is_pacing_enabled: bool) -> u64 {
+        let queue_time = if self.has_guest { GUEST_QUEUE_TIME } else { IDLE_QUEUE_TIME };
+        let window_bytes = 2.0 * self.delivery_rate * (self.min_round_trip + queue_time).as_secs_f64();
+        match is_pacing_enabled {
+            true => (window_bytes as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES),
+            false => MAX_WINDOW_BYTES,
+        }
+    }
+
+    pub fn get_chunk_bytes(&self, is_pacing_enabled: bool) -> u64 {
+        let chunk_bytes = match is_pacing_enabled && self.has_guest {
+            true => MAX_GUEST_CHUNK_BYTES.min((self.delivery_rate * GUEST_CHUNK_TIME.as_secs_f64()) as u64),
+            false => self.get_window_bytes(is_pacing_enabled) / 6,
+        };
+        1 << chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
+    }
+
+    /// `byte_count` covers the chunk that was sent at `send_time` and any earlier ones whose receipts were lost.
+    /// Returns true if the lane has seen a standing queue.
+    pub fn handle_receipt(
+        &mut self,
+        now: Timestamp,
+        send_time: Timestamp,
+        byte_count: u64,
+        receipt: ChunkReceipt,
+    ) -> bool {
+        self.has_guest = receipt.has_guest_traffic;
+        let hold_time = Duration::from_micros(receipt.hold_microseconds);
+        self.min_round_trip = self.min_round_trip.min((now - send_time).saturating_sub(hold_time));
+        self.interval_bytes += byte_count;
+        let elapsed = now - self.interval_start_time;
+        if elapsed >= RATE_INTERVAL {
+            let rate = std::mem::take(&mut self.interval_bytes) as f64 / elapsed.as_secs_f64();
+            (self.delivery_rate, self.interval_start_time) = (rate.max(0.9 * self.delivery_rate), now);
+        }
+
+        // The one-way delay excludes the queues that receipts cross, which this lane does not fill.
+        let transit_seconds = receipt.arrival_microseconds as f64 / 1e6 - send_time.0.as_secs_f64();
+        let drift_seconds = MAX_CLOCK_DRIFT * (now - std::mem::replace(&mut self.receipt_time, now)).as_secs_f64();
+        self.min_transit_seconds = transit_seconds.min(self.min_transit_seconds + drift_seconds);
+        let min_delay = MIN_QUEUE_DELAY.max(self.min_round_trip);
+        if transit_seconds - self.min_transit_seconds < min_delay.as_secs_f64() {
+            self.queue_start_time = None;
+            return false;
+        }
+        let is_standing = send_time - *self.queue_start_time.get_or_insert(send_time) >= STANDING_DURATION;
+        self.queue_start_time.take_if(|_| is_standing).is_some()
+    }
+}
