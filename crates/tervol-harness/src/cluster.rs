@@ -193,6 +193,14 @@ impl LocalCluster {
         run_command(&mut self.create_cluster_command("down")).map(drop)
     }
 
+    /// Takes effect when the node next starts.
+    pub fn set_config_value(&self, name: &str, key: &str, value: impl Into<toml::Value>) -> Result<()> {
+        let path = self.get_cluster_directory().join(format!("config/{name}.toml"));
+        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+        config.insert(key.to_owned(), value.into());
+        Ok(fs::write(path, config.to_string())?)
+    }
+
     /// Empties the data directory of a stopped node.
     pub fn wipe_node(&self, name: &str) -> Result<()> {
         let data_directory = self.get_stopped_data_directory(name)?;

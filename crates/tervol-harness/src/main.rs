@@ -8,6 +8,8 @@ use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
 use tervol_harness::compare::{self, CompareArguments};
+use tervol_harness::scale_out::{self, ScaleOutCommand};
+use tervol_harness::size_limits::{self, SizeExperiment};
 use tervol_harness::soak::{self, SoakArguments};
 
 /// Benchmarks and acceptance checks for Tervol. Results are printed last, as `name: number` lines.
@@ -21,6 +23,12 @@ enum Arguments {
     Saturation(SaturationArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
+    /// Measure large volumes and full servers
+    #[command(subcommand)]
+    SizeLimits(SizeExperiment),
+    /// Measure throughput, latency and recovery of a cluster on separate machines
+    #[command(subcommand)]
+    ScaleOut(ScaleOutCommand),
     /// Run fio workloads on Tervol, Ceph RBD, the raw disk and a null NBD server in turn
     Compare(CompareArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
@@ -35,6 +43,8 @@ fn main() -> Result<()> {
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
+        Arguments::SizeLimits(experiment) => size_limits::run_experiment(&experiment),
+        Arguments::ScaleOut(command) => scale_out::run_command_line(&command),
         Arguments::Compare(arguments) => compare::run_comparison(arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
         Arguments::Soak(arguments) => soak::run_campaign(&arguments),

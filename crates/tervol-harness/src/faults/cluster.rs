@@ -117,14 +117,6 @@ impl FaultCluster {
         self.proxy.as_ref().expect("the cluster was started without has_proxy")
     }
 
-    /// Takes effect when the node next starts.
-    pub fn set_config_value(&self, name: &str, key: &str, value: impl Into<toml::Value>) -> Result<()> {
-        let path = self.get_cluster_directory().join(format!("config/{name}.toml"));
-        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
-        config.insert(key.to_owned(), value.into());
-        Ok(fs::write(path, config.to_string())?)
-    }
-
     /// Limits the base lanes of each server. `None` is unlimited.
     pub fn limit_rebuild_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
         let rate = bytes_per_second.map_or("unlimited".into(), |rate| rate.to_string());
