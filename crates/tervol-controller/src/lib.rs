@@ -13,5 +13,6 @@ mod state;
 pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
 pub use state::{
-    Applied, ClusterState, Command, ElectionCause, MoveCause, ServerLoad, ServerRecord, VolumeChange, VolumeRecord,
+    Applied, CloneCommand, ClusterState, Command, ElectionCause, MoveCause, ServerLoad, ServerRecord, SnapshotCommand,
+    SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord,
 };

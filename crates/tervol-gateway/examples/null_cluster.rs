@@ -56,10 +56,12 @@ fn build_output(operation: Operation, zeros: &Payload) -> OperationOutput {
                 (zeros.data.slice(..block_count * BLOCK_SIZE), zeros.checksums[..block_count].into());
             OperationOutput::Blocks(Payload { data, checksums })
         }
-        Operation::GetAllocation { .. } => OperationOutput::Allocation(vec![AllocationRun {
-            block_count: MAX_RANGE_BYTES / BLOCK_BYTES,
-            has_data: false,
-        }]),
+        Operation::GetAllocation { .. } | Operation::GetChanges { .. } => {
+            OperationOutput::Allocation(vec![AllocationRun {
+                block_count: MAX_RANGE_BYTES / BLOCK_BYTES,
+                has_data: false,
+            }])
+        }
         Operation::Write { .. } | Operation::Trim { .. } => OperationOutput::Saved(Position::default()),
     }
 }
@@ -77,6 +79,9 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
         primary: Some(Primary { replica_id, boot_id: BootId(1) }),
         is_new: false,
         retiring_member: None,
+        snapshot_operation: None,
+        readers: Vec::new(),
+        origin: None,
         cluster_id: Default::default(),
         members: vec![Member { location, has_vote: true }],
         learners: Vec::new(),

@@ -25,6 +25,8 @@ pub struct Counters {
     /// Duplicates, and replies of an earlier stream or attachment.
     pub stale_replies: u64,
     pub primary_suspicions: u64,
+    /// Times that a reader of a snapshot turned to another replica.
+    pub reader_failovers: u64,
     pub attachments: u64,
     pub fenced_attachments: u64,
 }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
     AttachError, Attachment, AttachmentGeneration, BootId, ControlCommand, ControlRequest, GatewayId, GuestReply,
-    GuestReplyBody, Lane, Message, NetworkOutput, Node, NodeId, Revision, Timestamp, VolumeConfig, VolumeId,
+    GuestReplyBody, Lane, Message, NetworkOutput, Node, NodeId, Revision, SNAPSHOT_SEPARATOR, SnapshotListing,
+    Timestamp, VolumeConfig, VolumeId,
 };
 
 use crate::attachment::{AttachedVolume, ServerLoad};
+use crate::readers::ReaderSet;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoOutput, IoRequest, QueryId};
 
@@ -83,6 +85,7 @@ pub struct GatewayCore {
     /// Each attached client's volume, or the error that ended its attachment.
     clients: FxHashMap<ClientId, Result<VolumeId, IoError>>,
     volumes: BTreeMap<VolumeId, AttachedVolume>,
+    readers: ReaderSet,
     server_loads: FxHashMap<NodeId, ServerLoad>,
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
@@ -103,6 +106,7 @@ impl GatewayCore {
             last_id: (options.boot_id.0 << 33) >> 1,
             clients: FxHashMap::default(),
             volumes: BTreeMap::new(),
+            readers: ReaderSet::new(Timeouts::new(options.failure_timeout)),
             server_loads: FxHashMap::default(),
             queries: BTreeMap::new(),
             attaches: BTreeMap::new(),
@@ -129,11 +133,14 @@ impl GatewayCore {
     }
 
     /// Joins this gateway's attachment of `name`, or requests one. `is_forced` fences another gateway that holds the
-    /// volume. Answered by [`GuestEvent::Attached`].
+    /// volume. A `name` of the form `VOLUME@SNAPSHOT` opens that snapshot for reading, without an attachment. Answered
+    /// by [`GuestEvent::Attached`].
     pub fn attach_volume(&mut self, now: Timestamp, name: &str, is_forced: bool) -> ClientId {
         let client_id = ClientId(self.allocate_id());
         let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
-        if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
+        if let Some(names) = name.split_once(SNAPSHOT_SEPARATOR) {
+            self.readers.open_snapshot(now, client_id, names, &mut self.outputs);
+        } else if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
             volume.client_count += 1;
             self.clients.insert(client_id, Ok(volume.config.volume_id));
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
@@ -160,6 +167,7 @@ impl GatewayCore {
             }
             Some(Err(_)) => {}
             None => {
+                self.readers.release_client(client_id, &mut self.outputs);
                 for attach in self.attaches.values_mut() {
                     attach.clients.retain(|client| client.client_id != client_id);
                 }
@@ -171,6 +179,9 @@ impl GatewayCore {
     /// failover. Overlapping writes and trims of a volume take effect in submission order.
     pub fn submit_request(&mut self, client_id: ClientId, tag: u64, request: IoRequest) {
         let (offset, length) = self.count_request(&request);
+        if self.readers.contains_client(client_id) {
+            return self.readers.submit_request(client_id, tag, request, (offset, length), &mut self.outputs);
+        }
         let volume = match self.clients.get(&client_id).unwrap_or(&Err(IoError::NotAttached)) {
             Ok(volume_id) => self.volumes.get_mut(volume_id).expect("a client's volume is attached"),
             Err(error) => return self.outputs.complete_request(client_id, tag, Err(*error)),
@@ -181,12 +192,7 @@ impl GatewayCore {
         if length > 0 {
             return volume.submit_request(client_id, tag, &request, offset..end, &mut self.outputs);
         }
-        let output = match request {
-            IoRequest::Read { .. } => IoOutput::Data(Vec::new()),
-            IoRequest::GetAllocation { .. } => IoOutput::Allocation(Vec::new()),
-            _ => IoOutput::Done,
-        };
-        self.outputs.complete_request(client_id, tag, Ok(output));
+        self.outputs.complete_request(client_id, tag, Ok(request.get_empty_output()));
     }
 
     pub fn poll_event(&mut self) -> Option<GuestEvent> {
@@ -196,6 +202,11 @@ impl GatewayCore {
     /// Returns `None` unless the client is attached.
     pub fn find_generation(&self, client_id: ClientId) -> Option<AttachmentGeneration> {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].get_generation())
+    }
+
+    /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
+    pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
+        self.readers.find_listing(client_id)
     }
 
     pub fn get_counters(&self) -> Counters {
@@ -226,7 +237,9 @@ impl GatewayCore {
                 (&mut counters.write_requests, Some(&mut counters.write_bytes), offset, length)
             }
             IoRequest::Trim { offset, length } => (&mut counters.trim_requests, None, offset, length),
-            IoRequest::GetAllocation { offset, length } => (&mut counters.allocation_requests, None, offset, length),
+            IoRequest::GetAllocation { offset, length } | IoRequest::GetChanges { offset, length, .. } => {
+                (&mut counters.allocation_requests, None, offset, length)
+            }
             IoRequest::Flush => (&mut counters.flush_requests, None, 0, 0),
         };
         *request_count += 1;
@@ -291,6 +304,9 @@ impl GatewayCore {
                 if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
                     self.end_attachment(volume_id, IoError::Fenced);
                 }
+            }
+            ControlCommand::SnapshotList { request_id, revision, listing, .. } => {
+                self.readers.handle_listing(ClientId(request_id), revision, listing, &mut self.outputs);
             }
             ControlCommand::VolumeList { request_id, volumes } => {
                 let query_id = QueryId(request_id);
@@ -423,12 +439,16 @@ impl Node for GatewayCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
         match (source, message) {
             (NodeId::Server(_), Message::GuestReply(reply)) => self.handle_reply(now, source, reply),
+            (NodeId::Server(_), Message::ReaderReply(reply)) => {
+                self.readers.handle_reply(now, reply, &mut self.outputs)
+            }
             (NodeId::Controller, Message::ControlCommand(command)) => self.handle_command(now, *command),
             _ => {}
         }
     }
 
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId) {
+        self.readers.handle_disconnect(now, peer, &mut self.outputs);
         for volume in self.volumes.values_mut() {
             volume.handle_disconnect(now, peer, &mut self.outputs);
         }
@@ -441,7 +461,7 @@ impl Node for GatewayCore {
             self.advance_volumes(now);
             self.advance_control_requests(now);
         }
-        self.deadline
+        self.readers.advance(now, &mut self.outputs).map_or(self.deadline, |deadline| deadline.min(self.deadline))
     }
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tervol_protocol::{AttachError, VolumeSummary};
+use tervol_protocol::{AttachError, SnapshotId, VolumeSummary};
 
 /// One user of a volume, such as an NBD connection. All clients of a volume share its attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,8 +37,26 @@ pub enum IoRequest {
         offset: u64,
         length: u64,
     },
+    /// For a snapshot's client only. Answered like `GetAllocation`, but `has_data` means that the extent was written or
+    /// trimmed between that snapshot and `base_id`, an earlier or later snapshot of the same volume.
+    GetChanges {
+        offset: u64,
+        length: u64,
+        base_id: SnapshotId,
+    },
     /// Completes at once, because every completed write is already saved.
     Flush,
+}
+
+impl IoRequest {
+    /// The answer if the length is zero.
+    pub(crate) fn get_empty_output(&self) -> IoOutput {
+        match self {
+            Self::Read { .. } => IoOutput::Data(Vec::new()),
+            Self::GetAllocation { .. } | Self::GetChanges { .. } => IoOutput::Allocation(Vec::new()),
+            _ => IoOutput::Done,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +91,10 @@ pub enum IoError {
     Fenced,
     #[error("the volume was deleted")]
     VolumeDeleted,
+    #[error("the snapshot was deleted")]
+    SnapshotDeleted,
+    #[error("a snapshot is read-only")]
+    ReadOnly,
     #[error("the client is not attached to a volume")]
     NotAttached,
 }
@@ -85,6 +107,10 @@ pub enum ControlError {
     ControllerUnavailable { timeout: Duration },
     #[error("pending_limit={pending_limit} requests already wait for a controller")]
     TooManyRequests { pending_limit: usize },
+    #[error("snapshot {name:?} does not exist")]
+    UnknownSnapshot { name: String },
+    #[error("reader_limit={reader_limit} connections to snapshots are already open")]
+    TooManyReaders { reader_limit: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

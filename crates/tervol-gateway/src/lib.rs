@@ -8,6 +8,8 @@ mod gateway;
 mod guest;
 mod part;
 mod range_order;
+mod reader;
+mod readers;
 mod request_queue;
 pub mod runtime;
 mod timeouts;

@@ -18,6 +18,7 @@ enum PartKind {
     WriteZeros,
     Trim,
     GetAllocation,
+    GetChanges(tervol_protocol::SnapshotId),
 }
 
 pub(crate) struct Part {
@@ -50,7 +51,7 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
                 block_start + BLOCK_BYTES
             }
             IoRequest::Trim { .. } => align_down(range.end).min(start + MAX_RANGE_BYTES),
-            IoRequest::GetAllocation { .. } => block_start + MAX_RANGE_BYTES,
+            IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } => block_start + MAX_RANGE_BYTES,
             _ => block_start + MAX_TRANSFER_BYTES,
         };
         let end = range.end.min(limit);
@@ -66,6 +67,10 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
                 // The answer may be a prefix, so one operation suffices.
                 next_start = range.end;
                 PartKind::GetAllocation
+            }
+            IoRequest::GetChanges { base_id, .. } => {
+                next_start = range.end;
+                PartKind::GetChanges(*base_id)
             }
             IoRequest::Flush => return None,
         };
@@ -85,7 +90,7 @@ impl Part {
     /// Returns the bytes that count toward the stream limit: the size of all blocks that the part transfers.
     pub fn get_transfer_bytes(&self) -> u64 {
         match self.kind {
-            PartKind::Trim | PartKind::GetAllocation => 0,
+            PartKind::Trim | PartKind::GetAllocation | PartKind::GetChanges(_) => 0,
             _ => self.range.end.next_multiple_of(BLOCK_BYTES) - align_down(self.range.start),
         }
     }
@@ -98,6 +103,7 @@ impl Part {
             PartKind::WriteZeros => Operation::Write { offset, payload: Payload::new(ZEROS.slice(..length as usize)) },
             PartKind::Trim => Operation::Trim { offset, length },
             PartKind::GetAllocation => Operation::GetAllocation { offset, length },
+            PartKind::GetChanges(base_id) => Operation::GetChanges { offset, length, base_id: *base_id },
         }
     }
 
@@ -110,7 +116,7 @@ impl Part {
                 let length = (self.range.end - self.range.start) as usize;
                 is_intact.then(|| PartOutput::Data(payload.data.slice(start..start + length)))
             }
-            (PartKind::GetAllocation, OperationOutput::Allocation(runs)) => {
+            (PartKind::GetAllocation | PartKind::GetChanges(_), OperationOutput::Allocation(runs)) => {
                 let extents = self.clip_runs(&runs);
                 (!extents.is_empty()).then_some(PartOutput::Allocation(extents))
             }

@@ -9,6 +9,11 @@ pub trait Backend: Send + Sync + 'static {
 
     fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, ExportError>> + Send;
 
+    /// A read-only export gets no command that changes data.
+    fn is_read_only(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Returns the export's size in bytes, without opening it.
     fn describe_export(&self, name: &str) -> impl Future<Output = Result<u64, ExportError>> + Send;
 
@@ -96,6 +101,7 @@ pub struct CommandError {
 /// The values are the protocol's, whatever the host's `errno` values are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorCode {
+    NotPermitted = 1,
     Io = 5,
     Invalid = 22,
     NoSpace = 28,

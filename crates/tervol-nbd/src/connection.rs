@@ -111,12 +111,13 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
             }
             Step::List => handshake.answer_list(backend.list_exports().await),
             Step::Describe(query) => match backend.describe_export(&query.name).await {
-                Ok(size_bytes) => _ = handshake.answer_export(&query, size_bytes),
+                Ok(size_bytes) => _ = handshake.answer_export(&query, size_bytes, backend.is_read_only(&query.name)),
                 Err(error) => handshake.refuse_export(&query, &error),
             },
             Step::Open(query) => match backend.open_export(&query.name).await {
                 Ok(export) => {
-                    let negotiated = handshake.answer_export(&query, export.get_size_bytes());
+                    let negotiated =
+                        handshake.answer_export(&query, export.get_size_bytes(), backend.is_read_only(&query.name));
                     apply_timeout(send_output(stream, &mut handshake)).await?;
                     return Ok(Some((export, negotiated)));
                 }

@@ -48,9 +48,9 @@ fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option
                 Ok(None) => break,
                 Ok(Some(Step::Continue | Step::StartTls)) => {}
                 Ok(Some(Step::List)) => handshake.answer_list(Ok(vec!["db".to_owned()])),
-                Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES),
+                Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES, false),
                 Ok(Some(Step::Open(query))) => {
-                    let negotiated = handshake.answer_export(&query, SIZE_BYTES);
+                    let negotiated = handshake.answer_export(&query, SIZE_BYTES, query.name.contains('@'));
                     return (handshake.output, Ok(Some(negotiated)));
                 }
                 Ok(Some(Step::Abort)) => return (handshake.output, Ok(None)),
@@ -63,7 +63,12 @@ fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option
 }
 
 fn parse_requests(mut input: &[u8], fragment_bytes: usize) -> (Vec<Request>, Option<ProtocolError>) {
-    let negotiated = Negotiated { size_bytes: SIZE_BYTES, has_structured_replies: true, has_allocation_context: true };
+    let negotiated = Negotiated {
+        size_bytes: SIZE_BYTES,
+        is_read_only: false,
+        has_structured_replies: true,
+        has_allocation_context: true,
+    };
     let mut parser = RequestParser::new(negotiated, BytesMut::new());
     let mut requests = Vec::new();
     loop {

@@ -44,6 +44,7 @@ const INFO_NAME: u16 = 1;
 const INFO_BLOCK_SIZE: u16 = 3;
 
 const FLAG_HAS_FLAGS: u16 = 1 << 0;
+const FLAG_READ_ONLY: u16 = 1 << 1;
 const FLAG_SEND_FLUSH: u16 = 1 << 2;
 const FLAG_SEND_FUA: u16 = 1 << 3;
 const FLAG_SEND_TRIM: u16 = 1 << 5;
@@ -266,13 +267,11 @@ impl Handshake {
     }
 
     /// Returns what applies if the export was opened.
-    pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64) -> Negotiated {
+    pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64, is_read_only: bool) -> Negotiated {
+        let write_flags = FLAG_SEND_FUA | FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO;
         let flags = FLAG_HAS_FLAGS
             | FLAG_SEND_FLUSH
-            | FLAG_SEND_FUA
-            | FLAG_SEND_TRIM
-            | FLAG_SEND_WRITE_ZEROES
-            | FLAG_SEND_FAST_ZERO
+            | if is_read_only { FLAG_READ_ONLY } else { write_flags }
             | FLAG_CAN_MULTI_CONN
             | if self.has_structured_replies { FLAG_SEND_DF } else { 0 };
         let option = query.option;
@@ -292,6 +291,7 @@ impl Handshake {
         }
         Negotiated {
             size_bytes,
+            is_read_only,
             has_structured_replies: self.has_structured_replies,
             has_allocation_context: self.allocation_export.as_ref() == Some(&query.name),
         }

@@ -180,7 +180,7 @@ impl RequestParser {
 
     fn validate_header(&self, header: Header) -> Result<(), CommandError> {
         let Header { flags, command_type, offset, length, .. } = header;
-        let Negotiated { size_bytes, has_structured_replies, has_allocation_context } = self.negotiated;
+        let Negotiated { size_bytes, is_read_only, has_structured_replies, has_allocation_context } = self.negotiated;
         let refuse = |code, message| Err(CommandError { code, message });
         // The protocol requires a server to accept FUA on every command.
         let valid_flags = FLAG_FUA
@@ -193,6 +193,12 @@ impl RequestParser {
             };
         if flags & !valid_flags != 0 {
             return refuse(ErrorCode::Invalid, format!("flags={flags:#x} are not valid for command={command_type}"));
+        }
+        if is_read_only && matches!(command_type, CMD_WRITE | CMD_TRIM | CMD_WRITE_ZEROES) {
+            return refuse(
+                ErrorCode::NotPermitted,
+                format!("command={command_type} is not permitted on a read-only export"),
+            );
         }
         let has_range = !matches!(command_type, CMD_FLUSH | CMD_DISC);
         let is_range_valid = if has_range { length > 0 } else { offset == 0 && length == 0 };

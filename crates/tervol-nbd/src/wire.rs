@@ -11,6 +11,7 @@ pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Negotiated {
     pub size_bytes: u64,
+    pub is_read_only: bool,
     pub has_structured_replies: bool,
     pub has_allocation_context: bool,
 }

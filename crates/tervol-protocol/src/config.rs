@@ -29,6 +29,11 @@ pub struct VolumeConfig {
     /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
     pub retiring_member: Option<ReplicaId>,
     pub attachment: Option<Attachment>,
+    pub snapshot_operation: Option<crate::SnapshotOperation>,
+    /// The gateways that may read snapshots: the last ones that asked while they had a grant.
+    pub readers: Vec<GatewayId>,
+    /// Set for a clone. The origin may have been deleted since.
+    pub origin: Option<crate::CloneOrigin>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

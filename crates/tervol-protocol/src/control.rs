@@ -41,6 +41,12 @@ pub enum ControlRequest {
         target: ReplicaId,
     },
     VerifyReport(VerifyReport),
+    SnapshotReport(crate::SnapshotReport),
+    /// From a gateway. Answered by `SnapshotList`.
+    ListSnapshots {
+        request_id: u64,
+        name: String,
+    },
     /// From a gateway. Answered by `VolumeList`: the volume called `name`, or all volumes.
     ListVolumes {
         request_id: u64,
@@ -110,6 +116,13 @@ pub enum ControlCommand {
         request_id: u64,
         volumes: Vec<VolumeSummary>,
     },
+    /// `listing` is `None` if the volume does not exist at `revision`.
+    SnapshotList {
+        cluster_id: ClusterId,
+        request_id: u64,
+        revision: Revision,
+        listing: Option<crate::SnapshotListing>,
+    },
     AttachResult {
         boot_id: BootId,
         request_id: u64,
@@ -135,6 +148,7 @@ impl ControlCommand {
         match self {
             Self::RegistrationRequired { cluster_id, .. }
             | Self::Assignments { cluster_id, .. }
+            | Self::SnapshotList { cluster_id, .. }
             | Self::VolumeDeleted { cluster_id, .. }
             | Self::NotGranted { cluster_id, .. }
             | Self::Volume(VolumeConfig { cluster_id, .. }) => Some(*cluster_id),

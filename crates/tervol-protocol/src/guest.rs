@@ -64,6 +64,26 @@ pub enum Operation {
         offset: u64,
         length: u64,
     },
+    /// For snapshots only. Like `GetAllocation`, but `has_data` means written or trimmed in only one of the snapshot and
+    /// `base_id`.
+    GetChanges {
+        offset: u64,
+        length: u64,
+        base_id: crate::SnapshotId,
+    },
+}
+
+impl Operation {
+    /// Returns the offset and the length.
+    pub fn get_range(&self) -> (u64, u64) {
+        match *self {
+            Self::Write { offset, ref payload } => (offset, payload.data.len() as u64),
+            Self::Read { offset, length }
+            | Self::Trim { offset, length }
+            | Self::GetAllocation { offset, length }
+            | Self::GetChanges { offset, length, .. } => (offset, length),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,9 @@ pub enum Mutation {
     SkipAttachmentFencing,
     SkipOldDiskCheck,
     SkipDigestComparison,
+    ReportSnapshotBeforeSave,
+    SkipRollbackFencing,
+    AttachDuringRollback,
 }
 
 #[cfg(all(feature = "mutations", not(debug_assertions)))]

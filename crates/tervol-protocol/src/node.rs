@@ -12,6 +12,8 @@ use crate::{
 pub enum Message {
     GuestRequest(GuestRequest),
     GuestReply(GuestReply),
+    ReaderRequest(crate::ReaderRequest),
+    ReaderReply(crate::ReaderReply),
     Primary(Fenced<PrimaryMessage>),
     Follower(Fenced<FollowerMessage>),
     Repair(RepairMessage),

@@ -88,6 +88,7 @@ impl Message {
                 PrimaryMessage::Append(append) => append.records.iter().all(|record| record.is_well_formed()),
                 PrimaryMessage::StartRebuild(start) => {
                     start.base.lsn.is_well_formed()
+                        && start.state.catalog.is_well_formed()
                         && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
                 }
                 PrimaryMessage::ServeBase(assignment) => {

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    AllocationRun, BlockVersions, BootId, ControlRequest, Coverage, Digest, DigestScope, Epoch, Lane, Lsn, Message,
-    NodeId, Payload, Position, RebuildSettings, Record, ReplicaHeader, ServerId, Session, Timestamp, VolumeState,
+    AllocationRun, BlockVersions, BootId, ControlRequest, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, Lsn,
+    Message, NodeId, Payload, Position, ReaderTag, RebuildSettings, Record, ReplicaHeader, ServerId, Session,
+    SnapshotId, Timestamp, VolumeState,
 };
 
 use crate::Counters;
@@ -46,6 +47,11 @@ pub enum LogWrite {
 pub enum Job {
     ReadBlocks(Range<u64>),
     ReadAllocation(Range<u64>),
+    ReadSnapshot {
+        snapshot_id: SnapshotId,
+        query: SnapshotQuery,
+        blocks: Range<u64>,
+    },
     ReadVersions {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
@@ -57,6 +63,12 @@ pub enum Job {
     Checkpoint,
 }
 
+pub enum SnapshotQuery {
+    Blocks,
+    Allocation,
+    Changes { base_id: SnapshotId },
+}
+
 pub enum JobOutput {
     Blocks(Payload),
     Allocation(Vec<AllocationRun>),
@@ -65,6 +77,7 @@ pub enum JobOutput {
     Done,
     /// The job needed a block in this range that fails its checksum.
     Damaged(Range<u64>),
+    UnknownSnapshot,
 }
 
 /// Says why a job was started. A result whose epoch or session has ended is discarded.
@@ -81,6 +94,7 @@ pub enum JobTag {
     RepairWrite { complete_blocks: Option<Range<u64>> },
     RepairReadBack,
     RepairCheckpoint,
+    SnapshotRead { gateway_id: GatewayId, tag: ReaderTag, byte_count: u64 },
 }
 
 #[derive(Clone, Copy, Debug)]

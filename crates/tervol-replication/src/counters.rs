@@ -11,6 +11,8 @@ pub struct Counters {
     pub wal_latency: LatencyHistogram,
     pub guest_reads: u64,
     pub guest_writes: u64,
+    pub snapshot_reads: u64,
+    pub cloned_replicas: u64,
     pub partial_writes: u64,
     pub fenced_guest_requests: u64,
     pub elections_won: u64,

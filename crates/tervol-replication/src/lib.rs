@@ -11,6 +11,7 @@ mod primary;
 mod rebuild;
 mod repair;
 mod replica;
+mod snapshot_reads;
 
 pub use context::*;
 pub use counters::Counters;

@@ -77,6 +77,10 @@ impl Log {
         self.applied_lsn
     }
 
+    pub fn get_applied_state(&self) -> &VolumeState {
+        &self.applied_state
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.applied_lsn < self.recovered_lsn
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Coverage, Epoch, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lsn, NodeId, Position,
-    PrimaryMessage, REPLICA_COUNT, Record, RepairMessage, ReplicaHeader, ReplicaId, ServerId, VolumeConfig,
-    VolumeReport, VolumeState,
+    PrimaryMessage, REPLICA_COUNT, ReaderRequest, Record, RepairMessage, ReplicaHeader, ReplicaId, ServerId, Snapshot,
+    SnapshotId, VolumeConfig, VolumeReport, VolumeState,
 };
 
 use crate::follower::Follower;
@@ -15,6 +15,7 @@ use crate::log::Log;
 use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
 use crate::repair::Repairer;
+use crate::snapshot_reads::SnapshotReads;
 use crate::{Context, JobOutput, JobTag, ServerState};
 
 /// A replica as it is on disk.
@@ -77,6 +78,7 @@ pub struct Replica {
     local: LocalState,
     role: Role,
     repairer: Repairer,
+    snapshot_reads: SnapshotReads,
     /// This replica's part of `ServerState::retained_bytes`.
     accounted_bytes: u64,
 }
@@ -94,7 +96,13 @@ impl Replica {
             is_confirmed: !is_recovered,
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
-        let mut replica = Self { local, role, repairer: Repairer::default(), accounted_bytes: 0 };
+        let mut replica = Self {
+            local,
+            role,
+            repairer: Repairer::default(),
+            snapshot_reads: SnapshotReads::default(),
+            accounted_bytes: 0,
+        };
         replica.apply_config(context);
         replica
     }
@@ -115,6 +123,11 @@ impl Replica {
     /// Returns whether the blocks on disk are exactly those of the applied LSN.
     pub fn is_readable(&self) -> bool {
         self.local.can_vote() && !self.local.log.is_recovering()
+    }
+
+    /// Returns the snapshot if the replica is known to hold all its blocks.
+    pub fn find_intact_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+        self.local.log.get_applied_state().catalog.find_snapshot(id).filter(|_| self.is_readable())
     }
 
     pub fn get_primary_report(&self, server: &ServerState) -> Option<VolumeReport> {
@@ -233,6 +246,11 @@ impl Replica {
         }
     }
 
+    pub fn handle_reader_request(&mut self, context: &mut Context, gateway_id: GatewayId, request: ReaderRequest) {
+        let is_readable = self.is_readable();
+        self.snapshot_reads.handle_request(&self.local, context, gateway_id, request, is_readable);
+    }
+
     pub fn handle_repair_message(&mut self, context: &mut Context, source: ServerId, message: RepairMessage) {
         let is_readable = self.is_readable();
         self.repairer.handle_message(&self.local, context, source, message, is_readable);
@@ -288,6 +306,7 @@ impl Replica {
             self.handle_damage(context, blocks.clone());
         }
         match (&mut self.role, tag) {
+            (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack)) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
                 if self.repairer.take_disk_failure(context.server) {

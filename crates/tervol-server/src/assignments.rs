@@ -9,6 +9,7 @@ use tervol_protocol::{
 use tervol_replication::{Replica, StoredReplica};
 use tervol_storage::RecoveredReplica;
 
+use crate::clones::clone_stored_replica;
 use crate::effects::ReplicaKey;
 use crate::replicas::ReplicaSet;
 
@@ -20,6 +21,8 @@ pub(crate) struct Assignments {
     refused_cluster_id: Option<ClusterId>,
     /// Replicas found on disk. None runs before the controller has sent the current epochs.
     recovered: BTreeMap<ReplicaId, RecoveredReplica>,
+    /// New clones whose origin the local replica has yet to apply.
+    waiting_clones: BTreeMap<VolumeId, VolumeConfig>,
     /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
     revision: Option<Revision>,
 }
@@ -28,7 +31,14 @@ impl Assignments {
     pub fn new(server_id: ServerId, recovered: Vec<RecoveredReplica>) -> Self {
         let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
-        Self { server_id, cluster_id, refused_cluster_id: None, recovered, revision: None }
+        Self {
+            server_id,
+            cluster_id,
+            refused_cluster_id: None,
+            recovered,
+            waiting_clones: BTreeMap::new(),
+            revision: None,
+        }
     }
 
     /// Returns false for the controllers of another cluster, whose IDs name other replicas.
@@ -51,6 +61,7 @@ impl Assignments {
         if self.revision > Some(revision) {
             return;
         }
+        self.waiting_clones.retain(|_, config| config.revision > revision);
         let listed: BTreeSet<VolumeId> = configs.iter().map(|config| config.volume_id).collect();
         let is_removed = |config: &&VolumeConfig| config.revision <= revision && !listed.contains(&config.volume_id);
         let removed: Vec<_> =
@@ -71,18 +82,32 @@ impl Assignments {
     }
 
     pub fn apply_deletion(&mut self, set: &mut ReplicaSet, volume_id: VolumeId, revision: Revision) {
-        if set.replicas.contains_key(&volume_id) {
+        if self.waiting_clones.remove(&volume_id).is_some() || set.replicas.contains_key(&volume_id) {
             delete_replica(set, volume_id);
             self.revision = self.revision.max(Some(revision));
+        }
+    }
+
+    pub fn install_waiting_clones(&mut self, set: &mut ReplicaSet) {
+        let is_ready = |_: &VolumeId, config: &mut VolumeConfig| {
+            config.origin.is_some_and(|origin| {
+                let source = set.replicas.get(&origin.volume_id);
+                source.is_some_and(|source| source.find_intact_snapshot(origin.snapshot_id).is_some())
+            })
+        };
+        for (_, config) in self.waiting_clones.extract_if(.., is_ready).collect::<Vec<_>>() {
+            self.install_config(set, config);
         }
     }
 
     fn install_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
         let volume_id = config.volume_id;
         let existing = set.replicas.get(&volume_id);
-        if existing.is_some_and(|replica| replica.get_config().revision >= config.revision) {
+        let known_config = existing.map(Replica::get_config).or(self.waiting_clones.get(&volume_id));
+        if known_config.is_some_and(|known| known.revision >= config.revision) {
             return;
         }
+        self.waiting_clones.remove(&volume_id);
         let existing_id = existing.map(Replica::get_id);
         let assigned_id = config
             .iter_locations()
@@ -116,7 +141,10 @@ impl Assignments {
             Some(RecoveredReplica { replica_id, header, coverage, applied, state, unapplied }) => {
                 StoredReplica { replica_id, header, coverage, applied, state, unapplied }
             }
-            None => create_stored_replica(set, replica_id, &config),
+            None => match create_stored_replica(set, replica_id, &config) {
+                Some(stored) => stored,
+                None => return drop(self.waiting_clones.insert(volume_id, config)),
+            },
         };
         set.insert_replica(ReplicaKey { volume_id, replica_id }, |context| {
             Replica::new(context, stored, is_recovered, config)
@@ -126,7 +154,9 @@ impl Assignments {
 
 /// An empty replica is complete only while its volume has never had a primary. Its creation is durable before
 /// it reports anything, because sealing its first epoch is a later WAL entry.
-fn create_stored_replica(set: &ReplicaSet, replica_id: ReplicaId, config: &VolumeConfig) -> StoredReplica {
+///
+/// Returns `None` for a member of a new clone that cannot start from its origin yet.
+fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &VolumeConfig) -> Option<StoredReplica> {
     let header = ReplicaHeader {
         cluster_id: config.cluster_id,
         volume_id: config.volume_id,
@@ -134,10 +164,15 @@ fn create_stored_replica(set: &ReplicaSet, replica_id: ReplicaId, config: &Volum
         ..ReplicaHeader::default()
     };
     let is_complete = config.is_new && config.find_member(replica_id).is_some();
+    let clone = clone_stored_replica(set, replica_id, config, &header);
+    if clone.is_some() || is_complete && config.origin.is_some() {
+        set.server.counters.cloned_replicas += u64::from(clone.is_some());
+        return clone;
+    }
     let coverage = if is_complete { Coverage::new_complete() } else { Coverage::default() };
     let state = VolumeState { size_bytes: config.size_bytes, ..VolumeState::default() };
     set.effects.store.create_replica(replica_id, header.clone(), state.clone(), coverage.clone());
-    StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() }
+    Some(StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() })
 }
 
 fn delete_replica(set: &mut ReplicaSet, volume_id: VolumeId) {

@@ -147,6 +147,7 @@ impl RunningServer {
             registration::send_heartbeat(&mut self.set, has_assignments, is_disk_stalled);
         }
         self.set.deliver_completions();
+        self.assignments.install_waiting_clones(&mut self.set);
         let scrub_time = self.scrubber.advance(&mut self.set);
         if is_disk_stalled {
             // Peers and gateways must see silence, and this server must not judge them while it cannot work.

@@ -6,7 +6,7 @@ use tervol_protocol::{
     ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, Timestamp, VolumeId,
     VolumeState,
 };
-use tervol_replication::{Job, JobOutput, JobTag, LogWrite, ReplicaIo};
+use tervol_replication::{Job, JobOutput, JobTag, LogWrite, ReplicaIo, SnapshotQuery};
 use tervol_storage::{ReadError, Store, WalTicket};
 
 use crate::tasks::TaskSet;
@@ -62,7 +62,8 @@ impl ReplicaEffects<'_> {
             match future.await {
                 Ok(value) => Some((key, tag, create_output(value))),
                 Err(ReadError::Damaged { blocks }) => Some((key, tag, JobOutput::Damaged(blocks))),
-                Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => None,
+                Err(ReadError::UnknownSnapshot { .. }) => Some((key, tag, JobOutput::UnknownSnapshot)),
+                Err(ReadError::Deleted) => None,
             }
         });
     }
@@ -106,6 +107,17 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::ReadVersions { blocks, stamps } => {
                 self.spawn_job(tag, store.read_versions(id, blocks, stamps), JobOutput::Versions)
             }
+            Job::ReadSnapshot { snapshot_id, query, blocks } => match (query, Some(snapshot_id)) {
+                (SnapshotQuery::Blocks, target) => {
+                    self.spawn_job(tag, store.read_blocks_at(id, target, blocks), JobOutput::Blocks)
+                }
+                (SnapshotQuery::Allocation, target) => {
+                    self.spawn_job(tag, store.read_allocation_at(id, target, blocks), JobOutput::Allocation)
+                }
+                (SnapshotQuery::Changes { base_id }, target) => {
+                    self.spawn_job(tag, store.read_changes(id, base_id, target, blocks), JobOutput::Allocation)
+                }
+            },
             Job::ComputeDigest(scope) => self.spawn_job(tag, store.compute_digest(id, scope), JobOutput::Digest),
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)

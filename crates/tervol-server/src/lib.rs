@@ -3,6 +3,7 @@
 //! [`ServerCore`] joins the storage engine and the replication state machines without performing any I/O.
 
 mod assignments;
+mod clones;
 mod core;
 mod effects;
 mod options;

@@ -95,6 +95,11 @@ impl ReplicaSet {
                     replica.handle_guest_request(context, gateway_id, request)
                 });
             }
+            (NodeId::Gateway(gateway_id), Message::ReaderRequest(request)) => {
+                self.deliver(request.volume_id, |replica, context| {
+                    replica.handle_reader_request(context, gateway_id, request)
+                });
+            }
             (NodeId::Server(server_id), Message::Primary(message)) => {
                 self.deliver_fenced(server_id, message, Replica::handle_primary_message);
             }

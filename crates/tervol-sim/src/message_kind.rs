@@ -34,6 +34,9 @@ pub enum MessageKind {
     PromotionProposal,
     EvictionProposal,
     HandoverReady,
+    SnapshotReport,
+    /// A request or its reply.
+    SnapshotRead,
     Attach,
     /// A config of one volume, or all configs of a server.
     Config,
@@ -81,6 +84,7 @@ impl MessageKind {
                 FollowerMessage::RebuildCompleted => Self::RebuildCompleted,
                 _ => Self::Other,
             },
+            Message::ReaderRequest(_) | Message::ReaderReply(_) => Self::SnapshotRead,
             Message::Repair(_) => Self::Repair,
             Message::ControlRequest(request) => match &**request {
                 ControlRequest::Register(_) => Self::Register,
@@ -88,6 +92,7 @@ impl MessageKind {
                 ControlRequest::ProposeMembers(proposal) if proposal.proof.is_some() => Self::PromotionProposal,
                 ControlRequest::ProposeMembers(_) => Self::EvictionProposal,
                 ControlRequest::HandoverReady { .. } => Self::HandoverReady,
+                ControlRequest::SnapshotReport(_) => Self::SnapshotReport,
                 ControlRequest::Attach { .. } => Self::Attach,
                 _ => Self::Other,
             },

@@ -3,21 +3,26 @@
 use tervol_protocol::{ControlRequest, Message, NodeId, ServerId};
 
 pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
-    use ControlRequest::{Attach, Detach, GetVolume, ListVolumes, Register, SuspectPrimary};
+    use ControlRequest::{Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SuspectPrimary};
     match (source, message) {
         (NodeId::Controller, Message::ControlCommand(_)) => true,
-        (NodeId::Gateway(_), Message::GuestRequest(_)) => true,
+        (NodeId::Gateway(_), Message::GuestRequest(_) | Message::ReaderRequest(_)) => true,
         (NodeId::Gateway(_), Message::ControlRequest(request)) => {
             matches!(
                 **request,
-                SuspectPrimary { .. } | ListVolumes { .. } | Attach { .. } | Detach { .. } | GetVolume { .. }
+                SuspectPrimary { .. }
+                    | ListSnapshots { .. }
+                    | ListVolumes { .. }
+                    | Attach { .. }
+                    | Detach { .. }
+                    | GetVolume { .. }
             )
         }
         (NodeId::Server(_), Message::GuestReply(_) | Message::Primary(_) | Message::Follower(_)) => true,
-        (NodeId::Server(_), Message::Repair(_)) => true,
+        (NodeId::Server(_), Message::Repair(_) | Message::ReaderReply(_)) => true,
         (NodeId::Server(server_id), Message::ControlRequest(request)) => match &**request {
             Register(registration) => ServerId::from_name(&registration.name) == server_id,
-            request => !matches!(request, ListVolumes { .. } | Attach { .. } | Detach { .. }),
+            request => !matches!(request, ListSnapshots { .. } | ListVolumes { .. } | Attach { .. } | Detach { .. }),
         },
         _ => false,
     }

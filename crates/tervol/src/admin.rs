@@ -6,6 +6,7 @@ mod grant;
 mod image;
 mod rebuild;
 mod server;
+mod snapshot;
 mod status;
 mod volume;
 
@@ -27,6 +28,9 @@ pub enum AdminCommand {
     /// Choose the volumes that each gateway may use
     #[command(subcommand)]
     Grant(grant::GrantCommand),
+    /// Create, list, export, delete and roll back to snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     /// Show recent elections, evictions, rebuild sessions and promotions
     Events(events::EventsCommand),
     /// Even out replicas and primaries over the active servers, and return when done
@@ -41,6 +45,7 @@ impl AdminCommand {
         match self {
             Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
             Self::Volume(command) => command.execute(client).await,
+            Self::Snapshot(command) => command.execute(client).await,
             Self::Grant(command) => command.execute(client).await,
             Self::Events(command) => command.execute(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,

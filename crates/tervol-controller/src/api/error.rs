@@ -38,6 +38,18 @@ pub enum ApiError {
     VolumeUnavailable { name: String },
     #[error("verify_id={verify_id} is unknown: the controller leader changed or the result expired")]
     UnknownVerification { verify_id: u64 },
+    #[error("volume {volume:?} has no snapshot {name:?}")]
+    UnknownSnapshot { volume: String, name: String },
+    #[error("volume {volume:?} already has a snapshot {name:?}")]
+    SnapshotExists { volume: String, name: String },
+    #[error("snapshot name {name:?} is invalid: expected 1 to 64 of [A-Za-z0-9._-], starting with a letter or digit")]
+    InvalidSnapshotName { name: String },
+    #[error("volume {volume:?} already has snapshot_limit={snapshot_limit} snapshots: delete one first")]
+    TooManySnapshots { volume: String, snapshot_limit: usize },
+    #[error(
+        "rollbacks have split the history of volume {volume:?} into interval_limit={interval_limit} parts: clone it"
+    )]
+    TooManyRollbacks { volume: String, interval_limit: usize },
     #[error("the request is malformed: {reason}")]
     MalformedRequest { reason: String },
     #[error("timeout while waiting for {condition}")]
@@ -49,14 +61,19 @@ impl ApiError {
         match self {
             Self::NotLeader | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
             Self::Forbidden => StatusCode::FORBIDDEN,
-            Self::UnknownVolume { .. } | Self::UnknownServer { .. } | Self::UnknownVerification { .. } => {
-                StatusCode::NOT_FOUND
-            }
+            Self::UnknownVolume { .. }
+            | Self::UnknownSnapshot { .. }
+            | Self::UnknownServer { .. }
+            | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
             Self::InvalidName { .. }
+            | Self::InvalidSnapshotName { .. }
             | Self::InvalidSize { .. }
             | Self::InvalidLimit { .. }
             | Self::MalformedRequest { .. } => StatusCode::BAD_REQUEST,
             Self::VolumeExists { .. }
+            | Self::SnapshotExists { .. }
+            | Self::TooManySnapshots { .. }
+            | Self::TooManyRollbacks { .. }
             | Self::ServerInUse { .. }
             | Self::VolumeAttached { .. }
             | Self::PlacementImpossible { .. }

@@ -6,6 +6,7 @@ mod error;
 mod event;
 mod rebuild;
 mod server;
+mod snapshot;
 mod verification;
 mod volume;
 
@@ -15,5 +16,6 @@ pub use self::error::*;
 pub use self::event::*;
 pub use self::rebuild::*;
 pub use self::server::*;
+pub use self::snapshot::*;
 pub use self::verification::*;
 pub use self::volume::*;

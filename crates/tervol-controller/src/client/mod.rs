@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod servers;
+mod snapshots;
 mod volumes;
 
 use std::error::Error;

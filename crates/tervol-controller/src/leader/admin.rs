@@ -6,12 +6,14 @@ use tervol_protocol::{AttachmentGeneration, ControlCommand, NodeId, REPLICA_COUN
 
 use super::placement::{PlacementRequest, choose_server};
 use super::servers::{Reservation, Resource};
+use super::snapshots::{CloneGoal, SnapshotGoal};
 use super::view::VolumeView;
 use super::{Leader, PendingCommand, StatusReader};
 use crate::api::{
-    ApiError, CreateVolumeRequest, RebalanceStatus, RebuildLimits, ServerMode, VerifyStatus, VolumeStatus,
+    ApiError, CloneRequest, CreateVolumeRequest, RebalanceStatus, RebuildLimits, ServerMode, SnapshotRequest,
+    SnapshotStatus, VerifyStatus, VolumeStatus,
 };
-use crate::state::validate_volume;
+use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
 use crate::{ClusterState, Command, VolumeRecord};
 
 const OPERATION_CAPACITY: usize = 1024;
@@ -23,6 +25,10 @@ pub enum AdminRequest {
     CreateVolume(CreateVolumeRequest),
     /// Answered by `Done`.
     DeleteVolume { name: String },
+    /// Answered by `Snapshot` for a creation, and otherwise by `Done`, once the change is saved.
+    ChangeSnapshots { name: String, kind: SnapshotCommandKind, request: SnapshotRequest },
+    /// Answered by `Volume` once the clone has a primary.
+    CloneVolume { source_name: String, request: CloneRequest },
     /// Answered by `Volume` once the replica on `server` is elected.
     SetPrimary { name: String, server: String },
     /// Answered by `Done`.
@@ -42,17 +48,24 @@ pub enum AdminReply {
     Done,
     Volume(Box<VolumeStatus>),
     Verify(VerifyStatus),
+    Snapshot(SnapshotStatus),
     Rebalance(RebalanceStatus),
 }
 
 /// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
 enum Goal {
-    Create { size_bytes: u64, token: u64 },
+    Create { content: InitialContent, token: u64 },
+    Snapshot(SnapshotGoal),
     Delete { volume_id: VolumeId },
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
     Detach { volume_id: VolumeId, generation: Option<AttachmentGeneration> },
     SetLimits(RebuildLimits),
     SetMode { server_id: ServerId, mode: ServerMode },
+}
+
+enum InitialContent {
+    Empty { size_bytes: u64 },
+    Clone(CloneGoal),
 }
 
 pub(super) struct Operation {
@@ -64,7 +77,7 @@ pub(super) struct Operation {
     pending: Option<PendingCommand>,
 }
 
-enum Step {
+pub(super) enum Step {
     Finish(AdminReply),
     Propose(Command, Vec<Reservation>),
     Send(ServerId, ControlCommand),
@@ -87,7 +100,25 @@ impl Leader {
         let (goal, name) = match request {
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token }) => {
                 validate_volume(&name, size_bytes)?;
-                (Goal::Create { size_bytes, token: idempotency_token.unwrap_or(request_id) }, name)
+                (
+                    Goal::Create {
+                        content: InitialContent::Empty { size_bytes },
+                        token: idempotency_token.unwrap_or(request_id),
+                    },
+                    name,
+                )
+            }
+            AdminRequest::CloneVolume { source_name, request: CloneRequest { name, snapshot, idempotency_token } } => {
+                validate_name(&name)?;
+                let content = InitialContent::Clone(CloneGoal::new(state, source_name, snapshot));
+                (Goal::Create { content, token: idempotency_token.unwrap_or(request_id) }, name)
+            }
+            AdminRequest::ChangeSnapshots { name, kind, request } => {
+                let token = request.idempotency_token.unwrap_or(request_id);
+                let command = SnapshotCommand { kind, snapshot_name: request.name, token };
+                let (volume_id, detach_deadline) =
+                    (find_volume(&name)?.config.volume_id, now + self.options.failure_timeout / 2);
+                (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)
             }
             AdminRequest::DeleteVolume { name } => {
                 (Goal::Delete { volume_id: find_volume(&name)?.config.volume_id }, name)
@@ -144,6 +175,8 @@ impl Leader {
             command,
             Command::CreateVolume { .. }
                 | Command::DeleteVolume { .. }
+                | Command::CloneVolume(_)
+                | Command::StartSnapshotOperation { .. }
                 | Command::SetServerMode { .. }
                 | Command::Detach { .. }
                 | Command::SetRebuildLimits { .. }
@@ -203,8 +236,12 @@ impl Leader {
             Step::Finish(AdminReply::Volume(Box::new(StatusReader::new(now, state, self).describe_volume(record))))
         };
         Ok(match *goal {
-            Goal::Create { size_bytes, token } => match state.find_volume(name) {
-                None => self.place_volume(state, name, size_bytes, token)?,
+            Goal::Snapshot(ref goal) => goal.choose_step(now, state, name)?,
+            Goal::Create { ref content, token } => match state.find_volume(name) {
+                None => match content {
+                    InitialContent::Empty { size_bytes } => self.place_volume(state, name, *size_bytes, token)?,
+                    InitialContent::Clone(goal) => self.place_clone(now, state, goal, name, token)?,
+                },
                 Some(record) if record.creation_token != token => {
                     return Err(ApiError::VolumeExists { name: name.into() });
                 }
@@ -213,6 +250,7 @@ impl Leader {
             },
             Goal::Delete { volume_id } => match volumes.get(&volume_id).map(|record| record.config.attachment) {
                 None => Step::Finish(AdminReply::Done),
+                Some(None) if state.has_pending_clone(volume_id, None) => Step::Wait,
                 Some(None) => Step::Propose(Command::DeleteVolume { volume_id }, Vec::new()),
                 Some(Some(_)) => return Err(ApiError::VolumeAttached { name: name.into() }),
             },
@@ -277,6 +315,9 @@ impl Operation {
         let name = &self.name;
         match &self.goal {
             Goal::Create { .. } => format!("the first primary of volume {name:?}"),
+            Goal::Snapshot(SnapshotGoal { command: SnapshotCommand { kind, snapshot_name, .. }, .. }) => format!(
+                "the {kind} snapshot {snapshot_name:?}, which may still happen once volume {name:?} is available"
+            ),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
             Goal::Handover { server_name, .. } => format!("the handover of volume {name:?} to server {server_name:?}"),
             Goal::Detach { .. } => format!("the detachment of volume {name:?}"),

@@ -14,6 +14,8 @@ use crate::{Command, ElectionCause};
 
 /// How long a quorum that depends on a restarted replica waits for the other voters, which could expose a rollback.
 const UNCONFIRMED_GRACE_TIMEOUTS: u32 = 3;
+/// How long a clone may wait for two replicas. Meanwhile its origin cannot be deleted.
+const CLONE_TIMEOUTS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -23,6 +25,7 @@ pub(super) struct Election {
     quorum_since: Option<Timestamp>,
     /// Since when some member could be elected.
     electable_since: Option<Timestamp>,
+    pending_clone_since: Option<Timestamp>,
 }
 
 impl Election {
@@ -35,6 +38,13 @@ impl Election {
     }
 
     pub fn decide(&mut self, view: &VolumeView, detector: &FailureDetector) -> Option<(Command, Vec<Reservation>)> {
+        if view.record.find_pending_origin().is_some()
+            && view.has_passed(
+                *self.pending_clone_since.get_or_insert(view.now) + view.options.failure_timeout * CLONE_TIMEOUTS,
+            )
+        {
+            return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));
+        }
         self.reports.retain(|_, report| view.state.is_report_valid(view.record, report));
         let deposed_replica = view.record.last_elected.map(|primary| primary.replica_id);
         let handover_target = match view.record.election_cause {

@@ -16,6 +16,7 @@ mod rebalance;
 mod repair;
 mod requests;
 mod servers;
+mod snapshots;
 mod status;
 mod summary;
 mod telemetry;

@@ -163,6 +163,10 @@ impl Leader {
                     self.mark_dirty(volume_id).detector.request_election(epoch, ElectionCause::Handover { target });
                 }
             }
+            ControlRequest::SnapshotReport(report) if is_primary && report.epoch == config.epoch => {
+                config.snapshot_operation.filter(|operation| operation.id == report.operation_id)?;
+                self.outbox.propose(Command::FinishSnapshotOperation(report));
+            }
             ControlRequest::VerifyReport(report) if is_primary => self.record_verify_report(now, state, record, report),
             _ => return None,
         }
@@ -190,6 +194,9 @@ impl Leader {
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
                 }
+            }
+            ControlRequest::ListSnapshots { request_id, name } => {
+                self.send_snapshot_list(state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
                 let summarize = |record: &VolumeRecord| VolumeSummary {
@@ -231,6 +238,7 @@ fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
         ControlRequest::SealReport(report) => Some(report.volume_id),
         ControlRequest::ProposeMembers(proposal) => Some(proposal.volume_id),
         ControlRequest::VerifyReport(report) => Some(report.volume_id),
+        ControlRequest::SnapshotReport(report) => Some(report.volume_id),
         ControlRequest::SuspectPrimary { volume_id, .. }
         | ControlRequest::SurrenderVote { volume_id, .. }
         | ControlRequest::SessionEnded { volume_id, .. }

@@ -124,6 +124,11 @@ impl<'a> StatusReader<'a> {
         Ok(self.describe_volume(record))
     }
 
+    pub fn list_snapshots(&self, name: &str) -> Result<Vec<crate::api::SnapshotStatus>, ApiError> {
+        let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
+        Ok(record.registry.snapshots.iter().map(super::snapshots::describe_snapshot).collect())
+    }
+
     pub fn list_volumes(&self, after: &str, limit: usize) -> VolumePage {
         let mut records = self.state.iter_volumes_after(after);
         let page = records.by_ref().take(limit.clamp(1, MAX_PAGE_SIZE));

@@ -108,6 +108,7 @@ impl Transaction<'_> {
         for (volume_id, generation) in attachments {
             self.detach_volume(volume_id, generation);
         }
+        self.remove_ungranted_reader(gateway_id);
         Some(())
     }
 

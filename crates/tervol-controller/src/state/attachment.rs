@@ -35,6 +35,10 @@ impl Transaction<'_> {
             self.applied.attach_result = Some(Err(AttachError::UnknownVolume { name: name.to_owned() }));
             return None;
         };
+        if record.is_attachment_delayed() {
+            // The gateway repeats its request.
+            return None;
+        }
         let volume_id = record.config.volume_id;
         let refusal = Err(AttachError::AttachedElsewhere { name: name.to_owned() });
         let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);

@@ -107,6 +107,21 @@ pub enum Command {
         server_id: ServerId,
         cause: MoveCause,
     },
+    StartSnapshotOperation {
+        volume_id: VolumeId,
+        previous_operation_id: Revision,
+        command: super::SnapshotCommand,
+    },
+    FinishSnapshotOperation(tervol_protocol::SnapshotReport),
+    CloneVolume(super::CloneCommand),
+    /// Deletes a clone unless it has had a primary.
+    AbandonClone {
+        volume_id: VolumeId,
+    },
+    AddReader {
+        volume_id: VolumeId,
+        gateway_id: GatewayId,
+    },
     /// Only logs an event.
     LogRefusal {
         server_id: ServerId,

@@ -9,7 +9,8 @@ use crate::api::EventKind;
 
 /// A committed record is on two members, so all members but one include a holder. Members without a vote count.
 pub(crate) fn compute_seal_quorum(config: &VolumeConfig) -> usize {
-    config.members.len().saturating_sub(1).max(1)
+    // Those who miss the first election leave the set, and a clone may start with two members.
+    config.members.len().saturating_sub(1).max(if config.is_new { 2 } else { 1 })
 }
 
 impl VolumeRecord {

@@ -2,11 +2,13 @@
 
 mod access;
 mod attachment;
+mod clone;
 mod command;
 mod election;
 mod membership;
 mod refusal;
 mod registration;
+mod snapshot;
 mod volume;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,9 +22,12 @@ use tervol_protocol::{
 
 pub(crate) use self::access::validate_grant;
 use self::attachment::AttachRequest;
+pub use self::clone::CloneCommand;
 pub use self::command::{Command, ElectionCause, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::membership::is_proposal_resolved;
+pub(crate) use self::snapshot::validate_snapshot_name;
+pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
 pub(crate) use self::volume::{validate_name, validate_volume};
 use crate::api::{Event, EventKind, RebuildLimits, ServerMode};
 
@@ -74,6 +79,7 @@ pub struct ServerLoad {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub config: VolumeConfig,
+    pub registry: SnapshotRegistry,
     pub(crate) creation_token: u64,
     /// The primary of the last epoch that had one.
     pub(crate) last_elected: Option<Primary>,
@@ -240,6 +246,13 @@ impl Transaction<'_> {
             Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
             Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
             Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
+            Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {
+                self.start_snapshot_operation(*volume_id, *previous_operation_id, command)
+            }
+            Command::FinishSnapshotOperation(report) => self.finish_snapshot_operation(report),
+            Command::AddReader { volume_id, gateway_id } => self.add_reader(*volume_id, *gateway_id),
+            Command::CloneVolume(command) => self.clone_volume(command),
+            Command::AbandonClone { volume_id } => self.abandon_clone(*volume_id),
             Command::DeleteVolume { volume_id } => self.delete_volume(*volume_id),
             Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),
             Command::Elect { winner, reports } => self.elect_primary(winner, reports),

@@ -35,10 +35,23 @@ impl Transaction<'_> {
         servers: &[ServerId],
         revision: Revision,
     ) -> Option<()> {
+        (servers.len() == REPLICA_COUNT).then_some(())?;
+        let record = self.build_volume(name, size_bytes, creation_token, servers, revision)?;
+        self.publish_volume(record)
+    }
+
+    /// Takes the name and the IDs of a new volume. The caller must publish the record.
+    pub(super) fn build_volume(
+        &mut self,
+        name: &str,
+        size_bytes: u64,
+        creation_token: u64,
+        servers: &[ServerId],
+        revision: Revision,
+    ) -> Option<VolumeRecord> {
         validate_volume(name, size_bytes).ok()?;
         let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.state.servers.contains_key(id)).collect();
-        if servers.len() != REPLICA_COUNT
-            || known_servers.len() != REPLICA_COUNT
+        if known_servers.len() != servers.len()
             || revision < self.state.last_deletion_revision
             || self.state.volume_ids_by_name.contains_key(name)
         {
@@ -50,7 +63,8 @@ impl Transaction<'_> {
         let replica = ReplicaRecord { joined_revision: Some(self.state.revision), ..ReplicaRecord::default() };
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
-        self.publish_volume(VolumeRecord {
+        Some(VolumeRecord {
+            registry: Default::default(),
             creation_token,
             last_elected: None,
             election_cause: None,
@@ -69,6 +83,9 @@ impl Transaction<'_> {
                 primary: None,
                 is_new: true,
                 retiring_member: None,
+                snapshot_operation: None,
+                readers: Vec::new(),
+                origin: None,
                 members,
                 learners: Vec::new(),
                 attachment: None,
@@ -77,7 +94,9 @@ impl Transaction<'_> {
     }
 
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Option<()> {
-        if self.state.volumes.get(&volume_id)?.config.attachment.is_some() {
+        if self.state.volumes.get(&volume_id)?.config.attachment.is_some()
+            || self.state.has_pending_clone(volume_id, None)
+        {
             return None;
         }
         let config = self.remove_volume(volume_id)?.config;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tervol_nbd::{Backend, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
-use tervol_protocol::{AttachError, VolumeSummary};
+use tervol_protocol::{AttachError, SNAPSHOT_SEPARATOR, VolumeSummary};
 use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
@@ -38,7 +38,15 @@ impl Backend for VolumeBackend {
         Ok(self.query_volumes(None).await?.into_iter().map(|volume| volume.name).collect())
     }
 
+    fn is_read_only(&self, name: &str) -> bool {
+        name.contains(SNAPSHOT_SEPARATOR)
+    }
+
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
+        if self.is_read_only(name) {
+            // Opening a snapshot has no effect on the cluster.
+            return Ok(self.open_export(name).await?.get_size_bytes());
+        }
         let volumes = self.query_volumes(Some(name)).await?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
     }
@@ -121,8 +129,9 @@ fn convert_io_error(error: IoError) -> CommandError {
     let code = match error {
         IoError::InvalidRange { .. } => ErrorCode::Invalid,
         IoError::NoSpace => ErrorCode::NoSpace,
+        IoError::ReadOnly => ErrorCode::NotPermitted,
         // Not ESHUTDOWN, which asks the client to disconnect: it could reconnect and resend fenced writes.
-        IoError::Fenced | IoError::VolumeDeleted | IoError::NotAttached => ErrorCode::Io,
+        IoError::Fenced | IoError::VolumeDeleted | IoError::SnapshotDeleted | IoError::NotAttached => ErrorCode::Io,
         IoError::Unreadable | IoError::CorruptTransfer { .. } => ErrorCode::Io,
     };
     CommandError { code, message: error.to_string() }
@@ -130,7 +139,9 @@ fn convert_io_error(error: IoError) -> CommandError {
 
 fn convert_control_error(error: ControlError) -> ExportError {
     match error {
-        ControlError::Refused(AttachError::UnknownVolume { name }) => ExportError::Unknown { name },
+        ControlError::Refused(AttachError::UnknownVolume { name }) | ControlError::UnknownSnapshot { name } => {
+            ExportError::Unknown { name }
+        }
         ControlError::Refused(error) => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }

@@ -38,6 +38,9 @@ impl MockCluster {
             primary: Some(Primary { replica_id: ReplicaId(0), boot_id: BootId(0) }),
             is_new: false,
             retiring_member: None,
+            snapshot_operation: None,
+            readers: Vec::new(),
+            origin: None,
             cluster_id: Default::default(),
             members: (0..3).map(create_member).collect(),
             learners: Vec::new(),
@@ -158,7 +161,7 @@ impl MockCluster {
                 let data: Vec<&[u8]> = blocks.map(|index| self.get_block(index)).collect();
                 return Ok(OperationOutput::Blocks(Payload::new(data.concat().into())));
             }
-            Operation::GetAllocation { offset, length } => {
+            Operation::GetAllocation { offset, length } | Operation::GetChanges { offset, length, .. } => {
                 let blocks = get_blocks(offset, length, MAX_RANGE_BYTES);
                 let runs =
                     blocks.map(|index| AllocationRun { block_count: 1, has_data: self.blocks.contains_key(&index) });

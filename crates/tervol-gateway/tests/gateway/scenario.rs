@@ -41,7 +41,8 @@ pub fn get_range(operation: &Operation) -> std::ops::Range<u64> {
         Operation::Write { offset, ref payload } => offset..offset + payload.data.len() as u64,
         Operation::Read { offset, length }
         | Operation::Trim { offset, length }
-        | Operation::GetAllocation { offset, length } => offset..offset + length,
+        | Operation::GetAllocation { offset, length }
+        | Operation::GetChanges { offset, length, .. } => offset..offset + length,
     }
 }
 

@@ -83,6 +83,11 @@ impl Frontend {
                     (_, Operation::GetAllocation { offset, length }) => {
                         self.reads.push(local, context, sequence, offset, length, true)
                     }
+                    (_, Operation::GetChanges { offset, length, .. }) => stream.complete_operation(
+                        context,
+                        sequence,
+                        Err(OperationError::InvalidRange { offset, length }),
+                    ),
                     (_, Operation::Write { offset, payload }) => {
                         self.writes.push_write(local, context, sequence, offset, payload)
                     }
@@ -113,15 +118,29 @@ impl Frontend {
             context.server.counters.rollbacks_detected += 1;
             return local.mark_suspect(context);
         }
-        if id.generation > self.generation {
-            self.generation = id.generation;
-            self.attachment_lsn =
-                local.log.sequence_record(context, id.epoch, RecordBody::Attach { generation: id.generation });
-        }
+        self.raise_generation(local, context, id.generation);
         // No request of an earlier stream gets an LSN from here on.
         self.reads.clear();
         self.writes.clear();
         self.stream = Some(Stream::new(local.header.volume_id, gateway_id, id));
+    }
+
+    fn raise_generation(&mut self, local: &mut LocalState, context: &mut Context, generation: AttachmentGeneration) {
+        if generation > self.generation {
+            self.generation = generation;
+            self.attachment_lsn =
+                local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::Attach { generation });
+        }
+    }
+
+    /// Gives no further LSN to a request of a generation below `generation`.
+    pub fn fence_gateways(&mut self, local: &mut LocalState, context: &mut Context, generation: AttachmentGeneration) {
+        self.raise_generation(local, context, generation);
+        if let Some(stream) = self.stream.take_if(|stream| stream.id.generation < generation) {
+            stream.send(context, GuestReplyBody::Fenced);
+            self.reads.clear();
+            self.writes.clear();
+        }
     }
 
     /// Answers everything that `saved_lsn` and `confirmed_probe_sequence` allow.
@@ -142,14 +161,10 @@ impl Frontend {
     }
 }
 
-fn validate_operation(operation: &Operation, size_bytes: u64) -> Result<(), OperationError> {
-    let (offset, length, max_length) = match *operation {
-        Operation::Read { offset, length } => (offset, length, MAX_TRANSFER_BYTES),
-        Operation::Write { offset, ref payload } => (offset, payload.data.len() as u64, MAX_TRANSFER_BYTES),
-        Operation::Trim { offset, length } | Operation::GetAllocation { offset, length } => {
-            (offset, length, MAX_RANGE_BYTES)
-        }
-    };
+pub(crate) fn validate_operation(operation: &Operation, size_bytes: u64) -> Result<(), OperationError> {
+    let (offset, length) = operation.get_range();
+    let is_transfer = matches!(operation, Operation::Read { .. } | Operation::Write { .. });
+    let max_length = if is_transfer { MAX_TRANSFER_BYTES } else { MAX_RANGE_BYTES };
     let is_in_range =
         (1..=max_length).contains(&length) && offset.checked_add(length).is_some_and(|end| end <= size_bytes);
     match operation {

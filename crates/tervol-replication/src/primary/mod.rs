@@ -7,6 +7,7 @@ pub(crate) mod link;
 mod membership;
 mod reads;
 mod slow_backups;
+mod snapshots;
 pub(crate) mod stream;
 mod verify;
 mod writes;
@@ -18,10 +19,12 @@ use tervol_protocol::{
 };
 
 use self::frontend::Frontend;
+pub(crate) use self::frontend::validate_operation;
 use self::link::{Announcement, Link, LinkState};
 use self::membership::Membership;
 use self::slow_backups::SlowBackups;
 use self::verify::Verification;
+pub(crate) use self::writes::get_touched_blocks;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
 use crate::replica::LocalState;
@@ -55,6 +58,7 @@ pub(crate) struct Primary {
     slow_backups: SlowBackups,
     frontend: Frontend,
     verification: Option<Verification>,
+    snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
     handover_time: Option<Timestamp>,
     paced_time: Option<Timestamp>,
@@ -85,6 +89,7 @@ impl Primary {
             slow_backups: SlowBackups::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
             verification: None,
+            snapshot_operation: None,
             handover: None,
             handover_time: None,
             paced_time: None,
@@ -254,6 +259,7 @@ impl Primary {
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
         self.advance_handover(local, context, is_heartbeat);
+        self.advance_snapshot_operation(local, context, is_heartbeat);
         let is_write_waiting = self.admit_writes(local, context);
         let is_rebuild_waiting = self.advance_proofs(local, context);
         self.send_to_followers(local, context, is_heartbeat);

@@ -19,7 +19,7 @@ use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 static ZERO_BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
-pub(super) fn get_touched_blocks(offset: u64, length: u64) -> Range<u64> {
+pub(crate) fn get_touched_blocks(offset: u64, length: u64) -> Range<u64> {
     offset / BLOCK_BYTES..(offset + length).div_ceil(BLOCK_BYTES)
 }
 

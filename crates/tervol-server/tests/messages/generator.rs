@@ -329,6 +329,9 @@ impl<'a> Generator<'a> {
         let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
         let config = VolumeConfig {
             retiring_member: None,
+            snapshot_operation: None,
+            readers: Vec::new(),
+            origin: None,
             cluster_id: Default::default(),
             volume_id: VOLUME_ID,
             name: "volume".into(),

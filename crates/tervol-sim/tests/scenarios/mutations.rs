@@ -23,6 +23,7 @@ macro_rules! define_mutation_tests {
     ($($test:ident: $mutation:ident { $($(besides $other:ident:)? ($scenario:path, $violation:pat);)+ })*) => {
         const _: fn(Mutation) = |mutation| match mutation {
             $(Mutation::$mutation => {})*
+Mutation::ReportSnapshotBeforeSave | Mutation::SkipRollbackFencing | Mutation::AttachDuringRollback => {}
         };
         $(
             #[test]

@@ -22,6 +22,14 @@ pub enum VolumeCommand {
         #[arg(long)]
         size: ByteSize,
     },
+    /// Create a writable volume from a snapshot, without copying data, and wait until it is usable
+    Clone {
+        /// The volume that has the snapshot
+        source: String,
+        snapshot: String,
+        /// The new volume
+        name: String,
+    },
     /// List all volumes
     List(Format),
     /// Delete a volume that is not attached, and all its data
@@ -64,6 +72,15 @@ impl VolumeCommand {
                 api.create_volume(&name, size.0).await?;
                 drop(spinner);
                 print_line(format_args!("Created {name} ({})", format_bytes(size.0)))
+            }
+            Self::Clone { source, snapshot, name } => {
+                let spinner = create_spinner(format!("Cloning {name}"));
+                let volume = api.clone_volume(&source, &snapshot, &name).await?;
+                drop(spinner);
+                print_line(format_args!(
+                    "Created {name} ({}) from {source}@{snapshot}",
+                    format_bytes(volume.size_bytes)
+                ))
             }
             Self::List(format) => {
                 format.print_value(&api.list_volumes().await?, |volumes| format_volume_table(volumes))

@@ -8,6 +8,7 @@ mod grants;
 mod openapi;
 mod rebuilds;
 mod servers;
+mod snapshots;
 mod volumes;
 
 use std::sync::Arc;
@@ -56,6 +57,7 @@ fn collect_routes() -> Routes {
         .merge(openapi::build_routes())
         .merge(rebuilds::build_routes())
         .merge(servers::build_routes())
+        .merge(snapshots::build_routes())
         .merge(volumes::build_routes())
 }
 
@@ -120,5 +122,6 @@ async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult 
         AdminReply::Volume(volume) => Json(volume).into_response(),
         AdminReply::Rebalance(status) => Json(status).into_response(),
         AdminReply::Verify(status) => Json(status).into_response(),
+        AdminReply::Snapshot(status) => Json(status).into_response(),
     })
 }

@@ -1,0 +1,68 @@
+//! Snapshots, rollback and clones.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use utoipa_axum::routes;
+
+use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
+use crate::api::{CloneRequest, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
+use crate::{AdminRequest, SnapshotCommandKind};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_snapshots))
+        .routes(routes!(create_snapshot))
+        .routes(routes!(delete_snapshot))
+        .routes(routes!(roll_back_volume))
+        .routes(routes!(clone_volume))
+}
+
+/// Returns all snapshots of a volume, oldest first.
+#[utoipa::path(get, path = "/v1/volumes/{name}/snapshots", responses((status = OK, body = Vec<SnapshotStatus>)))]
+async fn list_snapshots(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
+    read_status(&context, |reader| reader.list_snapshots(&name)).await
+}
+
+/// Creates a snapshot, and returns once it is durable on two replicas.
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", responses((status = OK, body = SnapshotStatus)))]
+async fn create_snapshot(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<SnapshotRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Create, request }).await
+}
+
+/// Deletes a snapshot. Its space is freed in the background.
+#[utoipa::path(
+    delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", params(TokenQuery), responses((status = OK, body = ()))
+)]
+async fn delete_snapshot(
+    State(context): SharedContext,
+    Path((name, snapshot)): Path<(String, String)>,
+    Query(query): Query<TokenQuery>,
+) -> ApiResult {
+    let request = SnapshotRequest { name: snapshot, idempotency_token: query.idempotency_token };
+    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Delete, request }).await
+}
+
+/// Replaces a volume's content with a snapshot's. Refused while the volume is attached.
+#[utoipa::path(post, path = "/v1/volumes/{name}/rollbacks", responses((status = OK, body = ())))]
+async fn roll_back_volume(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<SnapshotRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Rollback, request })
+        .await
+}
+
+/// Creates a writable volume from a snapshot of this one, and returns once it has a primary.
+#[utoipa::path(post, path = "/v1/volumes/{name}/clones", responses((status = OK, body = VolumeStatus)))]
+async fn clone_volume(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<CloneRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::CloneVolume { source_name: name, request }).await
+}

@@ -1,0 +1,227 @@
+//! The names of a volume's snapshots, and the one operation on them that may be in progress.
+//!
+//! The replicas' log decides which snapshots exist. This registry follows the report that ends each operation.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{
+    CloneOrigin, GatewayId, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Revision, SnapshotAction, SnapshotId,
+    SnapshotOperation, SnapshotReport, VolumeId,
+};
+
+use super::{ClusterState, Transaction, VolumeRecord, validate_name};
+use crate::api::{ApiError, EventKind};
+
+/// A request can be repeated safely until this many later operations of its volume have ended.
+const TOKEN_HISTORY_CAPACITY: usize = 64;
+/// A gateway that is dropped from a full list asks again at its next read.
+const MAX_READER_COUNT: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRegistry {
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotRecord>,
+    /// Of the operation in the config, or else of the last one.
+    pub(crate) last_operation_id: Revision,
+    /// The request behind the operation in the config.
+    pending: Option<SnapshotCommand>,
+    /// The tokens of the last requests that took effect.
+    completed_tokens: VecDeque<u64>,
+    /// The last creation that the replicas refused.
+    refused_token: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRecord {
+    pub id: SnapshotId,
+    pub name: String,
+    pub lsn: Lsn,
+    pub size_bytes: u64,
+    pub unix_milliseconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotCommand {
+    pub kind: SnapshotCommandKind,
+    pub snapshot_name: String,
+    /// Equal for all attempts of one request.
+    pub token: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+pub enum SnapshotCommandKind {
+    #[display("creation of")]
+    Create,
+    #[display("deletion of")]
+    Delete,
+    #[display("rollback to")]
+    Rollback,
+}
+
+impl SnapshotRegistry {
+    pub fn find_snapshot(&self, name: &str) -> Option<&SnapshotRecord> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    pub fn has_completed(&self, token: u64) -> bool {
+        self.completed_tokens.contains(&token)
+    }
+}
+
+impl VolumeRecord {
+    pub(crate) fn get_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
+        let volume = &self.config.name;
+        let create_error = || ApiError::UnknownSnapshot { volume: volume.clone(), name: name.to_owned() };
+        self.registry.find_snapshot(name).ok_or_else(create_error)
+    }
+
+    /// Returns the origin of a clone that has had no primary yet. Its replicas may still have to copy from it.
+    pub(crate) fn find_pending_origin(&self) -> Option<CloneOrigin> {
+        self.config.origin.filter(|_| self.config.is_new)
+    }
+
+    /// A guest must not write before a pending rollback, and a pending clone may yet be abandoned.
+    pub(crate) fn is_attachment_delayed(&self) -> bool {
+        let action = self.config.snapshot_operation.map(|operation| operation.action);
+        let is_rollback_awaited = !mutation::is_enabled(Mutation::AttachDuringRollback);
+        self.find_pending_origin().is_some()
+            || matches!(action, Some(SnapshotAction::Rollback(_))) && is_rollback_awaited
+    }
+}
+
+impl ClusterState {
+    /// Returns whether a pending clone needs `snapshot_id` or, without one, any snapshot of the volume.
+    pub(crate) fn has_pending_clone(&self, volume_id: VolumeId, snapshot_id: Option<SnapshotId>) -> bool {
+        let mut origins = self.unsettled_volumes.iter().filter_map(|id| self.volumes[id].find_pending_origin());
+        origins.any(|origin| origin.volume_id == volume_id && snapshot_id.is_none_or(|id| id == origin.snapshot_id))
+    }
+
+    /// Returns whether `command` can start now, or why it is refused.
+    pub(crate) fn check_snapshot_command(
+        &self,
+        record: &VolumeRecord,
+        command: &SnapshotCommand,
+    ) -> Result<bool, ApiError> {
+        let (volume, name) = (&record.config.name, &command.snapshot_name);
+        validate_snapshot_name(name)?;
+        if record.config.snapshot_operation.is_some() || record.config.is_new {
+            return Ok(false);
+        }
+        match command.kind {
+            SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
+                Err(ApiError::SnapshotExists { volume: volume.clone(), name: name.clone() })
+            }
+            SnapshotCommandKind::Create if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT => {
+                Err(ApiError::TooManySnapshots { volume: volume.clone(), snapshot_limit: MAX_SNAPSHOT_COUNT })
+            }
+            SnapshotCommandKind::Create if record.registry.refused_token == Some(command.token) => {
+                Err(ApiError::TooManyRollbacks { volume: volume.clone(), interval_limit: MAX_INTERVAL_COUNT })
+            }
+            SnapshotCommandKind::Create => Ok(true),
+            SnapshotCommandKind::Delete => {
+                Ok(!self.has_pending_clone(record.config.volume_id, Some(record.get_snapshot(name)?.id)))
+            }
+            SnapshotCommandKind::Rollback => {
+                record.get_snapshot(name)?;
+                record.config.attachment.map_or(Ok(true), |_| Err(ApiError::VolumeAttached { name: volume.clone() }))
+            }
+        }
+    }
+}
+
+pub(crate) fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
+    validate_name(name).map_err(|_| ApiError::InvalidSnapshotName { name: name.to_owned() })
+}
+
+impl Transaction<'_> {
+    pub(super) fn add_reader(&mut self, volume_id: VolumeId, gateway_id: GatewayId) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        let config = &mut record.config;
+        if config.readers.contains(&gateway_id) || !self.state.is_granted(gateway_id, &config.name) {
+            return None;
+        }
+        config.readers.insert(0, gateway_id);
+        config.readers.truncate(MAX_READER_COUNT);
+        self.publish_volume(record)
+    }
+
+    pub(super) fn remove_ungranted_reader(&mut self, gateway_id: GatewayId) {
+        let is_affected = |record: &&VolumeRecord| {
+            record.config.readers.contains(&gateway_id) && !self.state.is_granted(gateway_id, &record.config.name)
+        };
+        for mut record in self.state.volumes.values().filter(is_affected).cloned().collect::<Vec<_>>() {
+            record.config.readers.retain(|reader| *reader != gateway_id);
+            self.publish_volume(record);
+        }
+    }
+
+    pub(super) fn start_snapshot_operation(
+        &mut self,
+        volume_id: VolumeId,
+        previous_operation_id: Revision,
+        command: &SnapshotCommand,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        if record.registry.last_operation_id != previous_operation_id
+            || record.registry.has_completed(command.token)
+            || self.state.check_snapshot_command(&record, command) != Ok(true)
+        {
+            return None;
+        }
+        let id = Revision(self.allocate_id());
+        let existing_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
+        let action = match command.kind {
+            SnapshotCommandKind::Create => SnapshotAction::Create(SnapshotId(id.0)),
+            SnapshotCommandKind::Delete => SnapshotAction::Delete(existing_id?),
+            SnapshotCommandKind::Rollback => SnapshotAction::Rollback(existing_id?),
+        };
+        record.config.snapshot_operation = Some(SnapshotOperation { id, action });
+        (record.registry.last_operation_id, record.registry.pending) = (id, Some(command.clone()));
+        self.publish_volume(record)
+    }
+
+    /// Makes the registry follow a log that may lack saved records.
+    #[allow(dead_code)]
+    pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
+        if record.config.snapshot_operation.is_none() && record.registry.last_operation_id != Revision(0) {
+            let id = Revision(self.allocate_id());
+            record.config.snapshot_operation = Some(SnapshotOperation { id, action: SnapshotAction::Synchronize });
+            record.registry.last_operation_id = id;
+        }
+    }
+
+    pub(super) fn finish_snapshot_operation(&mut self, report: &SnapshotReport) -> Option<()> {
+        let mut record = self.copy_volume(report.volume_id)?;
+        // A later primary may already have repeated a rollback, which no attachment must overtake.
+        let is_current = record.config.epoch == report.epoch && report.snapshots.len() <= MAX_SNAPSHOT_COUNT;
+        let is_reported = |operation: &mut SnapshotOperation| is_current && operation.id == report.operation_id;
+        let action = record.config.snapshot_operation.take_if(is_reported)?.action;
+        let (registry, unix_milliseconds) = (&mut record.registry, self.state.unix_milliseconds);
+        let (command, previous) = (registry.pending.take(), std::mem::take(&mut registry.snapshots));
+        for saved in &report.snapshots {
+            let known = previous.iter().find(|snapshot| snapshot.id == saved.id).cloned();
+            registry.snapshots.push(known.unwrap_or_else(|| {
+                let creation = command.as_ref().filter(|_| action == SnapshotAction::Create(saved.id));
+                // Forced recovery from a stale replica revives the snapshots that were deleted since.
+                let name = creation.map_or(format!("recovered-{}", saved.id), |command| command.snapshot_name.clone());
+                SnapshotRecord { id: saved.id, name, lsn: saved.lsn, size_bytes: saved.size_bytes, unix_milliseconds }
+            }));
+        }
+        let is_saved = |id| report.snapshots.iter().any(|saved| saved.id == id);
+        let event_kind = match action {
+            SnapshotAction::Create(id) => is_saved(id).then_some(EventKind::SnapshotCreated),
+            SnapshotAction::Delete(_) => Some(EventKind::SnapshotDeleted),
+            SnapshotAction::Rollback(id) => is_saved(id).then_some(EventKind::RolledBack),
+            SnapshotAction::Synchronize => None,
+        };
+        registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
+        if let Some((kind, command)) = event_kind.zip(command) {
+            registry.completed_tokens.push_front(command.token);
+            registry.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
+            self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
+        }
+        self.publish_volume(record)
+    }
+}

@@ -1,0 +1,183 @@
+//! One client's read-only view of a snapshot. It holds no attachment, and fails over between the in-sync replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tervol_protocol::{
+    Lane, Message, NetworkOutput, NodeId, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision, SnapshotId,
+    SnapshotListing, SnapshotSummary, Timestamp,
+};
+
+use crate::gateway::Outputs;
+use crate::request_queue::RequestQueue;
+use crate::timeouts::Timeouts;
+use crate::{ClientId, IoError, IoRequest};
+
+pub(crate) struct SnapshotReader {
+    client_id: ClientId,
+    timeouts: Timeouts,
+    pub listing: SnapshotListing,
+    pub snapshot: SnapshotSummary,
+    /// The snapshots that requests have compared this one with.
+    base_ids: BTreeSet<SnapshotId>,
+    pub queue: RequestQueue,
+    /// Indexes the voting members, the primary first, modulo their count.
+    server_index: usize,
+    last_sequence: u64,
+    /// When each unanswered operation was sent, by sequence.
+    send_times: BTreeMap<u64, Timestamp>,
+    last_progress: Timestamp,
+    /// The first failure since the last answer. Retries back off from here.
+    outage_start: Option<Timestamp>,
+    /// Nothing is sent before this time.
+    retry_time: Option<Timestamp>,
+    /// The first and the latest of a series of answers that found a damaged block.
+    damage_times: Option<(Timestamp, Timestamp)>,
+    /// A replica failed, so the members or the snapshots may have changed.
+    pub is_listing_stale: bool,
+}
+
+impl SnapshotReader {
+    pub fn new(client_id: ClientId, timeouts: Timeouts, listing: SnapshotListing, snapshot: SnapshotSummary) -> Self {
+        Self {
+            client_id,
+            timeouts,
+            listing,
+            snapshot,
+            base_ids: BTreeSet::new(),
+            queue: RequestQueue::default(),
+            server_index: 0,
+            last_sequence: 0,
+            send_times: BTreeMap::new(),
+            last_progress: Timestamp::default(),
+            outage_start: None,
+            retry_time: None,
+            damage_times: None,
+            is_listing_stale: false,
+        }
+    }
+
+    /// Adopts `listing`, which is current as of `revision`. Fails if a snapshot that this reader uses is gone.
+    pub fn update_listing(&mut self, revision: Revision, listing: Option<SnapshotListing>) -> Result<(), IoError> {
+        let config = &self.listing.config;
+        if revision < config.revision {
+            return Ok(());
+        }
+        let listing = listing.filter(|listing| listing.config.volume_id == config.volume_id);
+        self.listing = listing.ok_or(IoError::VolumeDeleted)?;
+        let is_intact = self.base_ids.iter().chain([&self.snapshot.id]).all(|id| self.is_listed(*id));
+        is_intact.then_some(()).ok_or(IoError::SnapshotDeleted)
+    }
+
+    fn is_listed(&self, id: SnapshotId) -> bool {
+        self.listing.snapshots.iter().any(|snapshot| snapshot.id == id)
+    }
+
+    pub fn submit_request(&mut self, tag: u64, request: IoRequest, offset: u64, length: u64, outputs: &mut Outputs) {
+        let end = offset.checked_add(length).filter(|end| *end <= self.snapshot.size_bytes);
+        let result = match (&request, end) {
+            (IoRequest::Write { .. } | IoRequest::Trim { .. } | IoRequest::WriteZeros { .. }, _) => {
+                Err(IoError::ReadOnly)
+            }
+            (IoRequest::GetChanges { base_id, .. }, _) if !self.is_listed(*base_id) => Err(IoError::SnapshotDeleted),
+            (_, None) => Err(IoError::InvalidRange { offset, length }),
+            _ if length == 0 => Ok(request.get_empty_output()),
+            (_, Some(end)) => {
+                if let IoRequest::GetChanges { base_id, .. } = request {
+                    self.base_ids.insert(base_id);
+                }
+                return self.queue.push_request(self.client_id, tag, &request, offset..end, outputs);
+            }
+        };
+        outputs.complete_request(self.client_id, tag, result);
+    }
+
+    fn find_server(&self) -> Option<(NodeId, &String)> {
+        let config = &self.listing.config;
+        let primary = config.find_primary_location();
+        let voters = config.members.iter().filter(|member| member.has_vote).map(|member| &member.location);
+        let servers: Vec<_> = primary.into_iter().chain(voters.filter(|voter| Some(*voter) != primary)).collect();
+        let location = servers[self.server_index.checked_rem(servers.len())?];
+        Some((NodeId::Server(location.server_id), &location.address))
+    }
+
+    pub fn handle_reply(&mut self, now: Timestamp, reply: ReaderReply, outputs: &mut Outputs) {
+        if self.send_times.remove(&reply.tag.sequence).is_none() {
+            outputs.counters.stale_replies += 1;
+            return;
+        }
+        match reply.result {
+            Some(Err(OperationError::Unreadable)) if self.record_damage(now) => self.switch_server(now, outputs),
+            Some(result) => {
+                (self.last_progress, self.outage_start) = (now, None);
+                self.queue.finish_operation(reply.tag.sequence, result, outputs);
+            }
+            None => self.switch_server(now, outputs),
+        }
+    }
+
+    /// Returns whether another replica, or a repair, may still provide the block.
+    fn record_damage(&mut self, now: Timestamp) -> bool {
+        let timeout = self.timeouts.failure_timeout;
+        let series = self.damage_times.filter(|(_, latest)| now - *latest < 5 * timeout);
+        let first = series.map_or(now, |(first, _)| first);
+        self.damage_times = Some((first, now));
+        now - first < 30 * timeout
+    }
+
+    pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
+        if !self.send_times.is_empty() && self.find_server().is_some_and(|(server, _)| server == peer) {
+            self.switch_server(now, outputs);
+        }
+    }
+
+    fn switch_server(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        outputs.counters.reader_failovers += 1;
+        self.server_index += 1;
+        self.is_listing_stale = true;
+        self.send_times.clear();
+        self.queue.requeue_in_flight(outputs);
+        self.retry_time = Some(now + self.timeouts.get_retry_delay(now - *self.outage_start.get_or_insert(now)));
+    }
+
+    /// On a slow link, the answers to other operations extend an operation's timeout, up to a limit.
+    fn get_silence_deadline(&self) -> Option<Timestamp> {
+        let (_, &send_time) = self.send_times.first_key_value()?;
+        let deadline = send_time.max(self.last_progress) + self.timeouts.failure_timeout * self.get_timeout_count();
+        Some(deadline.min(send_time + self.timeouts.congestion_timeout))
+    }
+
+    /// Grows during an outage, so that a link too slow for one operation per timeout still makes progress.
+    fn get_timeout_count(&self) -> u32 {
+        let first_send_time = self.send_times.values().next().copied().unwrap_or_default();
+        let outage = self.outage_start.map(|start| first_send_time - start).unwrap_or_default();
+        1 + (outage.div_duration_f32(self.timeouts.failure_timeout) / 2.0).min(9.0) as u32
+    }
+
+    /// Sends what the limits allow, and returns when it must be called again.
+    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+        if self.get_silence_deadline().is_some_and(|deadline| now >= deadline) {
+            self.switch_server(now, outputs);
+        }
+        self.retry_time.take_if(|time| now >= *time);
+        if self.retry_time.is_some() || self.queue.is_empty() {
+            return self.retry_time;
+        }
+        let Some((destination, address)) = self.find_server() else {
+            self.switch_server(now, outputs);
+            return self.retry_time;
+        };
+        if self.send_times.is_empty() {
+            outputs.network.push_back(NetworkOutput::SetAddress { node_id: destination, address: address.clone() });
+        }
+        while let Some(operation) = self.queue.start_operation(self.last_sequence + 1) {
+            self.last_sequence += 1;
+            self.send_times.insert(self.last_sequence, now);
+            let tag = ReaderTag { reader_id: self.client_id.0, sequence: self.last_sequence };
+            let (volume_id, snapshot_id) = (self.listing.config.volume_id, self.snapshot.id);
+            let message = Message::ReaderRequest(ReaderRequest { volume_id, snapshot_id, tag, operation });
+            // A backup job must not queue ahead of the guests of this gateway.
+            outputs.network.push_back(NetworkOutput::Send { destination, lane: Lane::Base, message });
+        }
+        self.get_silence_deadline()
+    }
+}

@@ -1,0 +1,169 @@
+//! The clients that read snapshots: opening them, keeping their listings current, and sharing one byte budget.
+
+use std::collections::BTreeMap;
+
+use tervol_protocol::{
+    ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing, Timestamp, VolumeSummary,
+    format_snapshot_name,
+};
+
+use crate::gateway::Outputs;
+use crate::reader::SnapshotReader;
+use crate::timeouts::Timeouts;
+use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest};
+
+const MAX_READER_COUNT: usize = 1024;
+/// The busy readers get equal shares of this many unanswered bytes.
+const MAX_TOTAL_BYTES: u64 = 32 << 20;
+const MAX_READER_BYTES: u64 = 8 << 20;
+
+enum ReaderState {
+    Opening { snapshot_name: String, deadline: Timestamp },
+    Open(Box<SnapshotReader>),
+    Failed(IoError),
+}
+
+struct ReaderClient {
+    volume_name: String,
+    state: ReaderState,
+    /// The earliest time of the next listing request.
+    next_query_time: Timestamp,
+}
+
+pub(crate) struct ReaderSet {
+    timeouts: Timeouts,
+    clients: BTreeMap<ClientId, ReaderClient>,
+}
+
+impl ReaderSet {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { timeouts, clients: BTreeMap::new() }
+    }
+
+    pub fn open_snapshot(&mut self, now: Timestamp, client_id: ClientId, names: (&str, &str), outputs: &mut Outputs) {
+        if self.clients.len() >= MAX_READER_COUNT {
+            let result = Err(ControlError::TooManyReaders { reader_limit: MAX_READER_COUNT });
+            return outputs.events.push_back(GuestEvent::Attached { client_id, result });
+        }
+        let deadline = now + self.timeouts.control_timeout;
+        let state = ReaderState::Opening { snapshot_name: names.1.to_owned(), deadline };
+        self.clients.insert(client_id, ReaderClient { volume_name: names.0.to_owned(), state, next_query_time: now });
+    }
+
+    pub fn contains_client(&self, client_id: ClientId) -> bool {
+        self.clients.contains_key(&client_id)
+    }
+
+    pub fn find_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
+        let ReaderState::Open(reader) = &self.clients.get(&client_id)?.state else { return None };
+        Some(&reader.listing)
+    }
+
+    /// Reads have no effect, so the unanswered ones fail at once.
+    pub fn release_client(&mut self, client_id: ClientId, outputs: &mut Outputs) {
+        if let Some(ReaderClient { state: ReaderState::Open(reader), .. }) = self.clients.remove(&client_id) {
+            reader.queue.fail_requests(IoError::NotAttached, outputs);
+        }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        client_id: ClientId,
+        tag: u64,
+        request: IoRequest,
+        (offset, length): (u64, u64),
+        outputs: &mut Outputs,
+    ) {
+        match self.clients.get_mut(&client_id).map(|client| &mut client.state) {
+            Some(ReaderState::Open(reader)) => reader.submit_request(tag, request, offset, length, outputs),
+            Some(ReaderState::Failed(error)) => outputs.complete_request(client_id, tag, Err(*error)),
+            _ => outputs.complete_request(client_id, tag, Err(IoError::NotAttached)),
+        }
+    }
+
+    pub fn handle_listing(
+        &mut self,
+        client_id: ClientId,
+        revision: Revision,
+        listing: Option<SnapshotListing>,
+        outputs: &mut Outputs,
+    ) {
+        let Some(client) = self.clients.get_mut(&client_id) else { return };
+        match &mut client.state {
+            ReaderState::Opening { snapshot_name, .. } => {
+                let name = format_snapshot_name(&client.volume_name, snapshot_name);
+                let mut snapshots = listing.iter().flat_map(|listing| &listing.snapshots);
+                let snapshot = snapshots.find(|snapshot| snapshot.name == *snapshot_name).cloned();
+                let result = match listing.zip(snapshot) {
+                    Some((listing, snapshot)) => {
+                        let summary = VolumeSummary { name, size_bytes: snapshot.size_bytes };
+                        let reader = SnapshotReader::new(client_id, self.timeouts, listing, snapshot);
+                        client.state = ReaderState::Open(Box::new(reader));
+                        Ok(summary)
+                    }
+                    None => {
+                        self.clients.remove(&client_id);
+                        Err(ControlError::UnknownSnapshot { name })
+                    }
+                };
+                outputs.events.push_back(GuestEvent::Attached { client_id, result });
+            }
+            ReaderState::Open(reader) => {
+                reader.is_listing_stale = false;
+                if let Err(error) = reader.update_listing(revision, listing) {
+                    std::mem::take(&mut reader.queue).fail_requests(error, outputs);
+                    client.state = ReaderState::Failed(error);
+                }
+            }
+            ReaderState::Failed(_) => {}
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Timestamp, reply: ReaderReply, outputs: &mut Outputs) {
+        match self.clients.get_mut(&ClientId(reply.tag.reader_id)).map(|client| &mut client.state) {
+            Some(ReaderState::Open(reader)) => reader.handle_reply(now, reply, outputs),
+            _ => outputs.counters.stale_replies += 1,
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
+        for client in self.clients.values_mut() {
+            if let ReaderState::Open(reader) = &mut client.state {
+                reader.handle_disconnect(now, peer, outputs);
+            }
+        }
+    }
+
+    /// Returns when it must be called again.
+    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+        let is_busy =
+            |client: &&ReaderClient| matches!(&client.state, ReaderState::Open(reader) if !reader.queue.is_empty());
+        let busy_count = self.clients.values().filter(is_busy).count().max(1) as u64;
+        let byte_limit = (MAX_TOTAL_BYTES / busy_count).clamp(MAX_TRANSFER_BYTES, MAX_READER_BYTES);
+        let mut deadline: Option<Timestamp> = None;
+        self.clients.retain(|&client_id, client| {
+            let (reader_deadline, is_query_needed) = match &mut client.state {
+                ReaderState::Opening { deadline, .. } if now >= *deadline => {
+                    let result = Err(ControlError::ControllerUnavailable { timeout: self.timeouts.control_timeout });
+                    outputs.events.push_back(GuestEvent::Attached { client_id, result });
+                    return false;
+                }
+                ReaderState::Opening { .. } => (None, true),
+                ReaderState::Open(reader) => {
+                    reader.queue.byte_limit = byte_limit;
+                    (reader.advance(now, outputs), reader.is_listing_stale)
+                }
+                ReaderState::Failed(_) => (None, false),
+            };
+            if is_query_needed && now >= client.next_query_time {
+                client.next_query_time = now + self.timeouts.ping_interval;
+                let (request_id, name) = (client_id.0, client.volume_name.clone());
+                outputs.send_control(ControlRequest::ListSnapshots { request_id, name });
+            }
+            let query_time = is_query_needed.then_some(client.next_query_time);
+            deadline = [deadline, reader_deadline, query_time].into_iter().flatten().min();
+            true
+        });
+        deadline
+    }
+}

@@ -1,0 +1,82 @@
+//! `tervol snapshot`
+
+use anyhow::Result;
+use tervol_controller::api::{ApiError, SnapshotStatus};
+use tervol_protocol::format_snapshot_name;
+
+use super::Client;
+use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum SnapshotCommand {
+    /// Freeze a volume's content, crash-consistently and without copying data
+    Create {
+        volume: String,
+        snapshot: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// List a volume's snapshots, oldest first
+    List {
+        volume: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Delete a snapshot; its clones are not affected, and its space is freed in the background
+    Delete { volume: String, snapshot: String },
+    /// Replace the content of a volume that is not attached with a snapshot's; all snapshots remain
+    Rollback { volume: String, snapshot: String },
+    /// Print the URI of a snapshot's read-only NBD export, which does not attach the volume
+    Uri {
+        volume: String,
+        snapshot: String,
+        /// A gateway of the client configuration [default: the first]
+        #[arg(long, value_name = "NAME")]
+        gateway: Option<String>,
+    },
+}
+
+impl SnapshotCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let api = &client.api;
+        match self {
+            Self::Create { volume, snapshot, format } => {
+                let name = format_snapshot_name(&volume, &snapshot);
+                let spinner = create_spinner(format!("Creating {name}"));
+                let status = api.create_snapshot(&volume, &snapshot).await?;
+                drop(spinner);
+                format.print_value(&status, |status| format!("Created {name} at LSN {}", status.lsn))
+            }
+            Self::List { volume, format } => {
+                format.print_value(&api.list_snapshots(&volume).await?, |snapshots| format_snapshot_table(snapshots))
+            }
+            Self::Delete { volume, snapshot } => {
+                let name = format_snapshot_name(&volume, &snapshot);
+                let spinner = create_spinner(format!("Deleting {name}"));
+                api.delete_snapshot(&volume, &snapshot).await?;
+                drop(spinner);
+                print_line(format_args!("Deleted {name}"))
+            }
+            Self::Rollback { volume, snapshot } => {
+                let spinner = create_spinner(format!("Rolling {volume} back to {snapshot}"));
+                api.roll_back_volume(&volume, &snapshot).await?;
+                drop(spinner);
+                print_line(format_args!("Rolled {volume} back to {snapshot}"))
+            }
+            Self::Uri { volume, snapshot, gateway } => {
+                if api.list_snapshots(&volume).await?.iter().all(|status| status.name != snapshot) {
+                    return Err(ApiError::UnknownSnapshot { volume, name: snapshot }.into());
+                }
+                print_line(client.format_volume_uri(&format_snapshot_name(&volume, &snapshot), gateway.as_deref())?)
+            }
+        }
+    }
+}
+
+fn format_snapshot_table(snapshots: &[SnapshotStatus]) -> String {
+    let format_row = |SnapshotStatus { name, lsn, size_bytes, unix_milliseconds, .. }: &SnapshotStatus| {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(*unix_milliseconds);
+        format!("{name}\t{}\t{}\t{lsn}", humantime::format_rfc3339_seconds(time), format_bytes(*size_bytes))
+    };
+    format_table("NAME\tCREATED\tSIZE\tLSN", snapshots.iter().map(format_row))
+}
