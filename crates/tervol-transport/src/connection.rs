@@ -24,13 +24,14 @@ pub(crate) struct Connection {
     early_plaintext: Vec<u8>,
     pub sender: Sender,
     pub peer_hello: Hello,
+    pub certificate: crate::CertificateInfo,
     pub is_dialed: bool,
     _close_guard: Option<oneshot::Sender<Infallible>>,
     pub established_at: Instant,
 }
 
 impl Connection {
-    pub fn new(Established { stream, hello, is_dialed, close_guard, .. }: Established) -> Self {
+    pub fn new(Established { stream, certificate, hello, is_dialed, close_guard, .. }: Established) -> Self {
         let TlsStream { socket, sealer, opener, plaintext } = stream;
         let (read_half, write_half) = socket.into_split();
         Self {
@@ -40,6 +41,7 @@ impl Connection {
             early_plaintext: plaintext,
             sender: Sender::new(write_half, sealer),
             peer_hello: hello,
+            certificate,
             is_dialed,
             _close_guard: close_guard,
             established_at: Instant::now(),

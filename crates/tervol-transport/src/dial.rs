@@ -46,14 +46,14 @@ impl Endpoint {
         };
         let (mut stream, peer) =
             TlsStream::connect(socket, config.clone(), get_server_name(role), identify_peer).await?;
-        let (peer, identity) = peer?;
+        let (peer, certificate) = peer?;
         if peer != expected {
-            return Err(HandshakeError::WrongPeer { expected, identity });
+            return Err(HandshakeError::WrongPeer { expected, identity: certificate.identity });
         }
         Hello { lane, incarnation: self.incarnation, leader_term: 0 }.write_to(&mut stream).await?;
         let hello = Hello { lane, ..Hello::read_from(&mut stream).await? };
 
-        Ok(Established { stream, peer, peer_name: identity.name, hello, is_dialed: true, close_guard: None })
+        Ok(Established { stream, peer, certificate, hello, is_dialed: true, close_guard: None })
     }
 
     pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {

@@ -13,8 +13,8 @@ use tervol_protocol::{Lane, NodeId};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
-use crate::Identity;
 use crate::tls_stream::TlsStream;
+use crate::{CertificateInfo, Credentials, Identity};
 
 const MAGIC: u32 = u32::from_be_bytes(*b"TRVL");
 /// Increment with every incompatible change of the frames or messages.
@@ -37,6 +37,8 @@ pub(crate) enum HandshakeError {
     UnknownLane { lane_index: u8 },
     #[error("the peer's certificate is not that of a controller, server or gateway")]
     NotANode,
+    #[error("{identity} dialed this node, but controllers only accept connections")]
+    DialedByController { identity: Identity },
     #[error("expected {expected:?}, but the address belongs to {identity}")]
     WrongPeer { expected: NodeId, identity: Identity },
     #[error("no handshake within timeout={timeout:?}")]
@@ -47,6 +49,7 @@ pub(crate) enum HandshakeError {
 
 /// The state that a node's handshakes share.
 pub(crate) struct Endpoint {
+    pub credentials: Credentials,
     pub acceptor_config: Arc<ServerConfig>,
     pub server_client_config: Arc<ClientConfig>,
     pub controller_client_config: Arc<ClientConfig>,
@@ -87,16 +90,16 @@ impl Endpoint {
 pub(crate) struct Established {
     pub stream: TlsStream,
     pub peer: NodeId,
-    pub peer_name: String,
+    pub certificate: CertificateInfo,
     pub hello: Hello,
     pub is_dialed: bool,
     /// Its drop tells the dialer that the connection is closed.
     pub close_guard: Option<oneshot::Sender<Infallible>>,
 }
 
-pub(crate) fn identify_peer(tls: &rustls::CommonState) -> Result<(NodeId, Identity), HandshakeError> {
-    let identity = Identity::from_peer(tls).ok_or(HandshakeError::NotANode)?;
-    Ok((identity.get_node_id().ok_or(HandshakeError::NotANode)?, identity))
+pub(crate) fn identify_peer(tls: &rustls::CommonState) -> Result<(NodeId, CertificateInfo), HandshakeError> {
+    let certificate = CertificateInfo::from_peer(tls).ok_or(HandshakeError::NotANode)?;
+    Ok((certificate.identity.get_node_id().ok_or(HandshakeError::NotANode)?, certificate))
 }
 
 /// The dialer sends its hello first. The magic number and the version keep their offsets in all versions.

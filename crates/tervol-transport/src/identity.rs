@@ -7,6 +7,8 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, NodeId, ServerId};
 
+use crate::CredentialsError;
+
 pub(crate) const DOMAIN_SUFFIX: &str = ".tervol";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, derive_more::Display)]
@@ -18,6 +20,8 @@ pub enum Role {
     Gateway,
     Admin,
     ReadOnly,
+    /// Connects to a gateway's NBD port.
+    NbdClient,
 }
 
 impl Role {
@@ -59,17 +63,27 @@ impl Identity {
         Some(Self::new(name, role.parse().ok()?))
     }
 
-    /// Returns `None` for the roles that use only the HTTP API.
+    /// Returns `None` for the roles that do not use the node protocol.
     pub fn get_node_id(&self) -> Option<NodeId> {
         match self.role {
             Role::Controller => Some(NodeId::Controller),
             Role::Server => Some(NodeId::Server(ServerId::from_name(&self.name))),
             Role::Gateway => Some(NodeId::Gateway(GatewayId::from_name(&self.name))),
-            Role::Admin | Role::ReadOnly => None,
+            Role::Admin | Role::ReadOnly | Role::NbdClient => None,
         }
     }
 
+    pub fn validate_name(&self) -> Result<(), CredentialsError> {
+        let result = rustls::pki_types::DnsName::try_from(self.get_dns_name());
+        result.map(drop).map_err(|_| CredentialsError::InvalidName { name: self.name.clone() })
+    }
+
+    /// Returns `<name>.<role>`, the key of a revocation.
+    pub fn get_holder(&self) -> String {
+        format!("{}.{}", self.name, self.role)
+    }
+
     pub(crate) fn get_dns_name(&self) -> String {
-        format!("{}.{}", self.name, self.role.get_dns_name())
+        self.get_holder() + DOMAIN_SUFFIX
     }
 }

@@ -56,6 +56,10 @@ impl Link {
         self.connections.first()
     }
 
+    pub fn iter_certificates(&self) -> impl Iterator<Item = &crate::CertificateInfo> {
+        self.connections.iter().map(|connection| &connection.certificate)
+    }
+
     pub fn is_dialing(&self) -> bool {
         self.dial.is_some()
     }
@@ -125,7 +129,7 @@ impl Link {
     }
 
     pub fn add_connection(&mut self, established: Established, endpoint: &Endpoint) {
-        self.peer_name.clone_from(&established.peer_name);
+        self.peer_name.clone_from(&established.certificate.identity.name);
         tracing::debug!(peer = self.peer_name, lane = ?self.lane, "connected");
         let connection = Connection::new(established);
         // A node dials only while it has no connection. An existing one has therefore been abandoned, unless it

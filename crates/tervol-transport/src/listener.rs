@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Identity;
+use crate::CertificateInfo;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
 use crate::tls_stream::TlsStream;
 
@@ -65,26 +65,33 @@ async fn accept_peer(
     endpoint: &Endpoint,
     mut leader_term: watch::Receiver<Option<u64>>,
 ) -> Result<Established, HandshakeError> {
+    let own_serial = endpoint.credentials.get_certificate().serial;
     let handshake = timeout(endpoint.get_handshake_timeout() * OVERLOAD_FACTOR, receive_hello(socket, endpoint));
-    let (mut stream, peer, identity, hello) = handshake.await.map_err(io::Error::from)??;
+    let (mut stream, peer, certificate, hello) = handshake.await.map_err(io::Error::from)??;
     // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
     let leader_term = tokio::select! {
-        biased;
-        _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
-        result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
+            biased;
+            _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+            result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
+    // The node dials again now, and not during a change of leader.
+    error = endpoint.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
+            () = endpoint.credentials.wait_for_rotation(own_serial) => return Err(io::Error::other("rotated").into()),
     };
     Hello { lane: hello.lane, incarnation: endpoint.incarnation, leader_term }.write_to(&mut stream).await?;
 
-    Ok(Established { stream, peer, peer_name: identity.name, hello, is_dialed: false, close_guard: None })
+    Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
 }
 
 async fn receive_hello(
     socket: TcpStream,
     endpoint: &Endpoint,
-) -> Result<(TlsStream, NodeId, Identity, Hello), HandshakeError> {
+) -> Result<(TlsStream, NodeId, CertificateInfo, Hello), HandshakeError> {
     socket.set_nodelay(true)?;
     let (mut stream, peer) = TlsStream::accept(socket, endpoint.acceptor_config.clone(), identify_peer).await?;
-    let (peer, identity) = peer?;
+    let (peer, certificate) = peer?;
+    if peer == NodeId::Controller {
+        return Err(HandshakeError::DialedByController { identity: certificate.identity });
+    }
 
     let hello = Hello::read_from(&mut stream).await;
     if let Err(HandshakeError::VersionMismatch { .. }) = hello {
@@ -95,5 +102,5 @@ async fn receive_hello(
     }
     let hello = hello?;
     endpoint.configure_socket(&stream.socket, hello.lane)?;
-    Ok((stream, peer, identity, hello))
+    Ok((stream, peer, certificate, hello))
 }

@@ -15,6 +15,7 @@ use tervol_protocol::{Lane, Message, NetworkOutput, Node, NodeId, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use crate::access::AccessMonitor;
 use crate::authorization::is_authorized;
 use crate::frame::Frame;
 use crate::handshake::{Endpoint, Established};
@@ -87,6 +88,7 @@ struct Schedule {
 /// [`Self::send_outputs`]. Connections make progress only while it does.
 pub struct Network {
     endpoint: Arc<Endpoint>,
+    access: AccessMonitor,
     local_address: Option<SocketAddr>,
     addresses: FxHashMap<NodeId, String>,
     links: Vec<Link>,
@@ -117,6 +119,7 @@ impl Network {
     pub async fn start(options: NetworkOptions) -> Result<Self, NetworkError> {
         let NetworkOptions { credentials, listen_address, source_ip, controller_addresses, failure_timeout } = options;
         let endpoint = Arc::new(Endpoint {
+            credentials: credentials.clone(),
             acceptor_config: build_acceptor_config(&credentials),
             server_client_config: build_dialer_config(&credentials, Role::Server),
             controller_client_config: build_dialer_config(&credentials, Role::Controller),
@@ -143,6 +146,7 @@ impl Network {
         }
         Ok(Self {
             endpoint,
+            access: AccessMonitor::start(credentials, &mut tasks),
             local_address,
             addresses: FxHashMap::default(),
             links: Vec::new(),
@@ -247,6 +251,9 @@ impl Network {
         }
         let initial_event_count = events.len();
 
+        if self.access.poll_changes(context, &mut self.links) {
+            (0..self.links.len()).for_each(|index| self.schedule_write(index));
+        }
         while let Poll::Ready(Some(established)) = self.accepted_connections.poll_recv(context) {
             if self.leader_term.borrow().is_some() {
                 self.add_connection(established, events);
@@ -313,6 +320,7 @@ impl Network {
         let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_frames);
         let source = link.peer;
         for Frame(message) in self.received_frames.drain(..) {
+            let Some(message) = self.access.intercept_message(link, message) else { continue };
             if !is_authorized(source, &message) {
                 link.close(&"the peer sent a message that its role may not send");
                 break;
@@ -354,6 +362,9 @@ impl Network {
     }
 
     fn add_connection(&mut self, established: Established, events: &mut Vec<NetworkEvent>) {
+        if let Err(error) = self.access.admit_peer(&established.certificate) {
+            return tracing::warn!(%error, "refused a connection");
+        }
         let peer = established.peer;
         for lane in [Lane::Foreground, Lane::Log, Lane::Base] {
             let Some(&index) = self.link_indexes.get(&(peer, lane)) else { continue };
@@ -376,6 +387,7 @@ impl Network {
             self.expire_leader_queue(index);
         }
         self.links[index].add_connection(established, &self.endpoint);
+        self.access.announce_version(&mut self.links[index]);
     }
 
     /// Bounds the age of the messages that wait for a leader. Their senders repeat them.
