@@ -41,7 +41,12 @@ impl SnapshotReads {
             (Ok(()), Operation::GetAllocation { .. }) => (SnapshotQuery::Allocation, 0),
             (Ok(()), Operation::GetChanges { base_id, .. }) => (SnapshotQuery::Changes { base_id }, 0),
             _ => {
-                return send_reply(context, gateway_id, tag, Some(Err(OperationError::InvalidRange { offset, length })));
+                return send_reply(
+                    context,
+                    gateway_id,
+                    tag,
+                    Some(Err(OperationError::InvalidRange { offset, length })),
+                );
             }
         };
         context.server.counters.snapshot_reads += 1;

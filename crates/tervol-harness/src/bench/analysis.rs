@@ -83,18 +83,24 @@ impl Incident {
         }
         figures.add_figure("full_redundancy_seconds", (self.redundancy_time - self.fault_time).as_secs_f64());
         figures.add_figure("rebuild_seconds", self.compute_rebuild_duration(timeline).as_secs_f64());
+        let affected = comparisons.iter().filter(|comparison| comparison.is_affected);
+        let mut ratios: Vec<_> = affected.map(|comparison| comparison.compute_ratio(0.99)).collect();
+        ratios.sort_by(f64::total_cmp);
+        figures.add_figure("median_p99_ratio", ratios.get(ratios.len() / 2).copied().unwrap_or(f64::NAN));
         figures.add_figure("p99_ratio", find_worst(true, 0.99));
         figures.add_figure("p999_ratio", find_worst(true, 0.999));
         figures
     }
 
-    /// The noise floor of `p99_ratio`: the same statistic between the two halves of the interval without a fault.
+    /// The noise floor of `p99_ratio`: the same statistic for the end of the interval without a fault against its
+    /// beginning. The end is as long as the incident, but at most half of the interval.
     fn compute_control_ratio(&self, report: &LoadReport) -> f64 {
         let Range { start, end } = self.no_fault_interval;
-        let halves = [start..(start + end) / 2, (start + end) / 2..end];
+        let split_time = end.saturating_sub(self.redundancy_time - self.fault_time).max((start + end) / 2);
+        let parts = [start..split_time, split_time..end];
         let ratios =
             report.volumes.iter().filter(|volume| self.affected_volumes.contains(&volume.name)).map(|volume| {
-                let [first, second] = halves.each_ref().map(|half| volume.collect_latencies(Operation::Write, half));
+                let [first, second] = parts.each_ref().map(|part| volume.collect_latencies(Operation::Write, part));
                 second.get_quantile_ms(0.99) / first.get_quantile_ms(0.99)
             });
         ratios.fold(f64::NAN, f64::max)

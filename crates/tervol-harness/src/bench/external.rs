@@ -4,16 +4,21 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 
 use super::analysis::{Incident, summarize_interval, summarize_run};
+use super::link_limit::{compute_link_limit, measure_traffic};
 use super::timeline::Timeline;
 use super::workload::WorkloadArguments;
 use crate::process::{locate_binary, map_in_parallel, run_command};
 use crate::status::Health;
-use crate::{CheckedVolume, Load, VolumeStatus};
+use crate::{CheckedVolume, Load, LoadReport, VolumeStatus};
 
 /// The longest expected time from a fault until a volume is reported as not healthy.
 const DETECTION_DELAY: Duration = Duration::from_secs(3);
+
+/// The number of volumes that are filled or read back at once.
+const BULK_VOLUME_COUNT: usize = 16;
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("targets").required(true))]
@@ -28,6 +33,9 @@ pub struct ExternalArguments {
     /// Duration of the load, including the warmup
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Bytes per second that each server can receive and write. The rebuild time is compared with what that allows
+    #[arg(long, requires = "volume")]
+    server_capacity: Option<ByteSize>,
     /// Skip the initial write of every block. The volumes must then read as zeros
     #[arg(long)]
     no_fill: bool,
@@ -48,7 +56,9 @@ pub fn run_load(arguments: &ExternalArguments) -> Result<()> {
     }
     if !arguments.no_fill {
         eprintln!("Filling {} volumes", volumes.len());
-        map_in_parallel(&volumes, CheckedVolume::fill)?;
+        volumes
+            .chunks(BULK_VOLUME_COUNT)
+            .try_for_each(|group| map_in_parallel(group, CheckedVolume::fill).map(drop))?;
     }
     let load = Load::start(&volumes, workload.to_load_options())?;
     eprintln!("Load started at {}", humantime::format_rfc3339_millis(std::time::SystemTime::now()));
@@ -66,13 +76,34 @@ pub fn run_load(arguments: &ExternalArguments) -> Result<()> {
         Ok(Some(incident)) => incident.analyze_report(&report, &timeline),
         _ => summarize_interval(&report, &(workload.warmup..report.duration)),
     };
+    if let (Ok(Some(incident)), Some(capacity)) = (&incident, arguments.server_capacity) {
+        figures.add_figure("rebuild_time_over_limit", compare_with_capacity(incident, &report, &timeline, capacity)?);
+    }
     figures.append_figures("", summarize_run(&report, &timeline));
     print!("{figures}");
-    let violations = map_in_parallel(&volumes, CheckedVolume::find_wrong_blocks)?.concat();
+    let mut violations = Vec::new();
+    for group in volumes.chunks(BULK_VOLUME_COUNT) {
+        violations.extend(map_in_parallel(group, CheckedVolume::find_wrong_blocks)?.concat());
+    }
     println!("wrong_blocks: {}", report.count_wrong_blocks() + violations.len());
     ensure!(violations.is_empty(), "reading back returned a wrong block: {}", violations[0].description);
     if arguments.allow_errors { report.check_no_wrong_blocks() } else { report.check_no_errors() }?;
     incident.map(drop)
+}
+
+fn compare_with_capacity(
+    incident: &Incident,
+    report: &LoadReport,
+    timeline: &Timeline,
+    capacity: ByteSize,
+) -> Result<f64> {
+    let find_observation = |time| timeline.observations.iter().find(|observation| observation.time >= time);
+    let initial = find_observation(incident.no_fault_interval.start).context("no status precedes the fault")?;
+    let redundant = find_observation(incident.redundancy_time).context("no status follows the rebuild")?;
+    let traffic = measure_traffic(report, &initial.volumes, redundant)?;
+    let targets: Vec<_> = traffic.iter().flat_map(|volume| volume.rebuild_targets.clone()).collect();
+    let limit = compute_link_limit(&traffic, &targets, capacity.0 as f64);
+    Ok(incident.compute_rebuild_duration(timeline).as_secs_f64() / limit.loaded_seconds)
 }
 
 fn run_tervol(arguments: &[&str]) -> Result<String> {

@@ -3,6 +3,12 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Context, Result};
+
+use super::timeline::Observation;
+use crate::volume::Operation;
+use crate::{LoadReport, VolumeStatus};
+
 /// One volume's offered guest traffic and its replicas after the rebuild.
 pub struct VolumeTraffic {
     pub size_bytes: f64,
@@ -26,6 +32,32 @@ pub struct LinkLimit {
     pub idle_seconds: f64,
     /// The same with the capacity that guest payloads leave. Infinite if they fill a link that rebuilds need.
     pub loaded_seconds: f64,
+}
+
+/// `initial` precedes the fault.
+pub fn measure_traffic(
+    report: &LoadReport,
+    initial: &[VolumeStatus],
+    redundant: &Observation,
+) -> Result<Vec<VolumeTraffic>> {
+    let traffic = report.volumes.iter().map(|volume| {
+        let before = initial.iter().find(|status| status.name == volume.name)?;
+        let after = redundant.find_volume(&volume.name)?;
+        let primary = after.primary.clone()?;
+        let compute_rate = |operation| {
+            let byte_count: f64 = volume.iter_samples(operation).map(|sample| f64::from(sample.request.length)).sum();
+            byte_count / report.duration.as_secs_f64()
+        };
+        let backups: Vec<_> = after.list_in_sync_servers().into_iter().filter(|server| *server != primary).collect();
+        Some(VolumeTraffic {
+            size_bytes: after.size_bytes as f64,
+            write_bytes_per_second: compute_rate(Operation::Write),
+            rebuild_targets: backups.iter().filter(|server| !before.is_in_sync_on(server)).cloned().collect(),
+            primary,
+            backups,
+        })
+    });
+    traffic.collect::<Option<_>>().context("a healthy volume is unlisted or has no primary")
 }
 
 pub fn compute_link_limit(volumes: &[VolumeTraffic], throttled_servers: &[String], link_rate: f64) -> LinkLimit {

@@ -8,13 +8,13 @@ use rustix::process::Signal;
 
 use super::analysis::{Incident, summarize_interval, summarize_run};
 use super::disk_limit::DiskLimit;
-use super::link_limit::{VolumeTraffic, compute_link_limit, compute_uniform_optimum_seconds};
+use super::link_limit::{VolumeTraffic, compute_link_limit, compute_uniform_optimum_seconds, measure_traffic};
 use super::timeline::{Observation, Timeline};
 use super::workload::WorkloadArguments;
 use crate::figures::Figures;
 use crate::process::map_in_parallel;
-use crate::volume::Operation;
-use crate::{CheckedVolume, ClusterOptions, Load, LoadReport, LocalCluster, Role, VolumeStatus};
+
+use crate::{CheckedVolume, ClusterOptions, Load, LoadReport, LocalCluster, Role};
 
 /// Load continues this long after full redundancy, so that the plot shows the return to normal.
 const COOLDOWN: Duration = Duration::from_secs(3);
@@ -231,32 +231,6 @@ fn measure_load(
     }
     figures.append_figures("", summarize_run(&report, &timeline));
     Ok((report, figures))
-}
-
-fn measure_traffic(
-    report: &LoadReport,
-    initial: &[VolumeStatus],
-    redundant: &Observation,
-) -> Result<Vec<VolumeTraffic>> {
-    let traffic = report.volumes.iter().map(|volume| {
-        let before = initial.iter().find(|status| status.name == volume.name)?;
-        let after = redundant.find_volume(&volume.name)?;
-        let primary = after.primary.clone()?;
-        let compute_rate = |operation| {
-            let byte_count: f64 = volume.iter_samples(operation).map(|sample| f64::from(sample.request.length)).sum();
-            byte_count / report.duration.as_secs_f64()
-        };
-        let backups: Vec<_> = after.list_in_sync_servers().into_iter().filter(|server| *server != primary).collect();
-        Some(VolumeTraffic {
-            size_bytes: after.size_bytes as f64,
-
-            write_bytes_per_second: compute_rate(Operation::Write),
-            rebuild_targets: backups.iter().filter(|server| !before.is_in_sync_on(server)).cloned().collect(),
-            primary,
-            backups,
-        })
-    });
-    traffic.collect::<Option<_>>().context("a healthy volume is unlisted or has no primary")
 }
 
 fn compare_with_link_limit(
