@@ -1,7 +1,7 @@
 //! Recovers a copy of a disk, to see what its server would hold after a restart.
 
 use tervol_protocol::{BLOCK_SIZE, BootId, DiskId, Lsn, Position, ReplicaId, get_region_blocks};
-use tervol_storage::{DiskQueue, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
+use tervol_storage::{DiskQueue, FileName, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
 use crate::ledger::{Image, Ledger};
@@ -54,6 +54,10 @@ impl Audit {
             Some(replica) => return Ok(get_last_position(replica)),
         };
         Err(Difference::Detected(reason.to_owned()))
+    }
+
+    pub fn locate_block(&mut self, replica_id: ReplicaId, block: u64) -> Option<(FileName, u64)> {
+        self.disk.run_until(&self.queue, self.store.locate_block(replica_id, block))
     }
 
     fn read_image(&mut self, replica_id: ReplicaId) -> Result<Image, Difference> {

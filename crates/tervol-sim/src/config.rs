@@ -125,11 +125,13 @@ impl SimulationConfig {
             store: StoreOptions {
                 wal_bytes,
                 reserve_margin_bytes: choose(random, &[64, 256]) << 10,
-                cache_page_count: choose(random, &[1, 2, 64]),
+                cache_bytes: choose(random, &[0, 1, 256]) << 10,
                 replica_delta_limit,
                 total_delta_limit: replica_delta_limit * choose(random, &[1, 4]),
                 index_rewrite_bytes: choose(random, &[8, 32, 1024]) << 10,
                 checkpoint_interval: Duration::from_millis(choose(random, &[200, 2000, 30_000])),
+                min_redirect_bytes: choose(random, &[8, 16, 1024]) << 10,
+                overwrites_in_place: random.random_bool(0.9),
             },
             replication_limits: ReplicationLimits {
                 volume_retention_bytes,

@@ -128,9 +128,10 @@ impl SimulatedDisk {
 
     fn decode_wal_write(&mut self, offset: u64, data: &Bytes) -> Vec<(ReplicaId, WalEntry)> {
         if let Some(first_part) = self.wrapped_part.take_if(|_| offset == 0) {
-            return decode_wal_frame(&[&first_part[..], data].concat()).expect("two parts form a WAL frame");
+            return decode_wal_frame(&[&first_part[..], data].concat(), &mut self.content)
+                .expect("two parts form a WAL frame");
         }
-        decode_wal_frame(data).unwrap_or_else(|| {
+        decode_wal_frame(data, &mut self.content).unwrap_or_else(|| {
             self.wrapped_part = Some(data.clone());
             Vec::new()
         })
@@ -196,8 +197,9 @@ impl SimulatedDisk {
                 let positions = self.flushed_positions.entry(replica_id).or_default();
                 match entry {
                     WalEntry::Append(record) => positions.push(record.position),
+                    WalEntry::AppendRedirected(write) => positions.push(write.position),
                     WalEntry::Truncate { last_lsn } => positions.retain(|position| position.lsn <= last_lsn),
-                    WalEntry::Reset | WalEntry::Delete => positions.clear(),
+                    WalEntry::Reset | WalEntry::Delete | WalEntry::Retire => positions.clear(),
                     _ => {}
                 }
             }

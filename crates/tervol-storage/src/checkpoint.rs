@@ -1,25 +1,25 @@
 //! Checkpoints, which move a replica's state out of the WAL, and the pacing of the WAL by their progress.
 
+use std::mem::take;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use tervol_protocol::Timestamp;
+use tervol_protocol::{Coverage, Timestamp};
 
 use crate::FileName;
 use crate::engine::Engine;
 use crate::index_log::IndexUpdate;
-use crate::manifest::{ManifestContent, ManifestEntry};
+use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
 use crate::replica::Replica;
 use crate::scheduler::IoClass;
 use crate::wal::Wal;
 
-/// Enough regions with one dirty block each to fill the deepest writeback queue.
-const CONCURRENT_REGION_COUNT: usize = 48;
-/// Merged versions bypass the WAL, so only this limit bounds their deltas until the next checkpoint.
-const MAX_UNLOGGED_DELTA_COUNT: usize = 1 << 18;
-const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// Enough stripes with one dirty block each to fill the deepest writeback queue.
+const CONCURRENT_STRIPE_COUNT: usize = 48;
+/// Merged and redirected versions bypass the WAL, so only this limit bounds their changes until the next checkpoint.
+const MAX_UNLOGGED_CHANGE_COUNT: usize = 1 << 18;
 /// A round that makes no progress admits half of its allowance within this time.
 const ROUND_ADMISSION_TIME: Duration = Duration::from_secs(4);
 
@@ -66,29 +66,44 @@ impl Engine {
         }
     }
 
-    async fn write_checkpoint(self: &Rc<Self>, replica: &Rc<Replica>) {
-        let last_entry = self.wal.borrow().get_last_entry();
-        let (metadata, records, end_sequence) = replica.update_state(|state| {
-            state.checkpoint_pin = state.first_change.take().map(|(position, _)| position);
-            (state.metadata.clone(), state.unapplied.clone(), state.next_sequence)
-        });
-        // The captured coverage may describe the blocks of any merge that was requested before it.
-        replica.wait_until(|state| state.pending_merges.first().is_none_or(|first| *first >= end_sequence)).await;
-        let (update, dirty_regions) = replica.update_state(|state| {
-            (IndexUpdate::capture(state, self.options.index_rewrite_bytes), std::mem::take(&mut state.dirty_regions))
-        });
+    /// Returns a coverage that describes no pending merge.
+    async fn wait_for_merges(&self, replica: &Replica) -> Coverage {
+        loop {
+            let (coverage, reset_count, end_sequence) =
+                replica.update_state(|state| (state.metadata.coverage.clone(), state.reset_count, state.next_sequence));
+            replica.wait_until(|state| state.pending_merges.first().is_none_or(|first| *first >= end_sequence)).await;
+            if replica.state.borrow().reset_count == reset_count {
+                return coverage;
+            }
+        }
+    }
 
-        let write_region = |region| async move {
-            let block_count = self.write_back_region(replica, region, IoClass::Writeback).await;
+    async fn write_checkpoint(self: &Rc<Self>, replica: &Rc<Replica>) {
+        let coverage = self.wait_for_merges(replica).await;
+        // Captured without a suspension, so that the block map is exactly that of the applied position.
+        let last_entry = self.wal.borrow().get_last_entry();
+        let (metadata, update, dirty_stripes, (reset_count, end_sequence)) = replica.update_state(|state| {
+            state.checkpoint_pin = state.first_change.map(|(position, _)| position);
+            state.first_change.take_if(|_| state.metadata.coverage == coverage);
+            let metadata = Box::new(ReplicaMetadata { coverage, ..state.metadata.clone() });
+            let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes);
+            (metadata, update, take(&mut state.dirty_stripes), (state.reset_count, state.next_sequence))
+        });
+        let (freed_units, is_complete) = (update.get_freed_units(), metadata.coverage.is_complete);
+
+        let write_stripe = |stripe| async move {
+            let block_count = self.write_back_stripe(replica, stripe, IoClass::Writeback).await;
             if let Some(round) = &mut self.wal.borrow_mut().round {
                 round.written_block_count += block_count;
             }
         };
-        futures::stream::iter(dirty_regions).for_each_concurrent(CONCURRENT_REGION_COUNT, write_region).await;
-        let segments = std::mem::take(&mut replica.state.borrow_mut().unflushed_segments);
-        let flush_segment = |segment| self.flush_file(FileName::Data { replica_id: replica.id, segment });
-        let flush_data = join_all(segments.into_iter().map(flush_segment));
-        let (_, extent) = futures::join!(flush_data, self.write_index_update(replica, update, records));
+        futures::stream::iter(dirty_stripes).for_each_concurrent(CONCURRENT_STRIPE_COUNT, write_stripe).await;
+        let (segments, has_pages) =
+            replica.update_state(|state| (take(&mut state.unflushed_segments), take(&mut state.has_unflushed_pages)));
+        let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id: replica.id, segment });
+        let files = data_files.chain(has_pages.then_some(FileName::Table { replica_id: replica.id }));
+        let (_, extent) =
+            futures::join!(join_all(files.map(|file| self.flush_file(file))), self.write_index_update(replica, update));
         if replica.is_deleted() {
             return;
         }
@@ -100,9 +115,24 @@ impl Engine {
             std::mem::replace(&mut state.index_extent, extent)
         });
         self.commit_manifest().await;
+        replica.update_state(|state| {
+            state.durable_reset_count = reset_count;
+            state.is_durably_complete = is_complete && state.reset_count == reset_count;
+        });
         if old_extent.generation != extent.generation {
             let (engine, file) = (self.clone(), old_extent.get_file(replica.id));
             self.spawn_replica_task(replica, async move { engine.remove_file(file).await });
+        }
+        if freed_units.iter().any(|units| !units.is_empty()) {
+            let replica = replica.clone();
+            self.spawn_task(async move {
+                replica.wait_for_readers(end_sequence, |_| true).await;
+                let map = &mut replica.state.borrow_mut().map;
+                map.get_allocators()
+                    .into_iter()
+                    .zip(freed_units)
+                    .for_each(|(allocator, units)| allocator.backed |= units);
+            });
         }
     }
 
@@ -133,19 +163,18 @@ impl Engine {
         });
     }
 
-    pub async fn run_checkpoint_timer(self: Rc<Self>) {
-        loop {
-            self.sleep(TIMER_INTERVAL).await;
-            for replica in self.replicas.borrow().values() {
-                let state = replica.state.borrow();
-                let age = state.first_change.map(|(_, time)| self.get_time() - time);
-                let is_due = age >= Some(self.options.checkpoint_interval)
-                    || state.unlogged_deltas.len() > MAX_UNLOGGED_DELTA_COUNT;
-                if is_due && state.checkpoint_runs.is_idle() {
-                    drop(state);
-                    drop(self.request_checkpoint(replica));
-                }
-            }
+    pub fn start_due_checkpoint(self: &Rc<Self>, replica: &Rc<Replica>) {
+        let state = replica.state.borrow();
+        let Some(age) = state.first_change.map(|(_, time)| self.get_time() - time) else { return };
+        let (freed_bytes, interval) = (state.map.get_freed_bytes(), self.options.checkpoint_interval);
+        let is_idle = self.get_time() - state.last_change_time >= interval / 16;
+        let is_due = age >= interval
+            || state.map.unlogged_changes.len() > MAX_UNLOGGED_CHANGE_COUNT
+            || freed_bytes >= self.options.wal_bytes / 4
+            || freed_bytes > 0 && (is_idle || self.is_disk_full());
+        if is_due && state.checkpoint_runs.is_idle() {
+            drop(state);
+            drop(self.request_checkpoint(replica));
         }
     }
 }

@@ -1,23 +1,29 @@
-//! Digests that depend only on the logical content of a view.
+//! Digests that depend only on the live versions of a view.
 
 use bytes::BufMut;
 use futures::{StreamExt, stream};
-use tervol_protocol::{BLOCK_SIZE, Digest, Lsn, VolumeState};
+use tervol_protocol::{Digest, Lsn, SnapshotCatalog, VolumeState};
 
 use crate::ReadError;
-use crate::geometry::{Region, get_blocks};
-use crate::read::verify_blocks;
+use crate::geometry::{REGION_BLOCK_COUNT, Region};
+use crate::read::check_lost_blocks;
+use crate::region::{ALL_INDEXES, BlockEntry, RegionContent};
 use crate::scheduler::IoClass;
-use crate::table::TablePage;
-use crate::view::{CachePolicy, LoadedBlock, View};
+use crate::view::{CachePolicy, View};
 
-/// The regions of one step share their table reads.
-const REGIONS_PER_STEP: usize = 64;
 /// Bounds the data that one digest holds in memory.
 const CONCURRENT_JOB_COUNT: usize = 4;
 
+struct RegionSummary {
+    region: Region,
+    /// `None` for a region without live versions, so that it does not matter whether a replica has allocated it.
+    metadata_hash: Option<blake3::Hash>,
+    /// The versions whose data the digest covers.
+    data_versions: Vec<BlockEntry>,
+}
+
 impl View {
-    /// Hashes every stamped entry of the view, and the data stamped after `watermark`.
+    /// Hashes every live version of the view, and the data of those stamped after `watermark`.
     pub async fn compute_content_digest(&mut self, watermark: Lsn) -> Result<Digest, ReadError> {
         self.hash_regions(blake3::Hasher::new_derive_key("tervol content digest 1"), watermark).await
     }
@@ -29,60 +35,58 @@ impl View {
     }
 
     async fn hash_regions(&mut self, mut hasher: blake3::Hasher, watermark: Lsn) -> Result<Digest, ReadError> {
+        // Separate, because the steps differ between replicas.
+        let mut data_hasher = blake3::Hasher::new();
         loop {
-            let regions = self.list_regions(REGIONS_PER_STEP);
-            let Some(&last_region) = regions.last() else { return Ok(Digest(hasher.finalize().into())) };
-            let pages = self.load_pages(&regions, IoClass::Bulk, CachePolicy::Refresh).await;
-            let pages =
-                regions.iter().zip(pages).map(|(&region, page)| (region, self.resolve_page(region, page.as_deref())));
+            let regions = self.list_regions();
+            let Some(&last_region) = regions.last() else { break };
+            let contents = self.load_regions(&regions, IoClass::Bulk, CachePolicy::Refresh).await;
+            let catalog = self.catalog.clone();
+            let summarize = move |(region, content)| summarize_region(region, &content, &catalog, watermark);
+            let summarize_all = || regions.into_iter().zip(contents).map(summarize).collect();
+            let summaries: Vec<_> = self.check_deletion(self.engine.compute(summarize_all).await)?;
 
-            // A job ends with each region that has data to read, so that reading overlaps hashing.
-            let mut jobs = vec![Vec::new()];
-            for (region, page) in pages {
-                let has_data = page.iter().any(|entry| entry.has_data() && entry.stamp > watermark);
-                jobs.last_mut().expect("`jobs` is not empty").push((region, page));
-                jobs.extend(has_data.then(Vec::new));
+            let mut jobs = Vec::new();
+            for RegionSummary { region, metadata_hash, data_versions } in summaries {
+                hasher.update(metadata_hash.as_ref().map_or(&[], |hash| hash.as_bytes()));
+                jobs.extend(data_versions.chunks(REGION_BLOCK_COUNT).map(|versions| (region, versions.to_vec())));
             }
-            jobs.retain(|job| !job.is_empty());
             let view = &*self;
-            let mut results =
-                stream::iter(jobs).map(|job| view.hash_pages(job, watermark)).buffered(CONCURRENT_JOB_COUNT);
+            let hash_data = |(region, versions)| view.hash_data(region, versions);
+            let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_JOB_COUNT);
             while let Some(result) = results.next().await {
-                hasher.update(view.check_deletion(result)?.as_flattened());
+                data_hasher.update(view.check_deletion(result)?.as_bytes());
             }
             drop(results);
             self.release_before(last_region + 1);
         }
+        Ok(Digest(hasher.update(data_hasher.finalize().as_bytes()).finalize().into()))
     }
 
-    /// Only the last of `pages` has data stamped after `watermark`.
-    async fn hash_pages(
-        &self,
-        pages: Vec<(Region, Box<TablePage>)>,
-        watermark: Lsn,
-    ) -> Result<Vec<[u8; 32]>, ReadError> {
-        let (last_region, last_page) = pages.last().expect("a job has a region");
-        let entries = get_blocks(*last_region).zip(last_page.iter().copied());
-        let blocks =
-            self.load_blocks(entries.filter(|(_, entry)| entry.has_data() && entry.stamp > watermark).collect()).await;
-        let last_region = *last_region;
-        let hash_page = move |(region, page): (Region, Box<TablePage>)| {
-            hash_region(region, &page, if region == last_region { &blocks } else { &[] }).transpose()
-        };
-        self.engine.compute(|| pages.into_iter().filter_map(hash_page).collect()).await
+    async fn hash_data(&self, region: Region, versions: Vec<BlockEntry>) -> Result<blake3::Hash, ReadError> {
+        let blocks = self.load_blocks(&versions, IoClass::Bulk).await;
+        self.engine.compute(move || Ok(blake3::hash(&blocks.verify_region(region, &versions)?.data))).await
     }
 }
 
-/// Returns `None` for a region without stamps, so that it does not matter whether a replica has allocated it.
-fn hash_region(region: Region, page: &TablePage, blocks: &[LoadedBlock]) -> Result<Option<[u8; 32]>, ReadError> {
-    verify_blocks(get_blocks(region).start, page, blocks)?;
-    if page.iter().all(|entry| entry.stamp == Lsn(0)) {
-        return Ok(None);
+fn summarize_region(
+    region: Region,
+    content: &RegionContent,
+    catalog: &SnapshotCatalog,
+    watermark: Lsn,
+) -> Result<RegionSummary, ReadError> {
+    let live = content.list_live_versions(catalog, &ALL_INDEXES);
+    check_lost_blocks(region, &live)?;
+    let (mut input, mut data_versions) = (region.to_le_bytes().to_vec(), Vec::new());
+    for (_, version) in &live.versions {
+        input.put_u64_le(version.stamp.0);
+        input.put_u32_le(version.checksum);
+        input.put_slice(&[version.index, version.kind as u8]);
+        data_versions.extend((version.has_data() && version.stamp > watermark).then_some(*version));
     }
-    // BLAKE3 is several times faster on one long input than on 4 KiB pieces, which outweighs the copy.
-    let mut input = Vec::with_capacity((blocks.len() + 1) * BLOCK_SIZE);
-    blocks.iter().for_each(|block| input.extend_from_slice(&block.data));
-    page.iter().for_each(|entry| entry.encode(&mut input));
-    input.put_u32_le(region);
-    Ok(Some(blake3::hash(&input).into()))
+    Ok(RegionSummary {
+        region,
+        metadata_hash: (!live.versions.is_empty()).then(|| blake3::hash(&input)),
+        data_versions,
+    })
 }

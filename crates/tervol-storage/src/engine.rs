@@ -3,30 +3,30 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::mpsc;
 use futures::future::LocalBoxFuture;
-use lru::LruCache;
-use rustc_hash::FxBuildHasher;
+
 use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
-use crate::geometry::Region;
+use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::manifest::{Manifest, ManifestWriter};
 use crate::pacer::DiskPacer;
+use crate::page_cache::PageCache;
 use crate::replica::Replica;
 use crate::scheduler::Permit;
 use crate::scheduler::{IoClass, Scheduler};
 use crate::signal::Signal;
-use crate::table::TablePage;
 use crate::wal::Wal;
 use crate::{DiskOperation, DiskQueue, DiskSpace, FileName, StoreError, StoreOptions};
 
 /// Resolution of all timers.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(10);
 const FOREGROUND_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const BUSY_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,9 +48,14 @@ pub(crate) struct Engine {
     pub wal: RefCell<Wal>,
     pub manifest: RefCell<Manifest>,
     pub manifest_writer: ManifestWriter,
+    /// By `Replica::id`. Includes retired replicas.
     pub replicas: RefCell<BTreeMap<ReplicaId, Rc<Replica>>>,
-    /// Keyed by `Replica::cache_key` and region.
-    pub page_cache: RefCell<LruCache<(u64, Region), Arc<TablePage>, FxBuildHasher>>,
+    /// By the ID that callers use.
+    pub public_replicas: RefCell<BTreeMap<ReplicaId, Rc<Replica>>>,
+    pub page_cache: RefCell<PageCache>,
+    /// The cost of the holes that were punched since the last pause.
+    pub punched_bytes: Cell<u64>,
+    pub reclamation_lock: futures::lock::Mutex<()>,
     pub next_cache_key: Cell<u64>,
     pub open_files: RefCell<BTreeSet<FileName>>,
     /// The number of unfinished file removals per replica ID.
@@ -64,7 +69,7 @@ pub(crate) struct Engine {
     now: Cell<Timestamp>,
     last_tick_time: Cell<Timestamp>,
     last_foreground_time: Cell<Timestamp>,
-    has_written: Cell<bool>,
+    pub has_written: Cell<bool>,
     task_sender: mpsc::UnboundedSender<Task>,
 }
 
@@ -77,6 +82,7 @@ impl Engine {
         let (task_sender, task_receiver) = mpsc::unbounded();
         let engine = Self {
             disk,
+            page_cache: PageCache::new(options.cache_bytes).into(),
             options,
             disk_id: manifest.disk_id,
             scheduler: Scheduler::new(),
@@ -88,7 +94,9 @@ impl Engine {
             manifest: manifest.into(),
             manifest_writer: ManifestWriter::default(),
             replicas: RefCell::default(),
-            page_cache: LruCache::unbounded_with_hasher(FxBuildHasher).into(),
+            public_replicas: RefCell::default(),
+            punched_bytes: Cell::default(),
+            reclamation_lock: Default::default(),
             next_cache_key: Cell::default(),
             open_files: RefCell::default(),
             removal_counts: RefCell::default(),
@@ -107,7 +115,7 @@ impl Engine {
     }
 
     pub fn find_replica(&self, replica_id: ReplicaId) -> Option<Rc<Replica>> {
-        self.replicas.borrow().get(&replica_id).cloned()
+        self.public_replicas.borrow().get(&replica_id).cloned()
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
@@ -149,6 +157,22 @@ impl Engine {
 
     pub fn is_foreground_idle(&self) -> bool {
         self.get_time() - self.last_foreground_time.get() >= FOREGROUND_IDLE_TIMEOUT
+    }
+
+    /// Returns the size limit of one background transfer.
+    pub fn get_background_page_count(&self) -> usize {
+        if self.is_foreground_idle() { REGION_BLOCK_COUNT } else { MAX_BACKGROUND_PAGE_COUNT }
+    }
+
+    /// Acknowledged writes that are not yet in the data files fit in the WAL, so the reserve holds them.
+    pub fn is_disk_full(&self) -> bool {
+        let reserve_bytes = self.wal.borrow().capacity_bytes + self.options.reserve_margin_bytes;
+        self.space.get().free_bytes < reserve_bytes || self.blocked_write_count.get() > 0
+    }
+
+    /// The files of a deleted replica have the same names as those of a new one with the same ID.
+    pub fn is_removing_files(&self, replica_id: ReplicaId) -> bool {
+        self.removal_counts.borrow().contains_key(&replica_id)
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -224,6 +248,21 @@ impl Engine {
         self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
     }
 
+    /// Does nothing if the file is open.
+    pub async fn create_replica_file(&self, replica: &Replica, file: FileName) -> Result<(), StoreError> {
+        if self.open_files.borrow().contains(&file) {
+            return Ok(());
+        }
+        // A first checkpoint has hundreds of writes, and each open would take a thread and a directory flush.
+        let _lock = replica.file_creation_lock.lock().await;
+        if !self.open_files.borrow().contains(&file) {
+            self.disk.execute(DiskOperation::Open { file, should_create: true }).await?;
+            self.require_success(self.disk.execute(DiskOperation::SyncDirectory).await).await;
+            self.open_files.borrow_mut().insert(file);
+        }
+        Ok(())
+    }
+
     /// Writes to a file of `replica`, which is created if necessary. `build_data` runs once the write may start, so
     /// that queued writes hold no buffers.
     pub async fn write_replica_file(
@@ -233,22 +272,8 @@ impl Engine {
         (file, offset, length): (FileName, u64, usize),
         build_data: impl Fn() -> Bytes,
     ) {
-        // The files of a deleted replica with the same ID have the same names.
-        self.tick.wait_until(|| replica.is_deleted() || !self.removal_counts.borrow().contains_key(&replica.id)).await;
-        if !self.open_files.borrow().contains(&file) {
-            let open_file = || async {
-                // A first checkpoint has hundreds of writes, and each open would take a thread and a directory flush.
-                let _lock = replica.file_creation_lock.lock().await;
-                if replica.is_deleted() || self.open_files.borrow().contains(&file) {
-                    return Ok(());
-                }
-                self.disk.execute(DiskOperation::Open { file, should_create: true }).await?;
-                self.require_success(self.disk.execute(DiskOperation::SyncDirectory).await).await;
-                self.open_files.borrow_mut().insert(file);
-                Ok(())
-            };
-            self.retry_until_space(Some(replica), open_file).await;
-        }
+        self.tick.wait_until(|| replica.is_deleted() || !self.is_removing_files(replica.id)).await;
+        self.retry_until_space(Some(replica), || self.create_replica_file(replica, file)).await;
         let write_data = || async {
             let _permit = self.acquire_permit(class, length).await;
             self.has_written.set(true);
@@ -275,6 +300,23 @@ impl Engine {
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let _permit = self.scheduler.acquire_permit(IoClass::Compute, 0).await;
         self.require_success(self.disk.compute(job).await).await
+    }
+
+    /// Starts the background work that is due.
+    pub async fn run_maintenance(self: Rc<Self>) {
+        loop {
+            self.sleep(MAINTENANCE_INTERVAL).await;
+            self.start_table_merges();
+            let replicas: Vec<_> = self.replicas.borrow().values().cloned().collect();
+            for replica in replicas {
+                if replica.is_gone() && replica.state.borrow().clones.is_empty() {
+                    self.delete_replica(replica);
+                } else {
+                    self.start_due_checkpoint(&replica);
+                    self.start_hole_punching(&replica);
+                }
+            }
+        }
     }
 
     pub async fn run_space_monitor(self: Rc<Self>) {

@@ -4,6 +4,8 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
+use tervol_protocol::SnapshotId;
+
 use crate::FileName;
 
 /// After any of these the store must not be used again.
@@ -57,7 +59,7 @@ pub enum ReadError {
     #[error("the replica was deleted")]
     Deleted,
     #[error("snapshot_id={snapshot_id} does not exist")]
-    UnknownSnapshot { snapshot_id: tervol_protocol::SnapshotId },
+    UnknownSnapshot { snapshot_id: SnapshotId },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +70,8 @@ pub enum ExportError {
     Read(#[from] ReadError),
     #[error("no replica has volume_name={volume_name:?}; available_names={available_names:?}")]
     UnknownVolume { volume_name: String, available_names: Vec<String> },
+    #[error("no snapshot has snapshot_id={snapshot_id}; available_ids={available_ids:?}")]
+    UnknownSnapshot { snapshot_id: SnapshotId, available_ids: Vec<u64> },
     #[error("the replica of volume_name={volume_name:?} is incomplete: its rebuild has not finished")]
     Incomplete { volume_name: String },
     #[error("cannot write output={}: {source}", output.display())]

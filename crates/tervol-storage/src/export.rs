@@ -6,7 +6,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, Lsn, Position, get_region_blocks};
+use tervol_protocol::{BLOCK_BYTES, Position, SnapshotId, get_region_blocks};
 
 use crate::disk::Directory;
 use crate::recovery::LoadedStore;
@@ -22,12 +22,14 @@ pub struct ExportSummary {
     pub is_suspect: bool,
 }
 
-/// Writes the replica of `volume_name` in `directory`, with its whole logged tail, to the new sparse file `output`.
+/// Writes the replica of `volume_name` in `directory`, with its whole logged tail, to the new sparse file `output`: its
+/// head, or else `snapshot`.
 ///
 /// Blocks, and does not modify `directory`. `report_progress` receives the number of exported regions and their total.
 pub fn export_replica(
     directory: &Path,
     volume_name: &str,
+    snapshot: Option<SnapshotId>,
     output: &Path,
     report_progress: impl FnMut(u64, u64),
 ) -> Result<ExportSummary, ExportError> {
@@ -38,7 +40,7 @@ pub fn export_replica(
         let file = File::options().write(true).create_new(true).mode(0o600).open(output);
         let file = file.map_err(|source| ExportError::Output { output: output.to_owned(), source })?;
         // A partial image must not be mistaken for a complete one.
-        write_image(&store, replica, &file, output, report_progress)
+        write_image(&store, replica, snapshot, &file, output, report_progress)
             .await
             .inspect_err(|_| drop(std::fs::remove_file(output)))
     });
@@ -72,27 +74,38 @@ fn select_replica<'a>(
 async fn write_image(
     store: &Store,
     replica: &RecoveredReplica,
+    snapshot: Option<SnapshotId>,
     file: &File,
     output: &Path,
     mut report_progress: impl FnMut(u64, u64),
 ) -> Result<ExportSummary, ExportError> {
     let wrap_error = |source| ExportError::Output { output: output.to_owned(), source };
-    let (replica_id, size_bytes) = (replica.replica_id, replica.state.size_bytes);
+    let (replica_id, mut state) = (replica.replica_id, replica.state.clone());
+    replica.unapplied.iter().for_each(|record| state.apply_record(record));
     let position = replica.unapplied.last().map_or(replica.applied, |record| record.position);
     store.apply_through(replica_id, position.lsn);
+    let find_size = |snapshot_id| {
+        let available_ids = state.catalog.iter_snapshots().map(|snapshot| snapshot.id.0).collect();
+        state
+            .catalog
+            .find_snapshot(snapshot_id)
+            .map(|snapshot| snapshot.size_bytes)
+            .ok_or(ExportError::UnknownSnapshot { snapshot_id, available_ids })
+    };
+    let size_bytes = snapshot.map_or(Ok(state.size_bytes), find_size)?;
     let region_count = store.count_allocated_regions(replica_id);
     let (mut next_region, mut exported_count, mut data_bytes) = (0, 0, 0);
     while let Some(region) = store.find_allocated_region(replica_id, next_region) {
         let blocks = get_region_blocks(region..region + 1);
-        let mut versions = store.read_versions(replica_id, blocks, Lsn(1)..=Lsn(u64::MAX)).await?;
-        versions.runs.retain(|run| run.has_data);
-        data_bytes += versions.payload.data.len() as u64;
-        for runs in
-            versions.runs.chunk_by(|left, right| left.first_block + u64::from(left.block_count) == right.first_block)
-        {
-            let data =
-                versions.payload.data.split_to(runs.iter().map(|run| run.block_count as usize * BLOCK_SIZE).sum());
-            file.write_all_at(&data, runs[0].first_block * BLOCK_BYTES).map_err(wrap_error)?;
+        let mut first_block = blocks.start;
+        for run in store.read_allocation_at(replica_id, snapshot, blocks).await? {
+            if run.has_data {
+                let payload =
+                    store.read_blocks_at(replica_id, snapshot, first_block..first_block + run.block_count).await?;
+                file.write_all_at(&payload.data, first_block * BLOCK_BYTES).map_err(wrap_error)?;
+                data_bytes += payload.data.len() as u64;
+            }
+            first_block += run.block_count;
         }
         next_region = region + 1;
         exported_count += 1;

@@ -1,4 +1,4 @@
-//! Conversions between blocks, regions and data file offsets.
+//! Conversions between blocks, regions, addresses and file offsets.
 
 use std::ops::Range;
 
@@ -7,10 +7,17 @@ use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, END_REGION};
 /// Every region index fits, which halves the size of the indexes that use it.
 pub(crate) type Region = u32;
 
+/// The index of a 4 KiB page in the concatenated data files of a replica.
+pub(crate) type Address = u64;
+
 pub(crate) const END_BLOCK: u64 = END_REGION * BLOCKS_PER_REGION;
 pub(crate) const REGION_BLOCK_COUNT: usize = BLOCKS_PER_REGION as usize;
 /// Data files hold 1 TiB each, because ext4 limits a file to less than the largest volume.
 pub(crate) const BLOCKS_PER_SEGMENT: u64 = (1 << 40) / BLOCK_BYTES;
+/// Packed slots follow the chunks, in the last 16 of 256 data files.
+const FIRST_SLOT_ADDRESS: Address = 240 * BLOCKS_PER_SEGMENT;
+pub(crate) const END_ADDRESS: Address = 256 * BLOCKS_PER_SEGMENT;
+pub(crate) const END_CHUNK: u32 = (FIRST_SLOT_ADDRESS / BLOCKS_PER_REGION) as u32;
 /// Background transfers are at most 256 KiB, so that a WAL write never queues behind a long one.
 pub(crate) const MAX_BACKGROUND_PAGE_COUNT: usize = 64;
 
@@ -37,17 +44,54 @@ pub(crate) fn intersect_region(blocks: &Range<u64>, region: Region) -> Range<u64
     blocks.start.max(region_blocks.start)..blocks.end.min(region_blocks.end)
 }
 
-/// Returns the segment of `block` and its byte offset in that segment.
-pub(crate) fn locate_block(block: u64) -> (u8, u64) {
-    ((block / BLOCKS_PER_SEGMENT) as u8, block % BLOCKS_PER_SEGMENT * BLOCK_BYTES)
+/// Returns the indexes within their region of `blocks`, which lie in one region.
+pub(crate) fn get_indexes(blocks: &Range<u64>) -> Range<usize> {
+    let first_index = get_index_in_region(blocks.start);
+    first_index..first_index + (blocks.end - blocks.start) as usize
 }
 
-/// Covers the ascending `pages` with ranges of at most `max_length` that bridge gaps of at most `max_gap`.
+/// Returns the segment of `address` and its byte offset in that segment.
+pub(crate) fn locate_address(address: Address) -> (u8, u64) {
+    ((address / BLOCKS_PER_SEGMENT) as u8, address % BLOCKS_PER_SEGMENT * BLOCK_BYTES)
+}
+
+/// The unit of allocation that contains an address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Extent {
+    /// 256 pages that belong to one region. Each block is at its index in the region.
+    Chunk(u32),
+    /// One page, next to blocks of any region.
+    Slot(u32),
+}
+
+impl Extent {
+    pub fn from_address(address: Address) -> Self {
+        match address.checked_sub(FIRST_SLOT_ADDRESS) {
+            Some(slot) => Self::Slot(slot as u32),
+            None => Self::Chunk((address / BLOCKS_PER_REGION) as u32),
+        }
+    }
+
+    pub fn get_address(self, index: usize) -> Address {
+        match self {
+            Self::Chunk(chunk) => u64::from(chunk) * BLOCKS_PER_REGION + index as u64,
+            Self::Slot(slot) => FIRST_SLOT_ADDRESS + u64::from(slot),
+        }
+    }
+}
+
+/// Covers the ascending `pages` with ranges of at most `max_length` that bridge gaps of at most `max_gap`. No range
+/// crosses a segment boundary.
 pub(crate) fn coalesce_pages(pages: impl IntoIterator<Item = u64>, max_gap: u64, max_length: usize) -> Vec<Range<u64>> {
     let mut ranges: Vec<Range<u64>> = Vec::new();
     for page in pages {
         match ranges.last_mut() {
-            Some(range) if page - range.end <= max_gap && page - range.start < max_length as u64 => {
+            Some(range) if page < range.end => {}
+            Some(range)
+                if page - range.end <= max_gap
+                    && page - range.start < max_length as u64
+                    && page / BLOCKS_PER_SEGMENT == range.start / BLOCKS_PER_SEGMENT =>
+            {
                 range.end = page + 1;
             }
             _ => ranges.push(page..page + 1),

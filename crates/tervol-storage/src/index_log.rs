@@ -1,6 +1,7 @@
-//! The per-replica log that makes deltas and unapplied records durable without a table update.
+//! The per-replica log that makes its block map and its unapplied records durable.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,19 +9,22 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{DiskId, END_REGION, Record, ReplicaId};
 
-use crate::delta::{DeltaRun, DeltaSnapshot};
+use crate::allocator::AllocationChanges;
+use crate::apply::PendingRecord;
+use crate::block_map::{LayerRegions, MapChange, RegionEntry};
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::engine::Engine;
 use crate::frame::FrameKey;
-use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, Region};
+use crate::geometry::{END_CHUNK, MAX_BACKGROUND_PAGE_COUNT, Region};
+use crate::redirect::RedirectedWrite;
+use crate::region_map::RegionMap;
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
+use crate::table::VersionSet;
 use crate::{FileName, FormatError};
 
-const RUNS_PER_FRAME: usize = 16_384;
+const CHANGES_PER_FRAME: usize = 16_384;
 const RECORD_BYTES_PER_FRAME: u64 = 1 << 20;
-/// Typical encoded size of one run, for comparing a log with its live content.
-const ENCODED_RUN_BYTES: u64 = 16;
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 
 /// The valid part of an index log. Frames are only appended past `length`, so a crash cannot tear a valid one.
@@ -30,6 +34,8 @@ pub(crate) struct IndexExtent {
     pub length: u64,
     /// Where the frames of the last checkpoint start.
     pub checkpoint_offset: u64,
+    /// The length of the complete block map with which this generation starts.
+    pub base_length: u64,
 }
 
 impl IndexExtent {
@@ -43,86 +49,135 @@ impl IndexExtent {
 }
 
 #[derive(Serialize, Deserialize)]
+enum LoggedRecord {
+    Inline(Arc<Record>),
+    Redirected(Arc<RedirectedWrite>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct MapSummary {
+    /// Of chunks, slots and table pages.
+    allocations: [AllocationChanges; 3],
+    garbage_regions: RoaringBitmap,
+    punch_regions: RoaringBitmap,
+    table_version_count: u64,
+    relocation_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
 enum IndexFrame {
-    Deltas(Vec<(Region, DeltaRun)>),
-    TableRegions(Arc<RoaringBitmap>),
-    /// This variant and the next count only in the last checkpoint.
-    Records(Vec<Arc<Record>>),
-    TrimmedRegions(RoaringBitmap),
+    Changes(Vec<(Region, MapChange)>),
+    Layers(Vec<LayerRegions>),
+    Summary(Box<MapSummary>),
+    /// Counts only in the last checkpoint.
+    Records(Vec<LoggedRecord>),
+}
+
+enum MapUpdate {
+    Incremental(Vec<(Region, MapChange)>),
+    /// Starts a new log.
+    Complete {
+        directory: RegionMap<RegionEntry>,
+        deltas: RegionMap<Arc<VersionSet>>,
+        layers: Vec<LayerRegions>,
+    },
 }
 
 /// What one checkpoint writes to the index log.
 pub(crate) struct IndexUpdate {
-    new_deltas: Vec<(Region, DeltaRun)>,
-    /// All deltas and table regions, if the checkpoint starts a new log.
-    snapshot: Option<(DeltaSnapshot, Arc<RoaringBitmap>)>,
-    trimmed_regions: RoaringBitmap,
+    map: MapUpdate,
+    summary: Box<MapSummary>,
+    records: VecDeque<PendingRecord>,
 }
 
 impl IndexUpdate {
     pub fn capture(state: &mut ReplicaState, rewrite_bytes: u64) -> Self {
-        let live_bytes =
-            state.deltas.run_count as u64 * ENCODED_RUN_BYTES + state.table_regions.serialized_size() as u64;
-        let should_rewrite = state.index_extent.length > rewrite_bytes.max(2 * live_bytes);
-        Self {
-            new_deltas: std::mem::take(&mut state.unlogged_deltas),
-            snapshot: should_rewrite.then(|| (state.deltas.snapshot.clone(), state.table_regions.clone())),
-            trimmed_regions: state.trimmed_regions.clone(),
+        let IndexExtent { length, base_length, .. } = state.index_extent;
+        let (map, is_complete) = (&mut state.map, length > rewrite_bytes.max(base_length.saturating_mul(2)));
+        let mut garbage_regions = map.garbage_regions.clone();
+        garbage_regions.extend(&map.merging_regions);
+        let summary = Box::new(MapSummary {
+            allocations: map.get_allocators().map(|allocator| allocator.take_changes(is_complete)),
+            garbage_regions,
+            punch_regions: map.punch_regions.clone(),
+            table_version_count: map.table_version_count,
+            relocation_count: map.relocation_count,
+        });
+        let mut update = MapUpdate::Incremental(take(&mut map.unlogged_changes));
+        if is_complete {
+            let layers = map.layers.values().cloned().collect();
+            update = MapUpdate::Complete { directory: map.directory.clone(), deltas: map.deltas.clone(), layers };
         }
+        Self { map: update, summary, records: state.unapplied.clone() }
+    }
+
+    /// Returns the chunks, slots and table pages that the checkpoint no longer refers to.
+    pub fn get_freed_units(&self) -> [RoaringBitmap; 3] {
+        self.summary.allocations.each_ref().map(|changes| changes.freed.clone())
     }
 }
 
 impl Engine {
-    /// Makes `update` and `records` durable, and returns the extent that the manifest must name.
-    pub async fn write_index_update(
-        &self,
-        replica: &Replica,
-        update: IndexUpdate,
-        mut records: VecDeque<Arc<Record>>,
-    ) -> IndexExtent {
+    /// Makes `update` durable, and returns the extent that the manifest must name.
+    pub async fn write_index_update(&self, replica: &Replica, update: IndexUpdate) -> IndexExtent {
+        let IndexUpdate { map, summary, mut records } = update;
         let mut extent = replica.state.borrow().index_extent;
         extent.checkpoint_offset = extent.length;
-        if let Some((mut deltas, table_regions)) = update.snapshot {
-            // The new log omits the deltas that were merged, so the table must hold them first.
-            self.flush_file(FileName::Table { replica_id: replica.id }).await;
-            extent = IndexExtent { generation: extent.generation + 1, ..IndexExtent::default() };
-            self.append_frame(replica, &mut extent, IndexFrame::TableRegions(table_regions)).await;
-            let mut next_region = 0;
-            loop {
-                let mut runs = Vec::new();
-                for (region, region_runs) in deltas.iter_regions(next_region).take(RUNS_PER_FRAME / 4) {
-                    runs.extend(region_runs.iter().map(|run| (region, *run)));
-                    next_region = region + 1;
-                    if runs.len() >= RUNS_PER_FRAME {
-                        break;
-                    }
+        match map {
+            MapUpdate::Incremental(changes) => {
+                let has_changes = !changes.is_empty() || !summary.garbage_regions.is_empty();
+                self.append_changes(replica, &mut extent, changes.into_iter()).await;
+                if has_changes {
+                    self.append_frame(replica, &mut extent, IndexFrame::Summary(summary)).await;
                 }
-                if runs.is_empty() {
-                    break;
-                }
-                deltas.release_before(next_region);
-                self.append_frame(replica, &mut extent, IndexFrame::Deltas(runs)).await;
             }
-        } else {
-            for runs in update.new_deltas.chunks(RUNS_PER_FRAME) {
-                self.append_frame(replica, &mut extent, IndexFrame::Deltas(runs.to_vec())).await;
+            MapUpdate::Complete { directory, deltas, layers } => {
+                extent = IndexExtent { generation: extent.generation + 1, ..IndexExtent::default() };
+                self.append_frame(replica, &mut extent, IndexFrame::Layers(layers)).await;
+                let entries = directory.iter_from(0).map(|(region, entry)| (region, MapChange::SetEntry(*entry)));
+                let versions = deltas.iter_from(0).flat_map(|(region, deltas)| {
+                    let tombstones = deltas.tombstones.iter().copied().map(MapChange::InsertTombstone);
+                    let data_versions = deltas.data_versions.iter().copied().map(MapChange::InsertData);
+                    tombstones.chain(data_versions).map(move |change| (region, change))
+                });
+                self.append_changes(replica, &mut extent, entries.chain(versions)).await;
+                self.append_frame(replica, &mut extent, IndexFrame::Summary(summary)).await;
+                extent.base_length = extent.length;
+                self.compute(move || drop((directory, deltas))).await;
             }
         }
+
+        let is_settled =
+            |pending: &PendingRecord| pending.redirect.iter().all(|redirect| redirect.has_succeeded.get().is_some());
+        replica.wait_until(|_| records.iter().all(is_settled)).await;
         while !records.is_empty() {
             let (mut frame_records, mut frame_bytes) = (Vec::new(), 0);
-            while let Some(record) = records.pop_front_if(|_| frame_bytes < RECORD_BYTES_PER_FRAME) {
-                frame_bytes += record.get_size_bytes();
-                frame_records.push(record);
+            while let Some(PendingRecord { record, redirect }) =
+                records.pop_front_if(|_| frame_bytes < RECORD_BYTES_PER_FRAME)
+            {
+                let write = redirect.filter(|redirect| redirect.is_written()).map(|redirect| redirect.write.clone());
+                frame_bytes += if write.is_some() { PAGE_BYTES } else { record.get_size_bytes() };
+                frame_records.push(write.map_or(LoggedRecord::Inline(record), LoggedRecord::Redirected));
             }
             self.append_frame(replica, &mut extent, IndexFrame::Records(frame_records)).await;
-        }
-        if !update.trimmed_regions.is_empty() {
-            self.append_frame(replica, &mut extent, IndexFrame::TrimmedRegions(update.trimmed_regions)).await;
         }
         if extent.length > extent.checkpoint_offset {
             self.flush_file(extent.get_file(replica.id)).await;
         }
         extent
+    }
+
+    async fn append_changes(
+        &self,
+        replica: &Replica,
+        extent: &mut IndexExtent,
+        changes: impl Iterator<Item = (Region, MapChange)>,
+    ) {
+        let mut changes = changes.peekable();
+        while changes.peek().is_some() {
+            let frame = IndexFrame::Changes(changes.by_ref().take(CHANGES_PER_FRAME).collect());
+            self.append_frame(replica, extent, frame).await;
+        }
     }
 
     async fn append_frame(&self, replica: &Replica, extent: &mut IndexExtent, frame: IndexFrame) {
@@ -144,14 +199,15 @@ impl Engine {
         // `buffer[start..]` holds the file from `offset` to `read_offset`.
         let (mut buffer, mut start, mut offset, mut read_offset) = (Vec::new(), 0, 0, 0);
         while offset < extent.length {
-            match extent.get_key(self.disk_id, replica_id, offset).decode(&buffer[start..]) {
+            match extent.get_key(self.disk_id, replica_id, offset).decode::<IndexFrame>(&buffer[start..]) {
+                Ok((frame, _)) if !frame.is_well_formed() => return Err(FormatError::Malformed),
                 Ok((frame, frame_size)) => {
-                    load_frame(state, frame, offset >= extent.checkpoint_offset)?;
+                    load_frame(state, frame, offset >= extent.checkpoint_offset);
                     start += frame_size;
                     offset += frame_size as u64;
                 }
                 Err(FormatError::Truncated) if read_offset < extent.length => {
-                    buffer.drain(..std::mem::take(&mut start));
+                    buffer.drain(..take(&mut start));
                     let length = READ_AHEAD_BYTES.min(extent.length - read_offset);
                     let file = extent.get_file(replica_id);
                     if !self.disk.read_chunks(file, read_offset, length as usize, &mut buffer).await {
@@ -166,30 +222,49 @@ impl Engine {
     }
 }
 
-fn load_frame(state: &mut ReplicaState, frame: IndexFrame, is_last_checkpoint: bool) -> Result<(), FormatError> {
-    let is_in_bounds = |regions: &RoaringBitmap| regions.max().is_none_or(|region| u64::from(region) < END_REGION);
-    match frame {
-        IndexFrame::Records(records) if !records.iter().all(|record| record.is_well_formed()) => {
-            return Err(FormatError::Malformed);
-        }
-        IndexFrame::TableRegions(regions) if !is_in_bounds(&regions) => return Err(FormatError::Malformed),
-        IndexFrame::TrimmedRegions(regions) if !is_in_bounds(&regions) => return Err(FormatError::Malformed),
-        IndexFrame::Deltas(runs) => {
-            for (region, run) in runs {
-                if u64::from(region) >= END_REGION || run.get_indexes().is_empty() {
-                    return Err(FormatError::Malformed);
-                }
-                state.deltas.insert_run(region, run);
-                state.allocated_regions.insert(region);
+impl IndexFrame {
+    fn is_well_formed(&self) -> bool {
+        let is_below = |values: &RoaringBitmap, end: u64| values.max().is_none_or(|value| u64::from(value) < end);
+        match self {
+            Self::Changes(changes) => changes.iter().all(|(region, change)| change.is_well_formed(*region)),
+            Self::Layers(layers) => layers.iter().all(|layer| is_below(&layer.regions, END_REGION)),
+            Self::Summary(summary) => {
+                is_below(&summary.garbage_regions, END_REGION)
+                    && is_below(&summary.punch_regions, END_REGION)
+                    && is_below(&summary.allocations[0].added, END_CHUNK.into())
+                    && summary.relocation_count < 1 << 62
             }
+            Self::Records(records) => records.iter().all(|record| match record {
+                LoggedRecord::Inline(record) => record.is_well_formed(),
+                LoggedRecord::Redirected(write) => write.is_well_formed(),
+            }),
         }
-        IndexFrame::TableRegions(regions) => {
-            state.allocated_regions |= &*regions;
-            state.table_regions = regions;
-        }
-        IndexFrame::Records(records) if is_last_checkpoint => state.unapplied.extend(records),
-        IndexFrame::TrimmedRegions(regions) if is_last_checkpoint => state.trimmed_regions = regions,
-        IndexFrame::Records(_) | IndexFrame::TrimmedRegions(_) => {}
     }
-    Ok(())
+}
+
+fn load_frame(state: &mut ReplicaState, frame: IndexFrame, is_last_checkpoint: bool) {
+    let (map, catalog) = (&mut state.map, &state.metadata.volume_state.catalog);
+    match frame {
+        IndexFrame::Changes(changes) => {
+            changes.into_iter().for_each(|(region, change)| map.replay_change(region, change, catalog));
+        }
+        IndexFrame::Layers(layers) => layers.into_iter().for_each(|layer| map.insert_layer(layer, catalog)),
+        IndexFrame::Summary(summary) => {
+            let MapSummary { allocations, garbage_regions, punch_regions, table_version_count, relocation_count } =
+                *summary;
+            map.get_allocators()
+                .into_iter()
+                .zip(allocations)
+                .for_each(|(allocator, changes)| allocator.replay_changes(changes));
+            (map.garbage_regions, map.punch_regions) = (garbage_regions, punch_regions);
+            (map.table_version_count, map.relocation_count) = (table_version_count, relocation_count);
+        }
+        IndexFrame::Records(records) if is_last_checkpoint => {
+            state.unapplied.extend(records.into_iter().map(|record| match record {
+                LoggedRecord::Inline(record) => PendingRecord { record, redirect: None },
+                LoggedRecord::Redirected(write) => PendingRecord::from_recovered_write(write),
+            }));
+        }
+        IndexFrame::Records(_) => {}
+    }
 }

@@ -1,10 +1,14 @@
-//! The storage engine of one server: a shared WAL, and per replica thin data files, a block table and an index log.
+//! The storage engine of one server: a shared WAL, and per replica data files, a block table and an index log.
 //!
 //! The engine is single-threaded and deterministic. It performs I/O only through a [`DiskQueue`], which a
 //! [`FileDisk`] or a [`MemoryDisk`] executes. `docs/disk-format.md` describes the files.
 
+mod allocator;
+mod apply;
+mod block_map;
 mod checkpoint;
-mod delta;
+mod clone;
+
 mod digest;
 mod disk;
 mod engine;
@@ -16,15 +20,20 @@ mod index_log;
 mod manifest;
 mod options;
 mod pacer;
+mod page_cache;
 mod read;
 mod reclaim;
 mod recovery;
+mod redirect;
+mod region;
+mod region_map;
 mod replica;
 mod scheduler;
 mod signal;
 mod store;
 mod table;
 mod table_merge;
+mod version_merge;
 mod view;
 mod wal;
 mod writeback;

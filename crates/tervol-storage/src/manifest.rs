@@ -1,7 +1,7 @@
 //! The root of the on-disk state: what each replica's last checkpoint holds, and where WAL replay starts.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{BootId, Coverage, DiskId, Position, ReplicaHeader, ReplicaId, VolumeState};
 
+use crate::clone::CloneSource;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::engine::Engine;
 use crate::frame::{FORMAT_VERSION, FrameKey, get_padded_size};
@@ -38,6 +39,8 @@ pub(crate) struct Manifest {
     /// Ascending and not empty. The last one belongs to the latest boot.
     pub wal_segments: Vec<WalSegment>,
     pub replicas: BTreeMap<ReplicaId, ManifestEntry>,
+    /// Like a deletion, a retirement must be durable before the checkpoint of a new replica with the same public ID.
+    pub retired_ids: BTreeSet<ReplicaId>,
 }
 
 /// The batches that one boot wrote.
@@ -59,7 +62,7 @@ pub(crate) struct ManifestEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ManifestContent {
-    Checkpoint(ReplicaMetadata, IndexExtent),
+    Checkpoint(Box<ReplicaMetadata>, IndexExtent),
     /// Kept until the tail reaches `expiry_position`, so that replay never recreates the replica.
     Deleted {
         expiry_position: Option<u64>,
@@ -67,11 +70,23 @@ pub(crate) enum ManifestContent {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ReplicaMetadata {
-    pub header: ReplicaHeader,
-    pub coverage: Coverage,
-    pub applied: Position,
-    pub volume_state: VolumeState,
+pub struct ReplicaMetadata {
+    /// The ID that callers use.
+    pub(crate) replica_id: ReplicaId,
+
+    pub(crate) header: ReplicaHeader,
+    pub(crate) coverage: Coverage,
+    pub(crate) applied: Position,
+    pub(crate) volume_state: VolumeState,
+    pub(crate) source: Option<CloneSource>,
+    /// The replica was deleted, but its clones still read its files.
+    pub(crate) is_retired: bool,
+}
+
+impl ReplicaMetadata {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.volume_state.catalog.is_well_formed()
+    }
 }
 
 impl Manifest {
@@ -85,6 +100,7 @@ impl Manifest {
             wal_tail: 0,
             wal_segments,
             replicas: BTreeMap::new(),
+            retired_ids: BTreeSet::new(),
         }
     }
 
@@ -107,8 +123,9 @@ impl Manifest {
         let positions = self.wal_segments.iter().flat_map(|segment| [segment.positions.start, segment.positions.end]);
         let is_aligned = |position: u64| position.is_multiple_of(PAGE_BYTES) && position < 1 << 62;
         let boot_generations = self.wal_segments.iter().map(|segment| segment.boot_generation);
-        let index_generations = self.replicas.values().map(|entry| match entry.content {
-            ManifestContent::Checkpoint(_, extent) => extent.generation,
+        let index_generations = self.replicas.values().map(|entry| match &entry.content {
+            ManifestContent::Checkpoint(metadata, extent) if metadata.is_well_formed() => extent.generation,
+            ManifestContent::Checkpoint(..) => u64::MAX,
             ManifestContent::Deleted { .. } => 0,
         });
         ALLOWED_WAL_BYTES.contains(&self.wal_bytes)

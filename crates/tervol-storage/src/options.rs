@@ -2,49 +2,73 @@
 
 use std::time::Duration;
 
+use tervol_protocol::REGION_BYTES;
+
+/// The memory of one delta.
+const DELTA_BYTES: u64 = size_of::<crate::table::DataVersion>() as u64;
+
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// Size of the WAL ring, fixed when the directory is formatted. Every record must fit in half of it.
     pub wal_bytes: u64,
     /// The disk counts as full when its free space is less than the WAL size plus this margin.
     pub reserve_margin_bytes: u64,
-    /// Capacity of the table page cache. One 4 KiB page describes one region.
-    pub cache_page_count: usize,
-    /// A replica's deltas are merged into its table when it has more runs than this. A run takes 16 bytes.
+    /// Capacity of the table page cache. A full region takes 6 KiB, and more with snapshots.
+    pub cache_bytes: usize,
+    /// A replica's deltas are merged into its table when it has more than this many. A region with deltas counts as
+    /// five more.
     pub replica_delta_limit: usize,
-    /// Above this number of runs on the whole server, the replica with the most is merged.
+    /// Above this number on the whole server, the replica with the most is merged.
     pub total_delta_limit: usize,
-    /// An index log is rewritten when it exceeds both this size and twice its live content.
+    /// An index log is rewritten when it exceeds both this size and twice its size after the last rewrite.
     pub index_rewrite_bytes: u64,
     /// The longest time for which a replica's WAL entries wait for a checkpoint.
     pub checkpoint_interval: Duration,
+    /// The part of a write that lies in one region bypasses the WAL if it has at least this size. Above 1 MiB all data
+    /// is written twice; below, large random writes are faster but fragment the volume. See `journal/block-layout.md`.
+    pub min_redirect_bytes: u64,
+    /// Without this, every small write goes to a new address. That speeds up random writes while the freed space is
+    /// contiguous, but scatters the volume, which slows down sequential reads and rebuilds. Turn it off only for
+    /// volumes that are never read sequentially. See `journal/block-layout.md`.
+    pub overwrites_in_place: bool,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self {
-            wal_bytes: 256 << 20,
-            reserve_margin_bytes: 256 << 20,
-            cache_page_count: 65_536,
-            replica_delta_limit: 4 << 20,
-            total_delta_limit: 32 << 20,
-            index_rewrite_bytes: 64 << 20,
-            checkpoint_interval: Duration::from_secs(30),
-        }
+        Self::with_memory_limit(1 << 30)
     }
 }
 
 impl StoreOptions {
-    /// Limits so low that a short test wraps the WAL, evicts pages, merges deltas and rewrites index logs.
+    /// Gives an eighth of a server's `memory_bytes` each to the page cache and the deltas.
+    pub fn with_memory_limit(memory_bytes: u64) -> Self {
+        let delta_limit = (memory_bytes / 8 / DELTA_BYTES) as usize;
+        Self {
+            wal_bytes: 256 << 20,
+            reserve_margin_bytes: 256 << 20,
+            cache_bytes: (memory_bytes / 8) as usize,
+            replica_delta_limit: delta_limit,
+            total_delta_limit: delta_limit,
+            index_rewrite_bytes: 8 << 20,
+            checkpoint_interval: Duration::from_secs(30),
+            min_redirect_bytes: REGION_BYTES,
+            overwrites_in_place: true,
+        }
+    }
+
+    /// Limits so low that a short test wraps the WAL, evicts pages, merges deltas, rewrites index logs and redirects
+    /// writes.
     pub fn new_tiny() -> Self {
         Self {
             wal_bytes: 256 << 10,
             reserve_margin_bytes: 256 << 10,
-            cache_page_count: 2,
-            replica_delta_limit: 24,
+            cache_bytes: 2 << 10,
+            replica_delta_limit: 32,
             total_delta_limit: 64,
             index_rewrite_bytes: 32 << 10,
             checkpoint_interval: Duration::from_secs(2),
+            min_redirect_bytes: 16 << 10,
+            overwrites_in_place: true,
         }
     }
 }

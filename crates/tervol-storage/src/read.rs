@@ -1,20 +1,16 @@
-//! Reads of data, allocation and block versions from a view.
+//! Reads of data, allocation, changes and block versions from a view.
 
 use std::ops::{Range, RangeInclusive};
-use std::pin::pin;
-use std::task::Poll;
 
-use bytes::BytesMut;
-use tervol_protocol::{AllocationRun, BLOCK_SIZE, BlockVersions, Lsn, Payload, VersionRun, compute_checksum};
+use tervol_protocol::{
+    AllocationRun, BLOCK_SIZE, BlockVersions, HEAD_LAYER, Lsn, Payload, StampSet, VersionRun, compute_checksum,
+};
 
 use crate::ReadError;
-use crate::geometry::{BLOCKS_PER_SEGMENT, get_blocks, get_index_in_region, get_region, get_regions, intersect_region};
+use crate::geometry::{REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions, intersect_region};
+use crate::region::{BlockEntry, BlockKind, LiveVersions};
 use crate::scheduler::IoClass;
-use crate::table::{BlockEntry, BlockKind};
-use crate::view::{CachePolicy, LoadedBlock, View};
-
-/// Bounds the work of one allocation query.
-const MAX_ALLOCATION_REGION_COUNT: usize = 64;
+use crate::view::{CachePolicy, LoadedBlocks, View};
 
 /// Fails with the span of `damaged_blocks` in the first region that has any.
 pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
@@ -25,93 +21,59 @@ pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Res
     Err(ReadError::Damaged { blocks: first_block..blocks[count - 1] + 1 })
 }
 
-/// Verifies `entries`, which start at `first_block`, and the `blocks` that were loaded for them.
-pub(crate) fn verify_blocks(first_block: u64, entries: &[BlockEntry], blocks: &[LoadedBlock]) -> Result<(), ReadError> {
-    let lost_blocks = (first_block..).zip(entries).filter(|(_, entry)| entry.kind == BlockKind::Lost);
-    let corrupt_blocks =
-        blocks.iter().filter(|block| block.data.is_empty() || compute_checksum(&block.data) != block.checksum);
-    check_damage(lost_blocks.map(|(block, _)| block).chain(corrupt_blocks.map(|block| block.block)))
+pub(crate) fn check_lost_blocks(region: Region, live: &LiveVersions) -> Result<(), ReadError> {
+    check_damage(get_blocks(region).zip(live.is_lost).filter(|(_, is_lost)| *is_lost).map(|(block, _)| block))
+}
+
+fn check_lost_entries(blocks: Range<u64>, entries: &[BlockEntry]) -> Result<(), ReadError> {
+    check_damage(blocks.zip(entries).filter(|(_, entry)| entry.kind == BlockKind::Lost).map(|(block, _)| block))
+}
+
+impl LoadedBlocks {
+    /// Verifies the data of `entries`, for which it was loaded. `get_block` maps a position to its block.
+    pub fn verify(self, entries: &[BlockEntry], get_block: impl Fn(usize) -> u64) -> Result<Payload, ReadError> {
+        let checksums: Vec<_> = self.data.chunks(BLOCK_SIZE).map(compute_checksum).collect();
+        let is_damaged = |position: &usize| match entries[*position].kind {
+            BlockKind::Zero => false,
+            BlockKind::Data => entries[*position].checksum != checksums[*position],
+            BlockKind::Lost => true,
+        };
+        check_damage((0..entries.len()).filter(is_damaged).chain(self.unreadable_positions).map(get_block))?;
+        Ok(Payload { data: self.data, checksums })
+    }
+
+    pub fn verify_region(self, region: Region, entries: &[BlockEntry]) -> Result<Payload, ReadError> {
+        self.verify(entries, |position| get_blocks(region).start + u64::from(entries[position].index))
+    }
 }
 
 impl View {
-    pub async fn read_blocks(&self, blocks: Range<u64>) -> Result<Payload, ReadError> {
-        let segment_end = (blocks.start / BLOCKS_PER_SEGMENT + 1).saturating_mul(BLOCKS_PER_SEGMENT);
-        let (mut data, mut checksums) = self.read_segment(blocks.start..blocks.end.min(segment_end)).await?;
-        if blocks.end > segment_end {
-            let (more_data, more_checksums) = self.read_segment(segment_end..blocks.end).await?;
-            data.extend_from_slice(&more_data);
-            checksums.extend(more_checksums);
-        }
-        Ok(Payload { data: data.freeze(), checksums })
-    }
-
-    async fn read_segment(&self, blocks: Range<u64>) -> Result<(BytesMut, Vec<u32>), ReadError> {
-        let is_stored =
-            |(block, entry): (u64, &BlockEntry)| entry.has_data() && self.find_dirty_data(block, entry).is_none();
-        let read_data = self.read_data(blocks.clone(), IoClass::Guest);
-        let mut load_entries = pin!(self.load_guest_entries(&blocks));
-        let (entries, stored_data) = match futures::poll!(&mut load_entries) {
-            Poll::Ready(entries) if !blocks.clone().zip(&entries).any(is_stored) => (entries, None),
-            Poll::Ready(entries) => (entries, read_data.await),
-            Poll::Pending => futures::join!(load_entries, read_data),
-        };
-        let is_readable = stored_data.is_some();
-        let mut data = stored_data.unwrap_or_else(|| BytesMut::zeroed(entries.len() * BLOCK_SIZE));
-        let (mut checksums, mut damaged_blocks) = (Vec::with_capacity(entries.len()), Vec::new());
-        for ((block, entry), content) in blocks.clone().zip(&entries).zip(data.chunks_mut(BLOCK_SIZE)) {
-            let dirty_data = self.find_dirty_data(block, entry);
-            match dirty_data {
-                _ if !entry.has_data() => content.fill(0),
-                Some(dirty_data) => content.copy_from_slice(dirty_data),
-                None => {}
-            }
-            let checksum = compute_checksum(content);
-            let is_intact = match entry.kind {
-                BlockKind::Zero => true,
-                BlockKind::Data => checksum == entry.checksum && (is_readable || dirty_data.is_some()),
-                BlockKind::Lost => false,
-            };
-            checksums.push(checksum);
-            damaged_blocks.extend((!is_intact).then_some(block));
-        }
-        check_damage(damaged_blocks).map(|()| (data, checksums))
-    }
-
-    /// Skips the table page of a region whose requested blocks all have deltas.
-    async fn load_guest_entries(&self, blocks: &Range<u64>) -> Vec<BlockEntry> {
-        let mut entries = vec![BlockEntry::LOST; blocks.clone().count()];
-        let locate_region = |region| {
-            let range = intersect_region(blocks, region);
-            (
-                get_index_in_region(range.start),
-                (range.start - blocks.start) as usize..(range.end - blocks.start) as usize,
-            )
-        };
-        let mut unresolved_regions = Vec::new();
-        for region in get_regions(blocks) {
-            let (first_index, indexes) = locate_region(region);
-            self.deltas.overlay_entries(region, first_index, &mut entries[indexes.clone()]);
-            unresolved_regions.extend(entries[indexes].contains(&BlockEntry::LOST).then_some(region));
-        }
-        if unresolved_regions.is_empty() {
+    /// Reads no table page if the deltas decide all of `blocks`, which lie in one region.
+    pub async fn find_visible_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Vec<BlockEntry> {
+        let (region, indexes) = (get_region(blocks.start), get_indexes(blocks));
+        let entries = self.find_cached_region(region).find_visible_versions(stamps, &indexes);
+        if entries.iter().all(|entry| entry.kind != BlockKind::Lost) {
             return entries;
         }
-        let pages = self.load_pages(&unresolved_regions, IoClass::Guest, CachePolicy::Use).await;
-        for (region, page) in unresolved_regions.into_iter().zip(pages) {
-            let (first_index, indexes) = locate_region(region);
-            let entries = &mut entries[indexes];
-            match page {
-                Some(page) => entries.copy_from_slice(&page[first_index..][..entries.len()]),
-                None => entries.fill(BlockEntry::UNWRITTEN),
-            }
-            self.deltas.overlay_entries(region, first_index, entries);
-        }
-        entries
+        self.load_region(region, IoClass::Guest, CachePolicy::Use).await.find_visible_versions(stamps, &indexes)
     }
 
-    pub async fn read_allocation(&self, blocks: Range<u64>) -> Result<Vec<AllocationRun>, ReadError> {
-        let regions = self.list_regions(MAX_ALLOCATION_REGION_COUNT);
-        let pages = self.load_pages(&regions, IoClass::Guest, CachePolicy::Peek).await;
+    pub async fn read_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+        let mut entries = Vec::new();
+        for region in get_regions(&blocks) {
+            entries.extend(self.find_visible_versions(stamps, &intersect_region(&blocks, region)).await);
+        }
+        self.load_blocks(&entries, IoClass::Guest).await.verify(&entries, |position| blocks.start + position as u64)
+    }
+
+    /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All
+    /// other `blocks` are known to be unflagged.
+    pub async fn read_runs(
+        &self,
+        (base_stamps, stamps): (Option<&StampSet>, &StampSet),
+        regions: &[Region],
+        blocks: Range<u64>,
+    ) -> Result<Vec<AllocationRun>, ReadError> {
         let mut runs: Vec<AllocationRun> = Vec::new();
         let mut push_run = |block_count, has_data| match runs.last_mut() {
             _ if block_count == 0 => {}
@@ -119,50 +81,69 @@ impl View {
             _ => runs.push(AllocationRun { block_count, has_data }),
         };
         let mut next_block = blocks.start;
-        for (&region, page) in regions.iter().zip(pages) {
-            let (range, page) = (intersect_region(&blocks, region), self.resolve_page(region, page.as_deref()));
-            let entries = &page[get_index_in_region(range.start)..=get_index_in_region(range.end - 1)];
-            verify_blocks(range.start, entries, &[])?;
+        for (&region, content) in
+            regions.iter().zip(self.load_regions(regions, IoClass::Guest, CachePolicy::Peek).await)
+        {
+            let range = intersect_region(&blocks, region);
+            let find_versions = |stamps| {
+                let entries = content.find_visible_versions(stamps, &get_indexes(&range));
+                check_lost_entries(range.clone(), &entries).map(|()| entries)
+            };
+            let (entries, base_entries) = (find_versions(stamps)?, base_stamps.map(find_versions).transpose()?);
             push_run(range.start - next_block, false);
-            entries.iter().for_each(|entry| push_run(1, entry.has_data()));
+            for (position, entry) in entries.iter().enumerate() {
+                push_run(1, base_entries.as_ref().map_or(entry.has_data(), |base| base[position].stamp != entry.stamp));
+            }
             next_block = range.end;
         }
-        if regions.len() < MAX_ALLOCATION_REGION_COUNT {
-            push_run(blocks.end.saturating_sub(next_block), false);
-        }
+        push_run(blocks.end.saturating_sub(next_block), false);
         Ok(runs)
     }
 
-    /// Reads the part of `blocks` that lies in its first region.
+    /// Reads a prefix of the part of `blocks` that lies in its first region, and returns the end of the prefix.
     pub async fn read_versions(
         &self,
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
-    ) -> Result<BlockVersions, ReadError> {
-        let Some(region) = get_regions(&blocks).next() else { return Ok(BlockVersions::default()) };
-        let blocks = blocks.start..blocks.end.min(get_blocks(region).end);
-        let page = self.load_region(region, IoClass::Bulk, CachePolicy::Refresh).await;
-        let entries = &page[get_index_in_region(blocks.start)..=get_index_in_region(blocks.end - 1)];
-        let selection = blocks.clone().zip(entries.iter().copied()).filter(|(_, entry)| stamps.contains(&entry.stamp));
-        let loaded_blocks = self.load_blocks(selection.clone().filter(|(_, entry)| entry.has_data()).collect()).await;
-        verify_blocks(blocks.start, entries, &loaded_blocks)?;
+        max_data_block_count: usize,
+    ) -> Result<(BlockVersions, u64), ReadError> {
+        let Some(region) = get_regions(&blocks).next() else { return Ok((BlockVersions::default(), blocks.end)) };
+        let (first_block, mut indexes) = (get_blocks(region).start, get_indexes(&intersect_region(&blocks, region)));
+        let content = self.load_region(region, IoClass::Bulk, CachePolicy::Refresh).await;
+        let live = content.list_live_versions(&self.catalog, &indexes);
+        check_lost_blocks(region, &live)?;
 
-        let mut runs: Vec<VersionRun> = Vec::new();
-        for (block, entry) in selection {
-            let (stamp, has_data) = (entry.stamp, entry.has_data());
-            match runs.last_mut() {
-                Some(run)
-                    if (run.first_block + u64::from(run.block_count), run.stamp, run.has_data)
-                        == (block, stamp, has_data) =>
-                {
-                    run.block_count += 1;
-                }
-                _ => runs.push(VersionRun { first_block: block, block_count: 1, stamp, has_data }),
-            }
+        let (mut data_counts, mut is_written) = ([0; REGION_BLOCK_COUNT], [false; REGION_BLOCK_COUNT]);
+        for (_, version) in &live.versions {
+            data_counts[usize::from(version.index)] +=
+                usize::from(version.has_data() && stamps.contains(&version.stamp));
+            is_written[usize::from(version.index)] = true;
         }
-        let mut data = BytesMut::with_capacity(loaded_blocks.len() * BLOCK_SIZE);
-        loaded_blocks.iter().for_each(|block| data.extend_from_slice(&block.data));
-        let checksums = loaded_blocks.iter().map(|block| block.checksum).collect();
-        Ok(BlockVersions { runs, payload: Payload { data: data.freeze(), checksums } })
+        let mut data_count = 0;
+        let fits = |index: &usize| {
+            data_count += data_counts[*index];
+            data_count <= max_data_block_count
+        };
+        indexes.end = indexes.start + indexes.clone().take_while(fits).count().max(1);
+
+        let (mut layered_versions, unwritten_indexes) =
+            (live.versions, indexes.clone().filter(|index| !is_written[*index]));
+        layered_versions.extend(unwritten_indexes.map(|index| (HEAD_LAYER, BlockEntry::new_unwritten(index))));
+        layered_versions.sort_by_key(|(layer, version)| (*layer, version.index));
+        let mut versions: Vec<_> = layered_versions.into_iter().map(|(_, version)| version).collect();
+        versions.retain(|version| stamps.contains(&version.stamp) && indexes.contains(&version.index.into()));
+        let is_same_run = |left: &BlockEntry, right: &BlockEntry| {
+            (left.index.checked_add(1), left.stamp, left.kind) == (Some(right.index), right.stamp, right.kind)
+        };
+        let create_run = |run: &[BlockEntry]| VersionRun {
+            first_block: first_block + u64::from(run[0].index),
+            block_count: run.len() as u32,
+            stamp: run[0].stamp,
+            has_data: run[0].has_data(),
+        };
+        let runs = versions.chunk_by(is_same_run).map(create_run).collect();
+        versions.retain(BlockEntry::has_data);
+        let payload = self.load_blocks(&versions, IoClass::Bulk).await.verify_region(region, &versions)?;
+        Ok((BlockVersions { runs, payload }, first_block + indexes.end as u64))
     }
 }

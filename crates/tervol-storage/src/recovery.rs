@@ -6,13 +6,14 @@ use std::rc::Rc;
 use futures::channel::mpsc;
 use tervol_protocol::{BootId, DiskId, ReplicaId};
 
+use crate::apply::PendingRecord;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::engine::{Engine, Task};
 use crate::index_log::IndexExtent;
 use crate::manifest::{
     ALLOWED_WAL_BYTES, COPIES, Manifest, ManifestContent, ManifestEntry, ReplicaMetadata, SLACK_SIZE, WalSegment,
 };
-use crate::replica::ReplicaState;
+use crate::replica::{Replica, ReplicaState};
 use crate::wal::{EntryId, WalBatch, WalEntry, WalTicket, get_batch_key};
 use crate::{DiskOperation, DiskQueue, FileName, StoreError, StoreOptions};
 
@@ -66,7 +67,11 @@ impl LoadedStore {
         replay.load_checkpoints().await;
         replay.replay_wal().await;
         replay.check_log_continuity();
+        replay.check_clones();
+        replay.repeat_retirements();
+        replay.load_redirected_records().await;
         replay.clear_damaged_replicas();
+        replay.publish_replicas();
         Ok(Self { engine, task_receiver, current_copy })
     }
 
@@ -87,7 +92,11 @@ impl LoadedStore {
         let files = engine.open_files.borrow().clone();
         for file in files {
             let Some(replica_id) = file.get_replica_id() else { continue };
-            let extent = engine.find_replica(replica_id).map(|replica| replica.state.borrow().index_extent);
+            let replica = engine.replicas.borrow().get(&replica_id).cloned();
+            if let Some(replica) = &replica {
+                engine.punch_unallocated_end(replica, file).await;
+            }
+            let extent = replica.map(|replica| replica.state.borrow().index_extent);
             match extent {
                 None if !engine.removal_counts.borrow().contains_key(&replica_id) => {
                     engine.start_file_removal(replica_id, None);
@@ -120,14 +129,23 @@ impl Replay<'_> {
     async fn load_checkpoints(&mut self) {
         for (&replica_id, entry) in &self.manifest.replicas {
             let ManifestContent::Checkpoint(metadata, index_extent) = &entry.content else { continue };
-            let mut state =
-                ReplicaState { metadata: metadata.clone(), index_extent: *index_extent, ..ReplicaState::default() };
+            let mut state = ReplicaState { index_extent: *index_extent, ..ReplicaState::new((**metadata).clone()) };
             if let Err(cause) = self.engine.read_index_log(replica_id, &mut state).await {
                 tracing::error!(file = %index_extent.get_file(replica_id), %cause, "damaged index log; the replica needs a full rebuild");
                 self.damaged.insert(replica_id);
             }
             self.engine.insert_replica(replica_id, state);
         }
+        self.link_clones(|_| true);
+    }
+
+    fn find_replica(&self, replica_id: ReplicaId) -> Option<Rc<Replica>> {
+        self.engine.replicas.borrow().get(&replica_id).cloned()
+    }
+
+    fn link_clones(&self, is_selected: impl Fn(&Replica) -> bool) {
+        let replicas = self.engine.replicas.borrow();
+        replicas.values().filter(|replica| is_selected(replica)).for_each(|replica| self.engine.link_clone(replica));
     }
 
     /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
@@ -206,9 +224,15 @@ impl Replay<'_> {
         if entry_id <= self.get_last_entry(replica_id) {
             return;
         }
-        let Some(replica) = self.engine.find_replica(replica_id) else {
-            if let WalEntry::Create(content) = entry {
-                self.engine.create_replica(replica_id, *content);
+        let Some(replica) = self.find_replica(replica_id) else {
+            if let WalEntry::Create(metadata) = entry {
+                let replica = self.engine.insert_replica(replica_id, ReplicaState::new(*metadata));
+                self.engine.change_replica(&replica, |_| ());
+                // A clone may have a checkpoint before its source has one.
+                let is_clone = |other: &Replica| {
+                    other.state.borrow().metadata.source.as_ref().is_some_and(|source| source.id == replica_id)
+                };
+                self.link_clones(|other| other.id == replica_id || is_clone(other));
             }
             return;
         };
@@ -217,15 +241,22 @@ impl Replay<'_> {
             self.damaged.remove(&replica_id);
             return self.engine.remove_replica(replica, entry_id);
         }
+        if let WalEntry::Retire = entry {
+            return self.engine.retire_replica(&replica);
+        }
         let follows_reset = self.resets.get(&replica_id) == Some(&entry_id.boot_generation);
         self.engine.change_replica(&replica, |state| match entry {
             WalEntry::Header(header) => state.metadata.header = *header,
             WalEntry::Reset => drop(self.resets.insert(replica_id, entry_id.boot_generation)),
             _ if follows_reset => {}
-            WalEntry::Append(record) => state.unapplied.push_back(record),
+            WalEntry::Append(record) => state.unapplied.push_back(PendingRecord { record, redirect: None }),
+            WalEntry::AppendRedirected(write) => state.unapplied.push_back(PendingRecord::from_recovered_write(write)),
             WalEntry::Truncate { last_lsn } => state.truncate_log(last_lsn),
-            WalEntry::Commit { lsn } => drop(state.apply_through(lsn)),
-            WalEntry::Create(_) | WalEntry::Delete => {}
+            WalEntry::Commit { lsn } => {
+                state.apply_through(lsn);
+                state.unmarked_redirects.clear();
+            }
+            WalEntry::Create(_) | WalEntry::Delete | WalEntry::Retire => {}
         });
     }
 
@@ -233,7 +264,7 @@ impl Replay<'_> {
         for (&replica_id, replica) in self.engine.replicas.borrow().iter() {
             let state = replica.state.borrow();
             let (applied_lsn, lsns) =
-                (state.metadata.applied.lsn, state.unapplied.iter().map(|record| record.position.lsn.0));
+                (state.metadata.applied.lsn, state.unapplied.iter().map(|pending| pending.record.position.lsn.0));
             if !applied_lsn.is_well_formed() || !lsns.eq((applied_lsn.next().0..).take(state.unapplied.len())) {
                 tracing::error!(%replica_id, %applied_lsn, "the log is not consecutive; the replica needs a full rebuild");
                 self.damaged.insert(replica_id);
@@ -241,19 +272,89 @@ impl Replay<'_> {
         }
     }
 
-    /// Keeps only the header, whose sealed epoch must never decrease, and the volume state.
+    /// The checkpoint of a clone may be durable before the commit marker of its snapshot is.
+    fn check_clones(&mut self) {
+        self.link_clones(|_| true);
+        for replica in self.engine.replicas.borrow().values() {
+            let Some(stamps) = replica.state.borrow().metadata.source.as_ref().map(|source| source.stamps.clone())
+            else {
+                continue;
+            };
+            let has_snapshot = self.engine.find_source(replica).is_some_and(|(source, _)| {
+                let lsn = stamps.get_last_stamp();
+                if source.state.borrow().metadata.applied.lsn < lsn {
+                    self.engine.change_replica(&source, |state| state.apply_through(lsn));
+                    self.engine.wal.borrow_mut().unmarked_replicas.insert(source.id);
+                }
+                source.state.borrow().metadata.applied.lsn >= lsn
+            });
+            if !has_snapshot {
+                tracing::error!(replica_id = %replica.id, "the source of a clone is missing; the clone needs a full rebuild");
+                self.damaged.insert(replica.id);
+            }
+        }
+    }
+
+    async fn load_redirected_records(&mut self) {
+        let replicas: Vec<_> = self.engine.replicas.borrow().values().cloned().collect();
+        for replica in replicas {
+            let mut unapplied = std::mem::take(&mut replica.state.borrow_mut().unapplied);
+            for PendingRecord { record, redirect } in &mut unapplied {
+                let Some(redirect) = redirect else { continue };
+                let Some(loaded_record) = redirect.write.read_record(&self.engine.disk, replica.id).await else {
+                    tracing::error!(replica_id = %replica.id, lsn = %record.position.lsn, "damaged record; the replica needs a full rebuild");
+                    self.damaged.insert(replica.id);
+                    break;
+                };
+                *record = loaded_record;
+            }
+            replica.state.borrow_mut().unapplied = unapplied;
+        }
+    }
+
+    fn repeat_retirements(&self) {
+        let retired_ids = std::mem::take(&mut self.engine.manifest.borrow_mut().retired_ids);
+        for replica in retired_ids.into_iter().filter_map(|replica_id| self.find_replica(replica_id)) {
+            if replica.is_gone() {
+                self.engine.manifest.borrow_mut().retired_ids.insert(replica.id);
+            } else {
+                self.engine.retire_replica(&replica);
+            }
+        }
+    }
+
+    fn publish_replicas(&self) {
+        for replica in self.engine.replicas.borrow().values() {
+            replica.state.borrow_mut().initialize_chunks();
+            if !replica.is_gone() {
+                let public_id = replica.state.borrow().metadata.replica_id;
+                self.engine.public_replicas.borrow_mut().insert(public_id, replica.clone());
+            }
+        }
+    }
+
+    /// Keeps only the header, whose sealed epoch must never decrease, and the volume state. A clone is cleared with its
+    /// source.
     fn clear_damaged_replicas(&self) {
-        for replica in self.damaged.iter().filter_map(|replica_id| self.engine.find_replica(*replica_id)) {
+        let replicas: Vec<_> = self.engine.replicas.borrow().values().cloned().collect();
+        let is_damaged = |replica: &&Rc<Replica>| {
+            let find_source = |replica: &Rc<Replica>| self.engine.find_source(replica).map(|(source, _)| source);
+            let mut chain = std::iter::successors(Some((*replica).clone()), find_source).enumerate();
+            chain.any(|(depth, replica)| depth == replicas.len() || self.damaged.contains(&replica.id))
+        };
+        for replica in replicas.iter().filter(is_damaged).collect::<Vec<_>>() {
+            self.engine.unlink_clone(replica);
             let old_state = replica.state.take();
-            let ReplicaMetadata { mut header, volume_state, .. } = old_state.metadata;
-            header.is_suspect = true;
-            let metadata = ReplicaMetadata { header, volume_state, ..ReplicaMetadata::default() };
+            let ReplicaMetadata { replica_id, mut header, mut volume_state, is_retired, .. } = old_state.metadata;
+            (header.is_suspect, volume_state.catalog) = (true, Default::default());
+            let metadata =
+                ReplicaMetadata { replica_id, header, volume_state, is_retired, ..ReplicaMetadata::default() };
             let index_extent =
                 IndexExtent { generation: old_state.index_extent.generation + 1, ..IndexExtent::default() };
-            let content = ManifestContent::Checkpoint(metadata.clone(), index_extent);
+            let content = ManifestContent::Checkpoint(Box::new(metadata.clone()), index_extent);
             let entry = ManifestEntry { last_entry: self.engine.wal.borrow().get_last_entry(), content };
             self.engine.manifest.borrow_mut().replicas.insert(replica.id, entry);
-            replica.state.replace(ReplicaState { metadata, index_extent, ..ReplicaState::default() });
+            self.engine.insert_replica(replica.id, ReplicaState { index_extent, ..ReplicaState::new(metadata) });
         }
     }
 }

@@ -1,28 +1,28 @@
-//! The in-memory state of one replica, and the synchronous operations on it.
+//! The in-memory state of one replica, and its creation and removal.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tervol_protocol::{
-    BLOCK_SIZE, Coverage, Lsn, Position, Record, RecordBody, ReplicaHeader, ReplicaId, Timestamp, VolumeState,
-};
+use rustc_hash::FxHashSet;
+use tervol_protocol::{HEAD_LAYER, Lsn, ReplicaId, StampSet, Timestamp};
 
-use crate::delta::{DeltaIndex, DeltaRun};
+use crate::apply::PendingRecord;
+use crate::block_map::BlockMap;
 use crate::engine::Engine;
-use crate::geometry::{END_BLOCK, Region, get_region, get_regions, intersect_region};
+use crate::geometry::{Address, END_CHUNK, Region};
 use crate::index_log::IndexExtent;
 use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
+use crate::region::Retention;
 use crate::signal::{RunCounter, Signal};
-use crate::table::{BlockEntry, BlockKind, TablePage};
-use crate::wal::EntryId;
+use crate::wal::{EntryId, WalEntry, WalTicket};
 
 pub(crate) struct Replica {
+    /// Names the files and the WAL entries. It equals the public ID, unless a retired replica had that at the creation.
     pub id: ReplicaId,
     /// Unlike `id`, differs from that of a deleted replica.
     pub cache_key: u64,
@@ -31,60 +31,76 @@ pub(crate) struct Replica {
     pub file_creation_lock: futures::lock::Mutex<()>,
 }
 
-#[derive(Clone)]
-pub(crate) struct DirtyBlock {
-    pub stamp: Lsn,
-    pub data: Bytes,
-}
-
 /// The part of a replica that a live view may still read from disk.
 pub(crate) struct Reader {
     pub blocks: Range<u64>,
     pub reads_data: bool,
 }
 
+impl Reader {
+    pub fn reads_blocks(&self, blocks: &Range<u64>) -> bool {
+        self.reads_data && self.blocks.start < blocks.end && blocks.start < self.blocks.end
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ReplicaState {
     pub metadata: ReplicaMetadata,
-    pub unapplied: VecDeque<Arc<Record>>,
+    pub head_stamps: Arc<StampSet>,
+    pub unapplied: VecDeque<PendingRecord>,
     pub is_deleted: bool,
+    /// A crash cannot make the replica incomplete.
+    pub is_durably_complete: bool,
+    /// Resets and retirements, and those of them that a checkpoint covers. Both make versions dead outside the log.
+    pub reset_count: u64,
+    pub durable_reset_count: u64,
+    /// The snapshot that each clone shares, by the clone's `cache_key`.
+    pub clones: BTreeMap<u64, Arc<StampSet>>,
+    /// No clone shares a version with a higher stamp.
+    pub last_cloned_stamp: Lsn,
 
-    /// Block data that is not yet written. Each has its entry in `deltas` or in the table.
-    pub dirty_blocks: BTreeMap<u64, DirtyBlock>,
-    pub deltas: DeltaIndex,
-    /// Regions whose table page was written. No other page is read, so a zeroed page is damage, not an empty region.
-    pub table_regions: Arc<RoaringBitmap>,
-    /// `table_regions` and the regions with deltas.
-    pub allocated_regions: RoaringBitmap,
-    /// Regions in which tombstones may still occupy space.
-    pub trimmed_regions: RoaringBitmap,
+    pub map: BlockMap,
+    pub overwrites_in_place: bool,
+    /// The block after the last applied write.
+    pub next_sequential_block: u64,
+    /// Regions with an applied redirected write, and the commit marker for it once that is queued. Until the marker is
+    /// durable, a recovery would read the record from its chunk, so the chunk must not change.
+    pub unmarked_redirects: VecDeque<(Region, Option<WalTicket>)>,
 
-    /// Since the start of the last checkpoint: the regions that got dirty blocks, and all inserted deltas.
-    pub dirty_regions: RoaringBitmap,
-    pub unlogged_deltas: Vec<(Region, DeltaRun)>,
+    /// Block data that is not yet written.
+    pub dirty_blocks: BTreeMap<Address, Bytes>,
+    /// The stripes that got dirty blocks since the start of the last checkpoint.
+    pub dirty_stripes: RoaringBitmap,
     /// The WAL head and the time at the first change since the start of the last checkpoint.
     pub first_change: Option<(u64, Timestamp)>,
+    pub last_change_time: Timestamp,
     /// The WAL position that the running checkpoint releases.
     pub checkpoint_pin: Option<u64>,
     pub checkpoint_runs: RunCounter,
     pub index_extent: IndexExtent,
     pub unflushed_segments: BTreeSet<u8>,
+    pub has_unflushed_pages: bool,
 
     /// Numbers readers and merges in the order of their start.
     pub next_sequence: u64,
     pub readers: BTreeMap<u64, Reader>,
     pub pending_merges: BTreeSet<u64>,
-    /// Regions with a data write or a hole punch in progress.
-    pub locked_regions: FxHashSet<Region>,
-    /// The old content of the table pages that are being overwritten.
-    pub pinned_pages: FxHashMap<Region, Arc<TablePage>>,
+    /// Stripes with a write in progress.
+    pub locked_stripes: FxHashSet<u32>,
     pub is_merging_table: bool,
+    pub is_punching: bool,
     pub task_count: usize,
 }
 
 impl Replica {
+    /// Returns whether the files are being removed.
     pub fn is_deleted(&self) -> bool {
         self.state.borrow().is_deleted
+    }
+
+    /// Returns whether the replica was deleted, even if its clones still use its files.
+    pub fn is_gone(&self) -> bool {
+        self.is_deleted() || self.state.borrow().metadata.is_retired
     }
 
     /// Changes the state in a way that other tasks may wait for.
@@ -99,30 +115,48 @@ impl Replica {
         self.signal.wait_until(|| self.is_deleted() || condition(&self.state.borrow())).await;
     }
 
-    /// Waits for the conflicting views that exist now. Later views hold in memory what the caller is about to write.
-    pub async fn wait_for_readers(&self, is_conflicting: impl Fn(&Reader) -> bool) {
-        let end_sequence = self.state.borrow().next_sequence;
+    /// Waits for the conflicting views that started before `end_sequence`.
+    pub async fn wait_for_readers(&self, end_sequence: u64, is_conflicting: impl Fn(&Reader) -> bool) {
         self.wait_until(|state| !state.readers.range(..end_sequence).any(|(_, reader)| is_conflicting(reader))).await;
     }
 
-    pub async fn lock_region(&self, region: Region) -> RegionLock<'_> {
-        self.signal.wait_until(|| self.state.borrow_mut().locked_regions.insert(region)).await;
-        RegionLock { replica: self, region }
+    /// Orders the writes to one address.
+    pub async fn lock_stripe(&self, stripe: u32) -> StripeLock<'_> {
+        self.signal.wait_until(|| self.state.borrow_mut().locked_stripes.insert(stripe)).await;
+        StripeLock { replica: self, stripe }
     }
 }
 
-pub(crate) struct RegionLock<'a> {
+pub(crate) struct StripeLock<'a> {
     replica: &'a Replica,
-    region: Region,
+    stripe: u32,
 }
 
-impl Drop for RegionLock<'_> {
+impl Drop for StripeLock<'_> {
     fn drop(&mut self) {
-        self.replica.update_state(|state| state.locked_regions.remove(&self.region));
+        self.replica.update_state(|state| state.locked_stripes.remove(&self.stripe));
     }
 }
 
 impl ReplicaState {
+    pub fn new(metadata: ReplicaMetadata) -> Self {
+        let mut state = Self { is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
+        state.update_catalog();
+        state
+    }
+
+    /// Must follow every change of the snapshot catalog.
+    pub fn update_catalog(&mut self) {
+        let catalog = &self.metadata.volume_state.catalog;
+        self.head_stamps = Arc::new(catalog.compute_visible_stamps(HEAD_LAYER));
+        self.map.update_layers(catalog);
+    }
+
+    /// Until this call no chunk is allocated, because WAL replay has yet to find those of redirected writes.
+    pub fn initialize_chunks(&mut self) {
+        self.map.chunks.initialize(END_CHUNK, self.unapplied.iter().flat_map(PendingRecord::list_chunks));
+    }
+
     pub fn allocate_sequence(&mut self) -> u64 {
         self.next_sequence += 1;
         self.next_sequence - 1
@@ -133,70 +167,21 @@ impl ReplicaState {
         self.checkpoint_pin.or(self.first_change.map(|(position, _)| position))
     }
 
-    pub fn truncate_log(&mut self, last_lsn: Lsn) {
-        while self.unapplied.pop_back_if(|record| record.position.lsn > last_lsn).is_some() {}
-    }
-
-    /// Returns whether a record was applied.
-    pub fn apply_through(&mut self, lsn: Lsn) -> bool {
-        let old_count = self.unapplied.len();
-        while let Some(record) = self.unapplied.pop_front_if(|record| record.position.lsn <= lsn) {
-            self.apply_record(&record);
-        }
-        self.unapplied.len() < old_count
-    }
-
-    fn apply_record(&mut self, record: &Record) {
-        let stamp = record.position.lsn;
-        self.metadata.applied = record.position;
-        self.metadata.volume_state.apply_record(record);
-        match &record.body {
-            RecordBody::Write { first_block, payload } => {
-                let blocks = payload.data.chunks_exact(BLOCK_SIZE).zip(&payload.checksums);
-                for (block, (data, &checksum)) in (*first_block..END_BLOCK).zip(blocks) {
-                    let entry = BlockEntry { stamp, checksum, kind: BlockKind::Data };
-                    self.insert_version(block..block + 1, entry, Some(payload.data.slice_ref(data)), false);
-                }
-            }
-            RecordBody::Trim { blocks } => {
-                for range in blocks {
-                    for region in get_regions(range) {
-                        let entry = BlockEntry::new_tombstone(stamp);
-                        self.insert_version(intersect_region(range, region), entry, None, false);
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// Stores one block with `data`, or a tombstone within one region. Blocks with a higher stamp in the deltas keep
-    /// their version unless `ignore_stamps` is set.
-    pub fn insert_version(&mut self, blocks: Range<u64>, entry: BlockEntry, data: Option<Bytes>, ignore_stamps: bool) {
-        let (region, run) = (get_region(blocks.start), DeltaRun::new(&blocks, entry));
-        let insert_run = if ignore_stamps { DeltaIndex::overwrite_run } else { DeltaIndex::insert_run };
-        if !insert_run(&mut self.deltas, region, run) {
-            return;
-        }
-        self.unlogged_deltas.push((region, run));
-        let was_allocated = !self.allocated_regions.insert(region);
-        let is_replaced = |block: &DirtyBlock| ignore_stamps || block.stamp <= entry.stamp;
-        if let Some(data) = data {
-            let new_block = DirtyBlock { stamp: entry.stamp, data };
-            let dirty_block = self.dirty_blocks.entry(blocks.start);
-            if !matches!(&dirty_block, btree_map::Entry::Occupied(old_block) if !is_replaced(old_block.get())) {
-                dirty_block.insert_entry(new_block);
-                self.dirty_regions.insert(region);
-            }
-        } else if was_allocated {
-            self.dirty_blocks.extract_if(blocks, |_, block| is_replaced(block)).for_each(drop);
-            self.trimmed_regions.insert(region);
-        }
+    pub fn get_retention(&self) -> Retention {
+        let mut cloned_stamps: Vec<_> = self.clones.values().cloned().collect();
+        cloned_stamps.sort_by_key(|stamps| stamps.get_last_stamp());
+        cloned_stamps.dedup();
+        let catalog = (!self.metadata.is_retired).then(|| self.metadata.volume_state.catalog.clone());
+        Retention { catalog, cloned_stamps, is_clone: self.metadata.source.is_some() }
     }
 }
 
 impl Engine {
-    pub fn insert_replica(&self, id: ReplicaId, state: ReplicaState) -> Rc<Replica> {
+    pub fn insert_replica(&self, id: ReplicaId, mut state: ReplicaState) -> Rc<Replica> {
+        state.overwrites_in_place = self.options.overwrites_in_place;
+        state.map.slots.initialize(u32::MAX, []);
+        state.map.pages.initialize(u32::MAX, []);
+
         let cache_key = self.next_cache_key.replace(self.next_cache_key.get() + 1);
         let replica = Rc::new(Replica {
             id,
@@ -206,31 +191,58 @@ impl Engine {
             file_creation_lock: Default::default(),
         });
         self.replicas.borrow_mut().insert(id, replica.clone());
+
         replica
     }
 
-    pub fn create_replica(
-        &self,
-        id: ReplicaId,
-        (header, volume_state, coverage): (ReplicaHeader, VolumeState, Coverage),
-    ) {
-        let metadata = ReplicaMetadata { header, coverage, volume_state, applied: Position::default() };
-        self.change_replica(&self.insert_replica(id, ReplicaState::default()), |state| state.metadata = metadata);
+    /// Leaves an existing replica unchanged.
+    pub fn create_replica(&self, metadata: ReplicaMetadata) -> WalTicket {
+        if self.find_replica(metadata.replica_id).is_some() {
+            return self.wal.borrow().last_ticket;
+        }
+
+        let mut candidates = (0..).map(|attempt: u64| ReplicaId(metadata.replica_id.0 ^ attempt.reverse_bits()));
+        let id = candidates.find(|id| !self.replicas.borrow().contains_key(id)).expect("an ID is unused");
+        let replica = self.insert_replica(id, ReplicaState::new(metadata.clone()));
+        self.change_replica(&replica, ReplicaState::initialize_chunks);
+        self.link_clone(&replica);
+        self.public_replicas.borrow_mut().insert(metadata.replica_id, replica);
+        self.log_entry(id, WalEntry::Create(Box::new(metadata)))
     }
 
     /// Makes a change that a checkpoint must cover before the WAL tail passes the current head.
     pub fn change_replica<T>(&self, replica: &Replica, change: impl FnOnce(&mut ReplicaState) -> T) -> T {
         let mut state = replica.state.borrow_mut();
         state.first_change.get_or_insert_with(|| (self.wal.borrow().head, self.get_time()));
+        state.last_change_time = self.get_time();
         change(&mut state)
+    }
+
+    pub fn hide_replica(&self, replica: &Replica) {
+        let (public_id, mut replicas) = (replica.state.borrow().metadata.replica_id, self.public_replicas.borrow_mut());
+        replicas.extract_if(public_id..=public_id, |_, other| other.id == replica.id).for_each(drop);
+    }
+
+    pub fn delete_replica(self: &Rc<Self>, replica: Rc<Replica>) -> WalTicket {
+        if !replica.state.borrow().clones.is_empty() {
+            self.queue_commit_marker(replica.id);
+            self.retire_replica(&replica);
+            return self.log_entry(replica.id, WalEntry::Retire);
+        }
+        let ticket = self.log_entry(replica.id, WalEntry::Delete);
+        let last_entry = self.wal.borrow().get_last_entry();
+        self.remove_replica(replica, last_entry);
+        ticket
     }
 
     /// The manifest entry replaces the WAL pin, because a tail that passes the pin is written together with it.
     pub fn remove_replica(self: &Rc<Self>, replica: Rc<Replica>, last_entry: EntryId) {
+        self.hide_replica(&replica);
         self.replicas.borrow_mut().remove(&replica.id);
         replica.update_state(|state| state.is_deleted = true);
         let content = ManifestContent::Deleted { expiry_position: None };
         self.manifest.borrow_mut().replicas.insert(replica.id, ManifestEntry { last_entry, content });
+        self.manifest.borrow_mut().retired_ids.remove(&replica.id);
         self.start_file_removal(replica.id, Some(replica));
     }
 }

@@ -11,25 +11,23 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{
-    AllocationRun, BLOCKS_PER_REGION, BlockVersions, BootId, Coverage, Digest, DigestScope, DiskId, END_REGION, Lsn,
-    Payload, Position, Record, ReplicaHeader, ReplicaId, SnapshotId, Timestamp, VolumeState, get_region_blocks,
+    AllocationRun, BlockVersions, BootId, Coverage, Digest, DigestScope, DiskId, END_REGION, LayerId, Lsn, Payload,
+    Position, Record, ReplicaHeader, ReplicaId, SnapshotId, StampSet, Timestamp, VolumeState, get_region_blocks,
 };
 
 use crate::engine::{Engine, Task};
-use crate::geometry::{END_BLOCK, Region};
+use crate::geometry::{END_BLOCK, Region, get_blocks, get_regions};
+use crate::manifest::ReplicaMetadata;
 use crate::recovery::{LoadedStore, format_if_empty};
-use crate::replica::ReplicaState;
+use crate::replica::{Replica, ReplicaState};
 use crate::view::View;
 use crate::wal::WalEntry;
-use crate::{DiskQueue, ReadError, StoreError, StoreOptions, WalTicket};
-
-/// An allocation query captures at most this many blocks.
-const MAX_ALLOCATION_BLOCK_COUNT: u64 = 4096 * BLOCKS_PER_REGION;
+use crate::{DiskQueue, FileName, ReadError, StoreError, StoreOptions, WalTicket};
 
 /// The replicas of one disk.
 ///
 /// A call that names an unknown or deleted replica does nothing, or fails with [`ReadError::Deleted`]. A read captures
-/// the applied state at the call. Until its future is resolved or dropped, it delays the writeback of its blocks.
+/// the applied state at the call. Until its future is resolved or dropped, it delays the reuse of freed space.
 #[derive(Clone)]
 pub struct Store {
     engine: Rc<Engine>,
@@ -90,7 +88,7 @@ impl Store {
 
     pub(crate) fn from_loaded(LoadedStore { engine, task_receiver, .. }: LoadedStore) -> (Self, Recovery) {
         let mut replicas = Vec::new();
-        for (&replica_id, replica) in engine.replicas.borrow().iter() {
+        for (&replica_id, replica) in engine.public_replicas.borrow().iter() {
             let state = replica.state.borrow();
             replicas.push(RecoveredReplica {
                 replica_id,
@@ -98,7 +96,7 @@ impl Store {
                 coverage: state.metadata.coverage.clone(),
                 applied: state.metadata.applied,
                 state: state.metadata.volume_state.clone(),
-                unapplied: state.unapplied.iter().cloned().collect(),
+                unapplied: state.unapplied.iter().map(|pending| pending.record.clone()).collect(),
             });
         }
         let (boot_generation, wal_position) = (engine.wal.borrow().boot_generation, engine.wal.borrow().head);
@@ -113,9 +111,7 @@ impl Store {
         let (engine, mut tasks) = (self.engine.clone(), FuturesUnordered::new());
         let mut receiver = self.task_receiver.take().expect("`Store::run` is called once");
         engine.spawn_task(engine.clone().run_space_monitor());
-        engine.spawn_task(engine.clone().run_checkpoint_timer());
-        engine.spawn_task(engine.clone().run_table_merges());
-        engine.spawn_task(engine.clone().run_hole_punching());
+        engine.spawn_task(engine.clone().run_maintenance());
         std::future::poll_fn(move |context| {
             loop {
                 while let Poll::Ready(Some(())) = tasks.poll_next_unpin(context) {}
@@ -167,18 +163,34 @@ impl Store {
         state: VolumeState,
         coverage: Coverage,
     ) -> WalTicket {
-        if self.engine.find_replica(id).is_some() {
-            return self.engine.wal.borrow().last_ticket;
-        }
-        let content = (header, state, coverage);
-        self.engine.create_replica(id, content.clone());
-        self.engine.log_entry(id, WalEntry::Create(Box::new(content)))
+        let metadata = ReplicaMetadata { replica_id: id, header, coverage, volume_state: state, ..Default::default() };
+        self.engine.create_replica(metadata)
+    }
+
+    /// Creates a replica that shares the content of a snapshot of `source_id`, and returns its applied position and its
+    /// state. Until the source is durably complete, none of its snapshots counts as known.
+    pub fn clone_replica(
+        &self,
+        id: ReplicaId,
+        header: ReplicaHeader,
+        source_id: ReplicaId,
+        snapshot_id: SnapshotId,
+        coverage: Coverage,
+    ) -> Result<(WalTicket, Position, VolumeState), ReadError> {
+        let metadata =
+            self.engine.prepare_clone((id, header, coverage), &*self.get_replica(source_id)?, snapshot_id)?;
+        let (applied, state) = (metadata.applied, metadata.volume_state.clone());
+        Ok((self.engine.create_replica(metadata), applied, state))
+    }
+
+    fn get_replica(&self, id: ReplicaId) -> Result<Rc<Replica>, ReadError> {
+        self.engine.find_replica(id).ok_or(ReadError::Deleted)
     }
 
     fn log_change(&self, id: ReplicaId, entry: WalEntry, change: impl FnOnce(&mut ReplicaState)) -> WalTicket {
         let Some(replica) = self.engine.find_replica(id) else { return WalTicket::default() };
         self.engine.change_replica(&replica, change);
-        self.engine.log_entry(id, entry)
+        self.engine.log_entry(replica.id, entry)
     }
 
     pub fn write_header(&self, id: ReplicaId, header: ReplicaHeader) -> WalTicket {
@@ -186,7 +198,9 @@ impl Store {
     }
 
     pub fn append(&self, id: ReplicaId, record: Arc<Record>) -> WalTicket {
-        self.log_change(id, WalEntry::Append(record.clone()), |state| state.unapplied.push_back(record))
+        self.engine
+            .find_replica(id)
+            .map_or_else(WalTicket::default, |replica| self.engine.append_record(&replica, record))
     }
 
     /// Drops the unapplied records after `last_lsn`.
@@ -194,31 +208,32 @@ impl Store {
         self.log_change(id, WalEntry::Truncate { last_lsn }, |state| state.truncate_log(last_lsn))
     }
 
-    /// The files are removed in the background.
+    /// The files are removed in the background, once no clone needs them.
     pub fn delete_replica(&self, id: ReplicaId) -> WalTicket {
-        let Some(replica) = self.engine.find_replica(id) else { return WalTicket::default() };
-        let ticket = self.engine.log_entry(id, WalEntry::Delete);
-        let last_entry = self.engine.wal.borrow().get_last_entry();
-        self.engine.remove_replica(replica, last_entry);
-        ticket
+        self.engine.find_replica(id).map_or_else(WalTicket::default, |replica| self.engine.delete_replica(replica))
     }
 
     /// Makes the records through `lsn`, which must be committed and durable, visible to reads.
     pub fn apply_through(&self, id: ReplicaId, lsn: Lsn) {
         let Some(replica) = self.engine.find_replica(id) else { return };
+        replica.state.borrow_mut().release_marked_redirects(self.get_durable_ticket());
         if replica.state.borrow_mut().apply_through(lsn) {
             self.engine.change_replica(&replica, |_| ());
-            self.engine.wal.borrow_mut().unmarked_replicas.insert(id);
+            self.engine.wal.borrow_mut().unmarked_replicas.insert(replica.id);
         }
     }
 
     /// Drops the unapplied log and continues it after `base`. The reset, and the records appended after it, survive a
-    /// crash only once a later checkpoint has completed.
+    /// crash only once a later checkpoint has completed. `volume_state` must be a later state of the same volume.
     pub fn reset_replica(&self, id: ReplicaId, base: Position, volume_state: VolumeState, coverage: Coverage) {
+        // Replay ignores the markers that follow the reset.
+        self.engine.find_replica(id).inspect(|replica| self.engine.queue_commit_marker(replica.id));
         self.log_change(id, WalEntry::Reset, |state| {
-            state.unapplied.clear();
+            state.truncate_log(Lsn(0));
             (state.metadata.applied, state.metadata.volume_state, state.metadata.coverage) =
                 (base, volume_state, coverage);
+            (state.reset_count, state.is_durably_complete) = (state.reset_count + 1, false);
+            state.update_catalog();
         });
     }
 
@@ -240,8 +255,18 @@ impl Store {
     }
 
     fn capture_view(&self, id: ReplicaId, blocks: Range<u64>, reads_data: bool) -> Result<View, ReadError> {
-        let replica = self.engine.find_replica(id).ok_or(ReadError::Deleted)?;
-        Ok(View::capture(&self.engine, &replica, blocks, reads_data))
+        Ok(View::capture(&self.engine, &self.get_replica(id)?, blocks, reads_data))
+    }
+
+    /// Returns the stamps that `snapshot` reads, or else the head.
+    fn find_stamps(&self, id: ReplicaId, snapshot: Option<SnapshotId>) -> Result<Arc<StampSet>, ReadError> {
+        let replica = self.get_replica(id)?;
+        let state = replica.state.borrow();
+        let (Some(snapshot_id), catalog) = (snapshot, &state.metadata.volume_state.catalog) else {
+            return Ok(state.head_stamps.clone());
+        };
+        let snapshot = catalog.find_snapshot(snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })?;
+        Ok(Arc::new(catalog.compute_visible_stamps(LayerId(snapshot.lsn))))
     }
 
     /// Returns verified data, with zeros for trimmed and unwritten blocks.
@@ -250,11 +275,21 @@ impl Store {
         id: ReplicaId,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
+        self.read_blocks_at(id, None, blocks)
+    }
+
+    /// Like [`Self::read_blocks`], for `snapshot` if it is given.
+    pub fn read_blocks_at(
+        &self,
+        id: ReplicaId,
+        snapshot: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
         self.engine.has_foreground_request.set(true);
-        let view = self.capture_view(id, blocks.clone(), true);
+        let (view, stamps) = (self.capture_view(id, blocks.clone(), true), self.find_stamps(id, snapshot));
         async move {
             let view = view?;
-            view.check_deletion(view.read_blocks(blocks).await)
+            view.check_deletion(view.read_blocks(&*stamps?, blocks).await)
         }
     }
 
@@ -264,26 +299,90 @@ impl Store {
         id: ReplicaId,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
-        let blocks = blocks.start..blocks.end.min(blocks.start.saturating_add(MAX_ALLOCATION_BLOCK_COUNT));
-        let view = self.capture_view(id, blocks.clone(), false);
+        self.read_runs(id, None, None, blocks)
+    }
+
+    /// Like [`Self::read_allocation`], for `snapshot` if it is given.
+    pub fn read_allocation_at(
+        &self,
+        id: ReplicaId,
+        snapshot: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
+        self.read_runs(id, None, snapshot, blocks)
+    }
+
+    /// Describes `blocks` or a non-empty prefix. `has_data` means that a write or a trim makes the blocks of `base` differ
+    /// from those of `target`, or else of the head. Reads the table only where one did.
+    pub fn read_changes(
+        &self,
+        id: ReplicaId,
+        base: SnapshotId,
+        target: Option<SnapshotId>,
+        blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
+        self.read_runs(id, Some(base), target, blocks)
+    }
+
+    fn read_runs(
+        &self,
+        id: ReplicaId,
+        base: Option<SnapshotId>,
+        target: Option<SnapshotId>,
+        mut blocks: Range<u64>,
+    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
+        let query = self.get_replica(id).and_then(|replica| {
+            let (base_stamps, stamps) =
+                (base.map(|_| self.find_stamps(id, base)).transpose()?, self.find_stamps(id, target)?);
+            let (regions, has_more) =
+                replica.state.borrow().list_candidate_regions(base_stamps.as_deref(), &stamps, get_regions(&blocks));
+            let end_block = regions.last().map_or(blocks.start, |region| get_blocks(*region).end.min(blocks.end));
+            blocks.end = if has_more { end_block } else { blocks.end };
+            Ok((View::capture(&self.engine, &replica, blocks.start..end_block, false), base_stamps, stamps, regions))
+        });
         async move {
-            let view = view?;
-            view.check_deletion(view.read_allocation(blocks).await)
+            let (view, base_stamps, stamps, regions) = query?;
+            view.check_deletion(view.read_runs((base_stamps.as_deref(), &stamps), &regions, blocks).await)
         }
     }
 
-    /// Returns the verified versions in `blocks`, which lie within one region, whose stamp is in `stamps`. Bypasses
-    /// the page cache.
+    /// Returns the verified live versions in `blocks`, which lie within one region, whose stamp is in `stamps`: ordered
+    /// by layer and block. A block without any has a tombstone with stamp 0 in the head. Bypasses the page cache.
     pub fn read_versions(
         &self,
         id: ReplicaId,
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
     ) -> impl Future<Output = Result<BlockVersions, ReadError>> + use<> {
+        let read = self.read_version_prefix(id, blocks, stamps, usize::MAX);
+        async move { Ok(read.await?.0) }
+    }
+
+    /// Like [`Self::read_versions`] for the longest prefix of `blocks` that has at most `max_data_block_count` versions
+    /// with data, but at least one block. Also returns the end of the prefix.
+    pub fn read_version_prefix(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+        max_data_block_count: usize,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
         let view = self.capture_view(id, blocks.clone(), true);
         async move {
             let view = view?;
-            view.check_deletion(view.read_versions(blocks, stamps).await)
+            view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count).await)
+        }
+    }
+
+    /// Returns the file and the offset that hold the head's data of `block`, unless it has none or that is not yet
+    /// written. Fault injection needs it.
+    pub fn locate_block(&self, id: ReplicaId, block: u64) -> impl Future<Output = Option<(FileName, u64)>> + use<> {
+        let (view, stamps) = (self.capture_view(id, block..block + 1, false), self.find_stamps(id, None));
+        async move {
+            let view = view.ok()?;
+            let entry = view.find_visible_versions(&*stamps.ok()?, &(block..block + 1)).await[0];
+            (entry.has_data() && view.find_dirty_data(&entry).is_none())
+                .then(|| view.locate_data(entry.depth, entry.address))
         }
     }
 
@@ -300,7 +399,7 @@ impl Store {
             DigestScope::Barrier => self.capture_view(id, 0..END_BLOCK, false),
         };
         let volume_state =
-            view.as_ref().map(|view| view.replica.state.borrow().metadata.volume_state.clone()).unwrap_or_default();
+            view.as_ref().map(|view| view.own.replica.state.borrow().metadata.volume_state.clone()).unwrap_or_default();
         async move {
             let mut view = view?;
             let result = match scope {
@@ -311,7 +410,10 @@ impl Store {
         }
     }
 
-    /// Stores each version whose stamp is at least the stored one, bypassing the WAL. Resolves when the blocks are
+    /// Stores each version whose stamp is at least the stored one of its layer, bypassing the WAL. A block whose versions
+    /// are lost counts as restored by any version, so `versions` must then hold all its live ones.
+    ///
+    /// Resolves when the blocks are
     /// written, not flushed; dropping the future does not cancel the merge. `versions` that do not match their own
     /// checksums or runs are refused as [`ReadError::Damaged`].
     pub fn merge_versions(
@@ -342,84 +444,30 @@ impl Store {
         async move { receiver?.await.map_err(|_| ReadError::Deleted) }
     }
 
-    /// Returns the first region at or after `first_region` that has a stamped block.
+    /// Returns the first region at or after `first_region` that may have a live version.
     pub fn find_allocated_region(&self, id: ReplicaId, first_region: u64) -> Option<u64> {
         let (replica, first_region) = (self.engine.find_replica(id)?, Region::try_from(first_region).ok()?);
-        replica.state.borrow().allocated_regions.range(first_region..).next().map(u64::from)
+        replica.state.borrow().map.allocated_regions.range(first_region..).next().map(u64::from)
     }
 
     pub fn count_allocated_regions(&self, id: ReplicaId) -> u64 {
-        self.engine.find_replica(id).map_or(0, |replica| replica.state.borrow().allocated_regions.len())
+        self.engine.find_replica(id).map_or(0, |replica| replica.state.borrow().map.allocated_regions.len())
     }
 
-    /// Like [`Self::read_blocks`], for `snapshot` if it is given.
-    pub fn read_blocks_at(
-        &self,
-        id: ReplicaId,
-        _snapshot: Option<SnapshotId>,
-        blocks: Range<u64>,
-    ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
-        self.read_blocks(id, blocks)
-    }
-
-    /// Like [`Self::read_allocation`], for `snapshot` if it is given.
-    pub fn read_allocation_at(
-        &self,
-        id: ReplicaId,
-        _snapshot: Option<SnapshotId>,
-        blocks: Range<u64>,
-    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
-        self.read_allocation(id, blocks)
-    }
-
-    /// Describes `blocks` or a non-empty prefix; `has_data` means that the stamps in `base` and `target` differ.
-    pub fn read_changes(
-        &self,
-        _id: ReplicaId,
-        base: SnapshotId,
-        _target: Option<SnapshotId>,
-        _blocks: Range<u64>,
-    ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
-        std::future::ready(Err(ReadError::UnknownSnapshot { snapshot_id: base }))
-    }
-
-    /// Like [`Self::read_versions`] for a non-empty prefix of `blocks`, whose end it also returns.
-    pub fn read_version_prefix(
-        &self,
-        id: ReplicaId,
-        blocks: Range<u64>,
-        stamps: RangeInclusive<Lsn>,
-        _max_data_block_count: usize,
-    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
-        let read = self.read_versions(id, blocks.clone(), stamps);
-        async move { Ok((read.await?, blocks.end)) }
-    }
-
-    /// Creates a replica with the content of a snapshot of `source_id`, and returns its applied position and state.
-    pub fn clone_replica(
-        &self,
-        _id: ReplicaId,
-        _header: ReplicaHeader,
-        _source_id: ReplicaId,
-        snapshot_id: SnapshotId,
-        _coverage: Coverage,
-    ) -> Result<(WalTicket, Position, VolumeState), ReadError> {
-        Err(ReadError::UnknownSnapshot { snapshot_id })
-    }
-
+    /// Returns an upper bound of the data in the replica's own files, snapshots included. It falls as dead versions are
+    /// reclaimed.
     pub fn get_used_bytes(&self, id: ReplicaId) -> u64 {
-        self.count_allocated_regions(id) * tervol_protocol::REGION_BYTES
+        self.engine.find_replica(id).map_or(0, |replica| replica.state.borrow().map.get_used_bytes())
     }
 
     pub fn get_status(&self) -> StoreStatus {
         let (engine, wal, space) = (&self.engine, self.engine.wal.borrow(), self.engine.space.get());
-        // Acknowledged writes that are not yet in the data files fit in the WAL, so this much space holds them.
-        let reserve_bytes = wal.capacity_bytes + engine.options.reserve_margin_bytes;
+
         StoreStatus {
             wal_position: wal.durable_position,
             capacity_bytes: space.capacity_bytes,
             free_bytes: space.free_bytes,
-            is_disk_full: space.free_bytes < reserve_bytes || engine.blocked_write_count.get() > 0,
+            is_disk_full: engine.is_disk_full(),
             backlog_bytes: wal.backlog_bytes,
             stall_duration: engine.disk.get_stall_duration(engine.get_time()),
         }

@@ -1,95 +1,133 @@
-//! Block entries and the table page that holds those of one region.
+//! The block versions of one region, as the deltas and the table hold them.
 
-use bytes::{Buf, BufMut};
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{DiskId, Lsn, ReplicaId};
 
-use crate::disk::{PAGE_SIZE, SECTOR_SIZE};
-use crate::frame::{FrameKey, HEADER_SIZE};
-use crate::geometry::{REGION_BLOCK_COUNT, Region};
+use crate::frame::FrameKey;
+use crate::geometry::{Address, END_ADDRESS, Region};
 
-const ENTRIES_PER_SECTOR: usize = REGION_BLOCK_COUNT * SECTOR_SIZE / PAGE_SIZE;
-const ENTRY_SIZE: usize = 13;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum BlockKind {
-    /// A tombstone, or with stamp 0 a block that was never written.
-    #[default]
-    Zero = 0,
-    Data = 1,
-    /// The entry was in a damaged table sector. Its stamp is 0, so every version replaces it.
-    Lost = 2,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct BlockEntry {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DataVersion {
     pub stamp: Lsn,
-    /// Zero unless `kind` is `Data`.
+    pub address: Address,
+    #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
-    pub kind: BlockKind,
+    pub index: u8,
+    /// A delta that came from the log, not from a peer. It is newer than everything in the table page.
+    pub is_logged: bool,
 }
 
-impl BlockEntry {
-    pub const UNWRITTEN: Self = Self::new_tombstone(Lsn(0));
-    pub const LOST: Self = Self { kind: BlockKind::Lost, ..Self::UNWRITTEN };
+/// With stamp 0 it is no version, but marks blocks whose lost versions a peer has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub stamp: Lsn,
+    pub first_index: u8,
+    pub last_index: u8,
+    pub is_logged: bool,
+}
 
-    pub const fn new_tombstone(stamp: Lsn) -> Self {
-        Self { stamp, checksum: 0, kind: BlockKind::Zero }
+impl Tombstone {
+    /// `indexes` is not empty.
+    pub fn new(indexes: Range<usize>, stamp: Lsn, is_logged: bool) -> Self {
+        Self { stamp, first_index: indexes.start as u8, last_index: (indexes.end - 1) as u8, is_logged }
     }
 
-    pub fn has_data(&self) -> bool {
-        self.kind == BlockKind::Data
-    }
-
-    pub fn encode(&self, output: &mut impl BufMut) {
-        output.put_u64_le(self.stamp.0);
-        output.put_u32_le(self.checksum);
-        output.put_u8(self.kind as u8);
-    }
-
-    fn decode(mut input: &[u8]) -> Self {
-        let (stamp, checksum) = (Lsn(input.get_u64_le()), input.get_u32_le());
-        match input.get_u8() {
-            0 => Self::new_tombstone(stamp),
-            1 => Self { stamp, checksum, kind: BlockKind::Data },
-            _ => Self::LOST,
-        }
+    pub fn intersect_indexes(&self, indexes: &Range<usize>) -> Range<usize> {
+        indexes.start.max(self.first_index.into())..indexes.end.min(usize::from(self.last_index) + 1)
     }
 }
 
-pub(crate) type TablePage = [BlockEntry; REGION_BLOCK_COUNT];
-
-/// Identifies the table of one replica. Each sector is a frame, so a torn page is a mix of valid versions.
-#[derive(Clone, Copy)]
-pub(crate) struct TableCodec {
-    pub disk_id: DiskId,
-    pub replica_id: ReplicaId,
+/// May include dead versions. Only a table merge drops one, because it must free the version's address.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct VersionSet {
+    /// Ascending by index and stamp.
+    pub data_versions: Vec<DataVersion>,
+    pub tombstones: Vec<Tombstone>,
+    /// A damaged page was replaced, so clones of snapshots up to this LSN have lost the region.
+    pub lost_lsn: Lsn,
 }
 
-impl TableCodec {
-    fn get_key(&self, region: Region, sector_index: usize) -> FrameKey {
-        FrameKey { magic: *b"TVTB", salt: [self.disk_id.0, self.replica_id.0, region.into(), sector_index as u64] }
+/// Index, checksum, and the differences of stamp and address from the previous version.
+type EncodedVersion = (u8, [u8; 4], i64, i64);
+
+impl VersionSet {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
     }
 
-    pub fn encode_page(&self, region: Region, page: &TablePage, output: &mut [u8]) {
-        for (index, (sector, entries)) in
-            output.chunks_mut(SECTOR_SIZE).zip(page.chunks(ENTRIES_PER_SECTOR)).enumerate()
-        {
-            let mut body = &mut sector[HEADER_SIZE..];
-            entries.iter().for_each(|entry| entry.encode(&mut body));
-            self.get_key(region, index).write_header(sector);
-        }
+    pub fn get_memory_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 160;
+        OVERHEAD_BYTES + size_of_val(&self.data_versions[..]) + size_of_val(&self.tombstones[..])
     }
 
-    pub fn decode_page(&self, region: Region, input: &[u8]) -> TablePage {
-        let mut page = [BlockEntry::LOST; REGION_BLOCK_COUNT];
-        for (index, (sector, entries)) in input.chunks(SECTOR_SIZE).zip(page.chunks_mut(ENTRIES_PER_SECTOR)).enumerate()
-        {
-            let body = self.get_key(region, index).parse_body(sector).unwrap_or_default();
-            for (entry, encoded_entry) in entries.iter_mut().zip(body.as_chunks::<ENTRY_SIZE>().0) {
-                *entry = BlockEntry::decode(encoded_entry);
+    fn find_positions(&self, indexes: &Range<usize>) -> Range<usize> {
+        let count_before = |end| self.data_versions.partition_point(|version| usize::from(version.index) < end);
+        count_before(indexes.start)..count_before(indexes.end)
+    }
+
+    pub fn get_data_versions(&self, indexes: &Range<usize>) -> &[DataVersion] {
+        &self.data_versions[self.find_positions(indexes)]
+    }
+
+    /// Replaces the version that has the same address. Returns whether there was none.
+    pub fn insert_data_version(&mut self, mut version: DataVersion) -> bool {
+        let index = usize::from(version.index);
+        let positions = self.find_positions(&(index..index + 1));
+        let versions = &mut self.data_versions;
+        let old_position = positions.clone().find(|position| versions[*position].address == version.address);
+        version.is_logged |= old_position.is_some_and(|position| versions[position].is_logged);
+        let position = positions.start + versions[positions].partition_point(|old| old.stamp <= version.stamp);
+        match old_position {
+            Some(old_position) if old_position + 1 == position => versions[old_position] = version,
+            _ => {
+                // Most regions of a large volume have few deltas, so doubling would waste much of the memory budget.
+                if versions.len() == versions.capacity() {
+                    versions.reserve_exact(1 + versions.len() / 4);
+                }
+                versions.insert(position, version);
+                if let Some(old_position) = old_position {
+                    versions.remove(old_position + usize::from(old_position >= position));
+                }
             }
         }
-        page
+        old_position.is_none()
     }
+
+    /// Returns the body of a table page.
+    pub fn encode(&self) -> Vec<u8> {
+        let (mut stamp, mut address) = (0, 0);
+        let subtract_previous =
+            |previous: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(previous, value)).cast_signed();
+        let encode_version = |version: &DataVersion| {
+            let stamp_difference = subtract_previous(&mut stamp, version.stamp.0);
+            (
+                version.index,
+                version.checksum.to_le_bytes(),
+                stamp_difference,
+                subtract_previous(&mut address, version.address),
+            )
+        };
+        let versions: Vec<EncodedVersion> = self.data_versions.iter().map(encode_version).collect();
+        postcard::to_stdvec(&(versions, &self.tombstones, self.lost_lsn)).expect("encoding to memory succeeds")
+    }
+
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        let (versions, tombstones, lost_lsn): (Vec<EncodedVersion>, _, _) = postcard::from_bytes(body).ok()?;
+        let (mut stamp, mut address) = (0u64, 0u64);
+        let decode_version = |&(index, checksum, stamp_difference, address_difference): &EncodedVersion| {
+            (stamp, address) =
+                (stamp.wrapping_add_signed(stamp_difference), address.wrapping_add_signed(address_difference));
+            DataVersion { stamp: Lsn(stamp), address, checksum: u32::from_le_bytes(checksum), index, is_logged: false }
+        };
+        let data_versions: Vec<_> = versions.iter().map(decode_version).collect();
+        let is_valid = data_versions.is_sorted_by_key(|version| (version.index, version.stamp))
+            && data_versions.iter().all(|version| version.address < END_ADDRESS);
+        is_valid.then_some(Self { data_versions, tombstones, lost_lsn })
+    }
+}
+
+pub(crate) fn get_page_key(disk_id: DiskId, replica_id: ReplicaId, region: Region, first_page: u32) -> FrameKey {
+    FrameKey { magic: *b"TVTB", salt: [disk_id.0, replica_id.0, region.into(), first_page.into()] }
 }

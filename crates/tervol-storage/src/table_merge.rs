@@ -1,101 +1,224 @@
-//! Merges deltas into the table in page order, which bounds their memory.
+//! Merges deltas into new table pages. That bounds their memory, and is the only step that frees dead versions.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use tervol_protocol::BLOCKS_PER_REGION;
 
 use crate::FileName;
+use crate::block_map::{MapChange, RegionEntry};
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::engine::Engine;
-use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, Region, get_blocks};
-use crate::replica::{Reader, Replica};
+use crate::frame::{HEADER_SIZE, get_padded_size};
+use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, Region, get_blocks};
+use crate::region::{Retention, StoredRegion};
+use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
-use crate::table::{BlockEntry, TableCodec, TablePage};
-use crate::view::{CachePolicy, View};
+use crate::table::{VersionSet, get_page_key};
+use crate::view::{CachePolicy, FileView};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Relocated blocks trigger a merge when they may waste this fraction of a replica's space,
+const MAX_GARBAGE_FRACTION: u64 = 8;
+/// but not before the merge rewrites at most one page for this many of them.
+const MIN_RELOCATIONS_PER_REGION: u64 = 4;
+
+struct MergedRegion {
+    region: Region,
+    old: StoredRegion,
+    page: Arc<VersionSet>,
+    body: Vec<u8>,
+    /// The extents that only dropped versions refer to.
+    unused_extents: Vec<Extent>,
+    /// A dropped version leaves a gap in a chunk that stays.
+    has_gap: bool,
+    pages: Range<u32>,
+}
+
+fn iter_extents(set: &VersionSet) -> impl Iterator<Item = Extent> {
+    set.data_versions.iter().map(|version| Extent::from_address(version.address))
+}
+
+impl MergedRegion {
+    /// Returns `None` if the page stays as it is.
+    fn compute(region: Region, old: StoredRegion, retention: &Retention) -> Option<Self> {
+        let page = old.compute_merged_page(retention)?;
+        if old.deltas.is_none() && old.get_page().map_or(!old.is_page_lost(), |old_page| *old_page == page) {
+            return None;
+        }
+        let mut addresses: Vec<_> = page.data_versions.iter().map(|version| version.address).collect();
+        addresses.sort_unstable();
+        let old_addresses = old.iter_sets().flat_map(|set| &set.data_versions).map(|version| version.address);
+        let dropped_addresses = old_addresses.filter(|address| addresses.binary_search(address).is_err());
+        let dropped_extents: BTreeSet<_> = dropped_addresses.map(Extent::from_address).collect();
+        let (kept_extents, unused_extents): (Vec<_>, _) = dropped_extents.into_iter().partition(|extent| {
+            addresses.binary_search_by_key(extent, |address| Extent::from_address(*address)).is_ok()
+        });
+        let body = if page.is_empty() { Vec::new() } else { page.encode() };
+        Some(Self {
+            region,
+            old,
+            page: Arc::new(page),
+            body,
+            unused_extents,
+            has_gap: !kept_extents.is_empty(),
+            pages: 0..0,
+        })
+    }
+}
+
+impl ReplicaState {
+    fn has_excess_garbage(&self, min_count: u64) -> bool {
+        let used_count = self.map.get_used_bytes() / PAGE_BYTES;
+        let amortized_count = MIN_RELOCATIONS_PER_REGION * self.map.delta_region_count as u64;
+        self.map.relocation_count > (used_count / MAX_GARBAGE_FRACTION).max(amortized_count).max(min_count)
+    }
+
+    fn install_page(&mut self, merged: &MergedRegion) {
+        let (region, map, catalog) = (merged.region, &mut self.map, &self.metadata.volume_state.catalog);
+        // Deltas that arrived during the merge stay, and so do the extents that they refer to.
+        let mut later = VersionSet::default();
+        if let Some(deltas) = map.deltas.get(region) {
+            let merged_deltas = merged.old.deltas.clone().unwrap_or_default();
+            if !Arc::ptr_eq(deltas, &merged_deltas) {
+                later.tombstones = deltas.tombstones[merged_deltas.tombstones.len()..].to_vec();
+                later.data_versions = deltas.data_versions.clone();
+                later.data_versions.retain(|version| {
+                    let index = usize::from(version.index);
+                    !merged_deltas.get_data_versions(&(index..index + 1)).contains(version)
+                });
+            }
+        }
+        let mut entry = map.get_entry(region);
+        map.pages.free_units(entry.get_pages());
+        map.pages.mark_used(merged.pages.clone());
+        let later_extents: BTreeSet<_> = iter_extents(&later).collect();
+        for extent in merged.unused_extents.iter().filter(|extent| !later_extents.contains(extent)) {
+            map.free_extent(*extent);
+            if entry.get_home() == Some(*extent) {
+                entry = RegionEntry::default();
+            }
+        }
+        (entry.first_page, entry.page_count) = (merged.pages.start, merged.pages.len() as u16);
+        map.log_change(region, MapChange::SetEntry(entry), catalog);
+        map.log_change(region, MapChange::ClearDeltas, catalog);
+        let later_tombstones = later.tombstones.into_iter().map(MapChange::InsertTombstone);
+        for change in later_tombstones.chain(later.data_versions.into_iter().map(MapChange::InsertData)) {
+            map.log_change(region, change, catalog);
+        }
+        let old_count = merged.old.get_page().map_or(0, |page| page.data_versions.len() as u64);
+        map.table_version_count =
+            map.table_version_count.saturating_sub(old_count).saturating_add(merged.page.data_versions.len() as u64);
+        if merged.has_gap {
+            map.punch_regions.insert(region);
+        }
+        self.has_unflushed_pages = true;
+    }
+}
 
 impl Engine {
-    pub async fn run_table_merges(self: Rc<Self>) {
-        loop {
-            self.sleep(POLL_INTERVAL).await;
-            let replicas = self.replicas.borrow();
-            // A merge that waits for a long scan must not hold up the merges of other replicas.
-            let idle_replicas = replicas.values().filter(|replica| !replica.state.borrow().is_merging_table);
-            let run_counts = idle_replicas.map(|replica| (replica.state.borrow().deltas.run_count, replica));
-            let total_count: usize = run_counts.clone().map(|(count, _)| count).sum();
-            if let Some((count, replica)) = run_counts.max_by_key(|(count, _)| *count)
-                && (count > self.options.replica_delta_limit || total_count > self.options.total_delta_limit)
-            {
-                replica.state.borrow_mut().is_merging_table = true;
-                self.spawn_replica_task(replica, self.clone().merge_table(replica.clone()));
+    fn get_total_delta_cost(&self) -> usize {
+        self.replicas.borrow().values().map(|replica| replica.state.borrow().map.get_delta_cost()).sum()
+    }
+
+    pub fn start_table_merges(self: &Rc<Self>) {
+        let replicas = self.replicas.borrow();
+        let get_cost = |replica: &Replica| replica.state.borrow().map.get_delta_cost();
+        // A slow merge must not hold up the merges of other replicas.
+        let idle_replicas: Vec<_> =
+            replicas.values().filter(|replica| !replica.state.borrow().is_merging_table).collect();
+        let has_excess =
+            idle_replicas.iter().map(|replica| get_cost(replica)).sum::<usize>() > self.options.total_delta_limit;
+        let largest_id = idle_replicas.iter().max_by_key(|replica| get_cost(replica)).map(|replica| replica.id);
+        for replica in idle_replicas {
+            let mut state = replica.state.borrow_mut();
+            let is_complete = state.map.get_delta_cost() > self.options.replica_delta_limit
+                || has_excess && Some(replica.id) == largest_id
+                || state.has_excess_garbage(self.options.wal_bytes / PAGE_BYTES / 16);
+            if is_complete || !state.map.garbage_regions.is_empty() {
+                state.is_merging_table = true;
+                state.map.relocation_count *= u64::from(!is_complete);
+                drop(state);
+                self.spawn_replica_task(replica, self.clone().merge_table(replica.clone(), is_complete));
             }
         }
     }
 
-    async fn merge_table(self: Rc<Self>, replica: Rc<Replica>) {
+    /// Merges the regions with known garbage, and with `is_complete` also all regions with deltas.
+    async fn merge_table(self: Rc<Self>, replica: Rc<Replica>, mut is_complete: bool) {
         let mut next_region = 0;
         while !replica.is_deleted() {
-            let regions: Vec<_> = {
-                let deltas = &replica.state.borrow().deltas.snapshot;
-                deltas.iter_regions(next_region).map(|(region, _)| region).take(MAX_BACKGROUND_PAGE_COUNT).collect()
-            };
+            let is_urgent = self.get_total_delta_cost()
+                > self.options.total_delta_limit.saturating_add(self.options.total_delta_limit / 4);
+            is_complete |= is_urgent;
+            let regions = replica.update_state(|state| {
+                let delta_regions =
+                    state.map.deltas.iter_from(next_region).map(|(region, _)| region).take_while(|_| is_complete);
+                let mut regions = BTreeSet::from_iter(state.limit_step(delta_regions));
+                regions.extend(state.limit_step(state.map.garbage_regions.range(next_region..)));
+                let regions = state.limit_step(regions.into_iter());
+                state.map.garbage_regions -= roaring::RoaringBitmap::from_iter(&regions);
+                state.map.merging_regions = regions.clone();
+                regions
+            });
             let Some(&last_region) = regions.last() else { break };
-            self.merge_pages(&replica, &regions).await;
+            self.merge_regions(&replica, regions, if is_urgent { IoClass::Writeback } else { IoClass::Bulk }).await;
             next_region = last_region + 1;
         }
         replica.state.borrow_mut().is_merging_table = false;
     }
 
-    async fn merge_pages(self: &Rc<Self>, replica: &Rc<Replica>, regions: &[Region]) {
+    async fn merge_regions(&self, replica: &Rc<Replica>, regions: Vec<Region>, class: IoClass) {
         let blocks = get_blocks(regions[0]).start..get_blocks(regions[regions.len() - 1]).end;
-        let view = View::capture(self, replica, blocks, false);
-        let old_pages = view.load_pages(regions, IoClass::Bulk, CachePolicy::Peek).await;
-        let mut new_pages: Vec<(Region, Arc<TablePage>)> = Vec::new();
-        for (&region, old_page) in regions.iter().zip(old_pages) {
-            let new_page = view.resolve_page(region, old_page.as_deref());
-            // Writing lost entries would make a transient read error permanent. The deltas wait for the repair.
-            if new_page.contains(&BlockEntry::LOST) {
-                continue;
-            }
-            new_pages.push((region, new_page.into()));
-            replica.state.borrow_mut().pinned_pages.extend(old_page.map(|page| (region, page)));
-        }
+        let (view, retention) = (FileView::capture(replica, &blocks, false), replica.state.borrow().get_retention());
+        let contents = view.load_regions(self, &regions, class, CachePolicy::Peek).await;
         drop(view);
-        // Later views hold the merged deltas and use the pinned pages, so they see no difference.
-        let is_conflicting = |reader: &Reader| {
-            let index = regions.partition_point(|region| get_blocks(*region).end <= reader.blocks.start);
-            regions.get(index).is_some_and(|region| u64::from(*region) * BLOCKS_PER_REGION < reader.blocks.end)
-        };
-        replica.wait_for_readers(is_conflicting).await;
-
-        let runs = new_pages.chunk_by(|(left, _), (right, _)| left + 1 == *right);
-        join_all(runs.map(|run| self.write_pages(replica, run))).await;
-
-        let mut state = replica.state.borrow_mut();
-        state.pinned_pages.clear();
-        for (region, page) in &new_pages {
-            self.update_cache(replica, *region, page, false);
-            state.deltas.remove_merged_runs(*region, page);
-            if !state.table_regions.contains(*region) {
-                Arc::make_mut(&mut state.table_regions).insert(*region);
-            }
+        let merge_region = move |(region, content)| MergedRegion::compute(region, content, &retention);
+        let mut merged_regions: Vec<_> =
+            self.compute(|| regions.into_iter().zip(contents).filter_map(merge_region).collect()).await;
+        for merged in merged_regions.iter_mut().filter(|merged| !merged.body.is_empty()) {
+            let page_count = (get_padded_size(merged.body.len()) / PAGE_SIZE) as u32;
+            let first_page = replica.state.borrow_mut().map.pages.reserve_units(page_count, false);
+            let first_page = first_page.expect("a table is smaller than 16 TiB");
+            merged.pages = first_page..first_page + page_count;
         }
+        merged_regions.sort_by_key(|merged| merged.pages.start);
+        let written_regions: Vec<_> = merged_regions.iter().filter(|merged| !merged.pages.is_empty()).collect();
+        let runs = written_regions.chunk_by(|left, right| left.pages.end == right.pages.start);
+        join_all(runs.map(|run| self.write_pages(replica, run, class))).await;
+
+        for merged in &merged_regions {
+            let (old_pages, mut cache) =
+                (replica.state.borrow().map.get_entry(merged.region).get_pages(), self.page_cache.borrow_mut());
+            let was_cached = !old_pages.is_empty() && cache.remove_page(replica, old_pages.start);
+            if !merged.pages.is_empty() {
+                cache.remove_page(replica, merged.pages.start);
+                if was_cached {
+                    cache.insert_page(replica, merged.pages.start, merged.page.clone());
+                }
+            }
+            self.change_replica(replica, |state| state.install_page(merged));
+        }
+        // The deltas of a step take long to free.
+        self.compute(move || drop(merged_regions)).await;
     }
 
-    async fn write_pages(&self, replica: &Replica, pages: &[(Region, Arc<TablePage>)]) {
-        let (codec, length) = (TableCodec { disk_id: self.disk_id, replica_id: replica.id }, pages.len() * PAGE_SIZE);
-        let build_data = || {
-            let mut buffer = allocate_zeroed_buffer(length);
-            for ((region, page), output) in pages.iter().zip(buffer.chunks_mut(PAGE_SIZE)) {
-                codec.encode_page(*region, page, output);
-            }
-            buffer.freeze()
-        };
-        let target = (FileName::Table { replica_id: replica.id }, u64::from(pages[0].0) * PAGE_BYTES, length);
-        self.write_replica_file(replica, IoClass::Bulk, target, build_data).await;
+    /// The pages of `regions` are consecutive.
+    async fn write_pages(&self, replica: &Replica, regions: &[&MergedRegion], class: IoClass) {
+        let first_page = regions[0].pages.start;
+        let mut buffer =
+            allocate_zeroed_buffer((regions[regions.len() - 1].pages.end - first_page) as usize * PAGE_SIZE);
+        for MergedRegion { region, body, pages, .. } in regions {
+            let frame = &mut buffer[(pages.start - first_page) as usize * PAGE_SIZE..][..HEADER_SIZE + body.len()];
+            frame[HEADER_SIZE..].copy_from_slice(body);
+            get_page_key(self.disk_id, replica.id, *region, pages.start).write_header(frame);
+        }
+        let (buffer, mut offset) = (buffer.freeze(), u64::from(first_page) * PAGE_BYTES);
+        for part in buffer.chunks(MAX_BACKGROUND_PAGE_COUNT * PAGE_SIZE) {
+            let target = (FileName::Table { replica_id: replica.id }, offset, part.len());
+            self.write_replica_file(replica, class, target, || buffer.slice_ref(part)).await;
+            offset += part.len() as u64;
+        }
     }
 }

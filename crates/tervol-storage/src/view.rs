@@ -1,9 +1,8 @@
-//! Snapshots of a replica.
+//! Reads a replica as it was at one moment.
 //!
-//! A view copies the deltas and dirty blocks of its range and registers as a reader. Whatever overwrites data or table
-//! pages first waits for the views that are older than its content, so the disk never changes visibly under a view.
+//! A view copies the directory entries and deltas of its range and registers as a reader. While it exists, no block in
+//! its range is overwritten in place and no address is reused, so writers never wait for it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,21 +10,24 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use roaring::RoaringBitmap;
-use tervol_protocol::BLOCK_SIZE;
+use tervol_protocol::{BLOCK_SIZE, SnapshotCatalog, StampSet};
 
-use crate::delta::DeltaSnapshot;
+use crate::block_map::{LayerRegions, RegionEntry};
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::engine::Engine;
-use crate::geometry::{
-    MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_block,
-};
-use crate::replica::{DirtyBlock, Reader, Replica};
+use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_address};
+use crate::region::{BlockEntry, RegionContent, StoredRegion, TablePage};
+use crate::region_map::RegionMap;
+use crate::replica::{Reader, Replica, ReplicaState};
 use crate::scheduler::IoClass;
-use crate::table::{BlockEntry, TableCodec, TablePage};
+use crate::table::{VersionSet, get_page_key};
 use crate::{FileName, ReadError};
 
 /// Reading this many unneeded pages is cheaper than another request.
 const MAX_READ_GAP: u64 = 8;
+/// The regions of one step of a scan share their table reads. Snapshots enlarge pages, so both limits are needed.
+const MAX_STEP_REGION_COUNT: usize = 64;
+const MAX_STEP_PAGE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CachePolicy {
@@ -33,173 +35,256 @@ pub(crate) enum CachePolicy {
     Use,
     /// Reads from the cache but does not fill it, so that a scan evicts nothing.
     Peek,
-    /// Reads the disk, so that a scrub or a proof sees damage, and updates pages that are cached.
+    /// Reads the disk, so that a scrub or a proof sees damage, and evicts a page that it finds damaged.
     Refresh,
 }
 
-pub(crate) struct View {
-    pub engine: Rc<Engine>,
+/// The part of a view that lies in the files of one replica.
+pub(crate) struct FileView {
     pub replica: Rc<Replica>,
-    pub deltas: DeltaSnapshot,
-    table_regions: Arc<RoaringBitmap>,
-    dirty_blocks: BTreeMap<u64, DirtyBlock>,
-    regions: Range<Region>,
-    sequence: u64,
+    pub directory: RegionMap<RegionEntry>,
+    deltas: RegionMap<Arc<VersionSet>>,
+    pub sequence: u64,
 }
 
-impl Drop for View {
+impl Drop for FileView {
     fn drop(&mut self) {
         self.replica.update_state(|state| state.readers.remove(&self.sequence));
     }
 }
 
-impl View {
-    /// Without `reads_data`, the view holds only entries and does not delay writeback.
-    pub fn capture(engine: &Rc<Engine>, replica: &Rc<Replica>, blocks: Range<u64>, reads_data: bool) -> Self {
-        let (blocks, regions) = (blocks.start..blocks.end.max(blocks.start), get_regions(&blocks));
-        let mut state = replica.state.borrow_mut();
-        let dirty_blocks = state.dirty_blocks.range(if reads_data { blocks.clone() } else { 0..0 });
-        let dirty_blocks = dirty_blocks.map(|(block, dirty)| (*block, dirty.clone())).collect();
+impl FileView {
+    /// Without `reads_data`, the view does not prevent writes in place.
+    pub fn capture(replica: &Rc<Replica>, blocks: &Range<u64>, reads_data: bool) -> Self {
+        let (mut state, regions) = (replica.state.borrow_mut(), get_regions(blocks));
         let sequence = state.allocate_sequence();
-        state.readers.insert(sequence, Reader { blocks, reads_data });
-        Self {
-            engine: engine.clone(),
-            replica: replica.clone(),
-            deltas: state.deltas.snapshot.slice_regions(regions.clone()),
-            table_regions: state.table_regions.clone(),
-            dirty_blocks,
-            regions,
-            sequence,
+        state.readers.insert(sequence, Reader { blocks: blocks.clone(), reads_data });
+        let directory = state.map.directory.slice_regions(regions.clone());
+        Self { replica: replica.clone(), directory, deltas: state.map.deltas.slice_regions(regions), sequence }
+    }
+
+    pub fn get_pages(&self, region: Region) -> Range<u32> {
+        self.directory.get(region).map_or(0..0, |entry| entry.get_pages())
+    }
+
+    /// A page that is not cached counts as lost.
+    fn find_region(&self, engine: &Engine, region: Region, policy: CachePolicy) -> StoredRegion {
+        let (pages, mut cache) = (self.get_pages(region), engine.page_cache.borrow_mut());
+        let page = match policy {
+            _ if pages.is_empty() => TablePage::Absent,
+            CachePolicy::Refresh => TablePage::Lost,
+            _ => cache
+                .find_page(&self.replica, pages.start, policy == CachePolicy::Use)
+                .map_or(TablePage::Lost, TablePage::Loaded),
+        };
+        StoredRegion { page, deltas: self.deltas.get(region).cloned() }
+    }
+
+    pub async fn load_regions(
+        &self,
+        engine: &Engine,
+        regions: &[Region],
+        class: IoClass,
+        policy: CachePolicy,
+    ) -> Vec<StoredRegion> {
+        let mut contents: Vec<_> = regions.iter().map(|region| self.find_region(engine, *region, policy)).collect();
+        let mut missing: Vec<_> =
+            regions.iter().zip(&mut contents).filter(|(_, content)| content.is_page_lost()).collect();
+        let mut pages: Vec<_> =
+            missing.iter().flat_map(|(region, _)| self.get_pages(**region)).map(u64::from).collect();
+        pages.sort_unstable();
+        let file = FileName::Table { replica_id: self.replica.id };
+        let buffers = PageBuffers::read(engine, pages, class, |page| (file, page * PAGE_BYTES)).await;
+        for (region, content) in &mut missing {
+            let (pages, mut frame) = (self.get_pages(**region), Vec::new());
+            pages
+                .clone()
+                .map_while(|page| buffers.find_page(page.into()))
+                .for_each(|page| frame.extend_from_slice(page));
+            let body = get_page_key(engine.disk_id, self.replica.id, **region, pages.start).parse_body(&frame);
+            let mut cache = engine.page_cache.borrow_mut();
+            match body.ok().and_then(VersionSet::decode).map(Arc::new) {
+                Some(page) => {
+                    if policy == CachePolicy::Use {
+                        cache.insert_page(&self.replica, pages.start, page.clone());
+                    }
+                    content.page = TablePage::Loaded(page);
+                }
+                // A repair must see the damage too, or the page would never be rewritten.
+                None => drop(cache.remove_page(&self.replica, pages.start)),
+            }
         }
+        contents
+    }
+}
+
+/// The results of coalesced reads.
+#[derive(Default)]
+struct PageBuffers(Vec<(Range<u64>, Option<BytesMut>)>);
+
+impl PageBuffers {
+    /// `pages` is ascending.
+    async fn read(
+        engine: &Engine,
+        pages: Vec<u64>,
+        class: IoClass,
+        locate_page: impl Fn(u64) -> (FileName, u64),
+    ) -> Self {
+        let max_length = if class == IoClass::Guest { REGION_BLOCK_COUNT } else { engine.get_background_page_count() };
+        let read_range = |range: Range<u64>| {
+            let ((file, offset), length) = (locate_page(range.start), (range.end - range.start) as usize * PAGE_SIZE);
+            async move { (range, engine.read_file(class, file, offset, length).await) }
+        };
+        Self(join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(read_range)).await)
     }
 
-    /// Returns the next allocated regions of the view, at most `max_count`.
-    pub fn list_regions(&self, max_count: usize) -> Vec<Region> {
-        let delta_regions = self.deltas.iter_regions(self.regions.start).map(|(region, _)| region).take(max_count);
-        let table_regions = self.table_regions.range(self.regions.clone()).take(max_count);
-        let mut regions: Vec<_> = delta_regions.chain(table_regions).collect();
-        regions.sort_unstable();
-        regions.dedup();
-        regions.truncate(max_count);
-        regions
+    fn find_page(&self, page: u64) -> Option<&[u8]> {
+        let (range, buffer) = self.0.get(self.0.partition_point(|(range, _)| range.end <= page))?;
+        Some(&buffer.as_ref()?[page.checked_sub(range.start)? as usize * PAGE_SIZE..][..PAGE_SIZE])
+    }
+}
+
+/// The unverified data of some block versions.
+pub(crate) struct LoadedBlocks {
+    /// Zeros for a version without data.
+    pub data: Bytes,
+    /// The positions of the versions that could not be read.
+    pub unreadable_positions: Vec<usize>,
+}
+
+pub(crate) struct View {
+    pub engine: Rc<Engine>,
+    pub own: FileView,
+    /// The chain of clone sources, each with the stamps of the cloned snapshot.
+    sources: Vec<(FileView, Arc<StampSet>)>,
+    pub catalog: Arc<SnapshotCatalog>,
+    regions: Range<Region>,
+}
+
+impl View {
+    pub fn capture(engine: &Rc<Engine>, replica: &Rc<Replica>, blocks: Range<u64>, reads_data: bool) -> Self {
+        let chain = std::iter::successors(engine.find_source(replica), |(source, _)| engine.find_source(source));
+        // A source never overwrites what its clones read.
+        let sources = chain.map(|(source, stamps)| (FileView::capture(&source, &blocks, false), stamps)).collect();
+        let catalog = replica.state.borrow().metadata.volume_state.catalog.clone();
+        let own = FileView::capture(replica, &blocks, reads_data);
+        Self { engine: engine.clone(), own, sources, catalog, regions: get_regions(&blocks) }
     }
 
-    /// Shrinks the view, so that writers need not wait for the end of a scan.
+    fn get_files(&self, depth: u32) -> &FileView {
+        (depth as usize).checked_sub(1).map_or(&self.own, |index| &self.sources[index].0)
+    }
+
+    /// Returns the regions of the next step of a scan over the view.
+    pub fn list_regions(&self) -> Vec<Region> {
+        let state = self.own.replica.state.borrow();
+        state.limit_step(state.map.allocated_regions.range(self.regions.clone()))
+    }
+
+    /// Shrinks the view, so that a scan holds less and less memory.
     pub fn release_before(&mut self, region: Region) {
         self.regions.start = region;
-        self.deltas.release_before(region);
-        self.replica.update_state(|state| {
-            state.readers.entry(self.sequence).and_modify(|reader| reader.blocks.start = get_blocks(region).start);
-        });
+        self.own.directory.release_before(region);
+        self.own.deltas.release_before(region);
+        let mut state = self.own.replica.state.borrow_mut();
+        state.readers.entry(self.own.sequence).and_modify(|reader| reader.blocks.start = get_blocks(region).start);
     }
 
     /// The files of a deleted replica disappear, which must not be reported as damage.
     pub fn check_deletion<T>(&self, result: Result<T, ReadError>) -> Result<T, ReadError> {
-        if self.replica.is_deleted() { Err(ReadError::Deleted) } else { result }
+        if self.own.replica.is_gone() { Err(ReadError::Deleted) } else { result }
     }
 
-    /// Returns the table page of each of the ascending `regions`, without the deltas; `None` if it was never written.
-    pub async fn load_pages(
+    /// Reads nothing: a page that is not cached counts as lost.
+    pub fn find_cached_region(&self, region: Region) -> RegionContent {
+        let find_region = |files: &FileView| files.find_region(&self.engine, region, CachePolicy::Use);
+        let sources = self.sources.iter().map(|(files, stamps)| (find_region(files), stamps.clone())).collect();
+        RegionContent { own: find_region(&self.own), sources }
+    }
+
+    pub async fn load_regions(&self, regions: &[Region], class: IoClass, policy: CachePolicy) -> Vec<RegionContent> {
+        let load_files = |depth| self.get_files(depth).load_regions(&self.engine, regions, class, policy);
+        let mut contents = join_all((0..=self.sources.len() as u32).map(load_files)).await.into_iter();
+        let create_content = |own| RegionContent { own, sources: Vec::new() };
+        let mut regions: Vec<_> = contents.next().into_iter().flatten().map(create_content).collect();
+        for (source_regions, (_, stamps)) in contents.zip(&self.sources) {
+            for (region, source_region) in regions.iter_mut().zip(source_regions) {
+                region.sources.push((source_region, stamps.clone()));
+            }
+        }
+        regions
+    }
+
+    pub async fn load_region(&self, region: Region, class: IoClass, policy: CachePolicy) -> RegionContent {
+        self.load_regions(&[region], class, policy).await.pop().expect("each region has a content")
+    }
+
+    pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {
+        self.get_files(entry.depth).replica.state.borrow().dirty_blocks.get(&entry.address).cloned()
+    }
+
+    pub fn locate_data(&self, depth: u32, address: Address) -> (FileName, u64) {
+        let (segment, offset) = locate_address(address);
+        (FileName::Data { replica_id: self.get_files(depth).replica.id, segment }, offset)
+    }
+
+    pub async fn load_blocks(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
+        let dirty_blocks: Vec<_> =
+            entries.iter().map(|entry| entry.has_data().then(|| self.find_dirty_data(entry)).flatten()).collect();
+        // One key space for all files. No read crosses a segment boundary, so none spans two replicas.
+        let get_key = |entry: &BlockEntry| u64::from(entry.depth) << 40 | entry.address;
+        let stored_entries =
+            entries.iter().zip(&dirty_blocks).filter(|(entry, dirty)| entry.has_data() && dirty.is_none());
+        let mut keys: Vec<_> = stored_entries.map(|(entry, _)| get_key(entry)).collect();
+        let is_in_order = keys.len() == entries.len() && keys.is_sorted_by(|left, right| left + 1 == *right);
+        keys.sort_unstable();
+        let locate_key = |key: u64| self.locate_data((key >> 40) as u32, key % (1 << 40));
+        let mut buffers = PageBuffers::read(&self.engine, keys, class, locate_key).await;
+        if let ([(_, Some(data))], true) = (&mut buffers.0[..], is_in_order) {
+            return LoadedBlocks { data: std::mem::take(data).freeze(), unreadable_positions: Vec::new() };
+        }
+
+        let (mut data, mut unreadable_positions) = (BytesMut::with_capacity(entries.len() * BLOCK_SIZE), Vec::new());
+        for (position, (entry, dirty_data)) in entries.iter().zip(&dirty_blocks).enumerate() {
+            let block =
+                dirty_data.as_deref().or_else(|| buffers.find_page(get_key(entry))).filter(|_| entry.has_data());
+            data.extend_from_slice(block.unwrap_or(&[0; BLOCK_SIZE]));
+            unreadable_positions.extend((entry.has_data() && block.is_none()).then_some(position));
+        }
+        LoadedBlocks { data: data.freeze(), unreadable_positions }
+    }
+}
+
+impl ReplicaState {
+    /// Returns the first of `regions` in which `stamps` may have data, or may differ from `base_stamps`, and whether
+    /// there are more.
+    pub fn list_candidate_regions(
         &self,
-        regions: &[Region],
-        class: IoClass,
-        policy: CachePolicy,
-    ) -> Vec<Option<Arc<TablePage>>> {
-        let mut pages: Vec<_> = regions.iter().map(|region| self.find_page(*region, policy)).collect();
-        let is_missing =
-            |(region, page): &(&Region, &Option<_>)| page.is_none() && self.table_regions.contains(**region);
-        let missing_regions = regions.iter().zip(&pages).filter(is_missing).map(|(region, _)| u64::from(*region));
-        let ranges = coalesce_pages(missing_regions, 0, MAX_BACKGROUND_PAGE_COUNT);
-        let read_range = |range: &Range<u64>| {
-            let file = FileName::Table { replica_id: self.replica.id };
-            self.engine.read_file(class, file, range.start * PAGE_BYTES, (range.end - range.start) as usize * PAGE_SIZE)
+        base_stamps: Option<&StampSet>,
+        stamps: &StampSet,
+        regions: Range<Region>,
+    ) -> (Vec<Region>, bool) {
+        let bitmaps = base_stamps.map_or(vec![&self.map.allocated_regions], |base_stamps| {
+            let is_different =
+                |layer: &&LayerRegions| base_stamps.contains(layer.stamp) != stamps.contains(layer.stamp);
+            self.map.layers.values().filter(is_different).map(|layer| &*layer.regions).collect()
+        });
+        let candidates =
+            bitmaps.into_iter().flat_map(|bitmap| bitmap.range(regions.clone()).take(MAX_STEP_REGION_COUNT + 1));
+        let candidates = RoaringBitmap::from_iter(candidates);
+        let step = self.limit_step(candidates.iter());
+        let has_more = (step.len() as u64) < candidates.len();
+        (step, has_more)
+    }
+
+    /// Returns the first of the ascending `regions`, as many as one step of a scan loads.
+    pub fn limit_step(&self, regions: impl Iterator<Item = Region>) -> Vec<Region> {
+        let mut page_count = 0;
+        let has_capacity = |region: &Region| {
+            let has_capacity = page_count < MAX_STEP_PAGE_COUNT;
+            page_count += usize::from(self.map.get_entry(*region).page_count);
+            has_capacity
         };
-        let codec = TableCodec { disk_id: self.engine.disk_id, replica_id: self.replica.id };
-        for (range, data) in ranges.iter().zip(join_all(ranges.iter().map(read_range)).await) {
-            let first_index = regions.partition_point(|region| u64::from(*region) < range.start);
-            for (index, region) in (range.start as Region..range.end as Region).enumerate() {
-                let bytes = data.as_ref().map_or(&[][..], |data| &data[index * PAGE_SIZE..][..PAGE_SIZE]);
-                let page = Arc::new(codec.decode_page(region, bytes));
-                // A read error may be transient, so it is not cached.
-                if data.is_some() {
-                    self.engine.update_cache(&self.replica, region, &page, policy == CachePolicy::Use);
-                }
-                pages[first_index + index] = Some(page);
-            }
-        }
-        pages
-    }
-
-    fn find_page(&self, region: Region, policy: CachePolicy) -> Option<Arc<TablePage>> {
-        if !self.table_regions.contains(region) {
-            return None;
-        }
-        let (mut cache, key) = (self.engine.page_cache.borrow_mut(), (self.replica.cache_key, region));
-        // A read that races with the write of a pinned page could return a torn sector.
-        self.replica.state.borrow().pinned_pages.get(&region).cloned().or_else(|| match policy {
-            CachePolicy::Use => cache.get(&key).cloned(),
-            CachePolicy::Peek => cache.peek(&key).cloned(),
-            CachePolicy::Refresh => None,
-        })
-    }
-
-    /// Returns the entries of `region`: `page` with the deltas applied.
-    pub fn resolve_page(&self, region: Region, page: Option<&TablePage>) -> Box<TablePage> {
-        let mut entries = Box::new(*page.unwrap_or(&[BlockEntry::UNWRITTEN; REGION_BLOCK_COUNT]));
-        self.deltas.overlay_entries(region, 0, &mut entries[..]);
-        entries
-    }
-
-    pub async fn load_region(&self, region: Region, class: IoClass, policy: CachePolicy) -> Box<TablePage> {
-        self.resolve_page(region, self.load_pages(&[region], class, policy).await[0].as_deref())
-    }
-
-    pub fn find_dirty_data(&self, block: u64, entry: &BlockEntry) -> Option<&Bytes> {
-        self.dirty_blocks.get(&block).filter(|dirty| dirty.stamp == entry.stamp).map(|dirty| &dirty.data)
-    }
-
-    /// Reads `blocks`, which lie within one segment, from the data file.
-    pub async fn read_data(&self, blocks: Range<u64>, class: IoClass) -> Option<BytesMut> {
-        let (segment, offset) = locate_block(blocks.start);
-        let file = FileName::Data { replica_id: self.replica.id, segment };
-        self.engine.read_file(class, file, offset, (blocks.end - blocks.start) as usize * BLOCK_SIZE).await
-    }
-
-    /// Returns the unverified data of the ascending `blocks` of one region. An unreadable block is empty.
-    pub async fn load_blocks(&self, blocks: Vec<(u64, BlockEntry)>) -> Vec<LoadedBlock> {
-        let stored_blocks = blocks.iter().filter(|(block, entry)| self.find_dirty_data(*block, entry).is_none());
-        let ranges = coalesce_pages(stored_blocks.map(|(block, _)| *block), MAX_READ_GAP, MAX_BACKGROUND_PAGE_COUNT);
-        let buffers = join_all(ranges.iter().map(|range| self.read_data(range.clone(), IoClass::Bulk))).await;
-        let buffers: Vec<_> = buffers.into_iter().map(|buffer| buffer.map(BytesMut::freeze)).collect();
-        let get_stored_data = |block: u64| {
-            let index = ranges.partition_point(|range| range.end <= block);
-            let start = (block - ranges[index].start) as usize * BLOCK_SIZE;
-            buffers[index].as_ref().map_or_else(Bytes::new, |buffer| buffer.slice(start..start + BLOCK_SIZE))
-        };
-        let load_block = |(block, entry): (u64, BlockEntry)| {
-            let data = self.find_dirty_data(block, &entry).cloned().unwrap_or_else(|| get_stored_data(block));
-            LoadedBlock { block, checksum: entry.checksum, data }
-        };
-        blocks.into_iter().map(load_block).collect()
-    }
-}
-
-pub(crate) struct LoadedBlock {
-    pub block: u64,
-    pub checksum: u32,
-    pub data: Bytes,
-}
-
-impl Engine {
-    pub fn update_cache(&self, replica: &Replica, region: Region, page: &Arc<TablePage>, should_insert: bool) {
-        let (mut cache, key) = (self.page_cache.borrow_mut(), (replica.cache_key, region));
-        if let Some(cached_page) = cache.peek_mut(&key) {
-            *cached_page = page.clone();
-        } else if should_insert {
-            cache.put(key, page.clone());
-            if cache.len() > self.options.cache_page_count {
-                cache.pop_lru();
-            }
-        }
+        regions.take(MAX_STEP_REGION_COUNT).take_while(has_capacity).collect()
     }
 }

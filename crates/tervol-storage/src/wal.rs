@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Coverage, DiskId, Lsn, Record, ReplicaHeader, ReplicaId, Timestamp, VolumeState};
+use tervol_protocol::{DiskId, Lsn, Record, ReplicaHeader, ReplicaId, Timestamp};
 
 use crate::checkpoint::CheckpointRound;
 use crate::engine::Engine;
 use crate::frame::{FrameKey, HEADER_SIZE, compute_encoded_size, get_padded_size};
-use crate::manifest::Manifest;
-use crate::{FileName, StoreError};
+use crate::manifest::{Manifest, ReplicaMetadata};
+use crate::redirect::RedirectedWrite;
+use crate::{DiskQueue, FileName, MemoryDisk, StoreError};
 
 const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// Bounds the encoded size of the other fields of a [`WalBatch`].
@@ -34,7 +35,7 @@ pub(crate) struct EntryId {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum WalEntry {
-    Create(Box<(ReplicaHeader, VolumeState, Coverage)>),
+    Create(Box<ReplicaMetadata>),
     Header(Box<ReplicaHeader>),
     Append(Arc<Record>),
     Truncate {
@@ -47,6 +48,10 @@ pub enum WalEntry {
     /// The log entries that follow in this boot continue a state that only a later checkpoint holds.
     Reset,
     Delete,
+    /// Deletes a replica that has clones.
+    Retire,
+    /// An `Append` whose data is already in the data files.
+    AppendRedirected(Arc<RedirectedWrite>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +64,12 @@ pub(crate) struct WalBatch {
 
 impl WalBatch {
     pub fn is_well_formed(&self) -> bool {
-        self.entries.iter().all(|(_, entry)| !matches!(entry, WalEntry::Append(record) if !record.is_well_formed()))
+        self.entries.iter().all(|(_, entry)| match entry {
+            WalEntry::Create(metadata) => metadata.is_well_formed(),
+            WalEntry::Append(record) => record.is_well_formed(),
+            WalEntry::AppendRedirected(write) => write.is_well_formed(),
+            _ => true,
+        })
     }
 }
 
@@ -68,14 +78,23 @@ pub(crate) fn get_batch_key(disk_id: DiskId, boot_generation: u64, position: u64
 }
 
 /// Returns the entries of a batch as it is written, or `None` if `frame` is only its first part. Verifies nothing: it
-/// lets the simulator see what a disk holds.
-pub fn decode_wal_frame(frame: &[u8]) -> Option<Vec<(ReplicaId, WalEntry)>> {
-    postcard::from_bytes::<WalBatch>(frame.get(HEADER_SIZE..)?).ok().map(|batch| batch.entries)
+/// lets the simulator see what a disk holds. A redirected write whose data is intact on `disk` becomes an `Append`.
+pub fn decode_wal_frame(frame: &[u8], disk: &mut MemoryDisk) -> Option<Vec<(ReplicaId, WalEntry)>> {
+    let mut entries = postcard::from_bytes::<WalBatch>(frame.get(HEADER_SIZE..)?).ok()?.entries;
+    for (replica_id, entry) in &mut entries {
+        let (WalEntry::AppendRedirected(write), queue) = (&*entry, DiskQueue::new()) else { continue };
+        if let Some(record) = disk.run_until(&queue, write.read_record(&queue, *replica_id)) {
+            *entry = WalEntry::Append(record);
+        }
+    }
+    Some(entries)
 }
 
 struct QueuedEntry {
     entry: (ReplicaId, WalEntry),
     encoded_bytes: u64,
+    /// Neither this entry nor a later one may be written yet.
+    is_held: bool,
 }
 
 struct SubmittedBatch {
@@ -143,18 +162,35 @@ impl Wal {
     fn push_entry(&mut self, replica_id: ReplicaId, entry: WalEntry) -> u64 {
         let entry = (replica_id, entry);
         let encoded_bytes = compute_encoded_size(&entry) as u64;
-        self.queue.push_back(QueuedEntry { entry, encoded_bytes });
+        self.queue.push_back(QueuedEntry { entry, encoded_bytes, is_held: false });
         self.queued_bytes += encoded_bytes;
         self.backlog_bytes += encoded_bytes;
         self.last_ticket.0 += 1;
         encoded_bytes
     }
 
+    pub fn hold_last_entry(&mut self) {
+        self.queue.back_mut().expect("an entry was just queued").is_held = true;
+    }
+
+    /// Lets a held entry be written, as `replacement` if that is given.
+    pub fn release_entry(&mut self, ticket: WalTicket, replacement: Option<WalEntry>) {
+        let position = self.queue.len() - 1 - (self.last_ticket.0 - ticket.0) as usize;
+        let queued = &mut self.queue[position];
+        queued.is_held = false;
+        if let Some(replacement) = replacement {
+            queued.entry.1 = replacement;
+            let old_bytes = std::mem::replace(&mut queued.encoded_bytes, compute_encoded_size(&queued.entry) as u64);
+            self.queued_bytes = self.queued_bytes - old_bytes + queued.encoded_bytes;
+            self.backlog_bytes = self.backlog_bytes - old_bytes + queued.encoded_bytes;
+        }
+    }
+
     /// Returns the position and the frame of the next batch, if one may be submitted.
     fn build_batch(&mut self, disk_id: DiskId, now: Timestamp, allow_empty: bool) -> Option<(u64, Bytes)> {
         let max_bytes = MAX_BATCH_BYTES.min(self.capacity_bytes / 8);
         let max_count = if self.queued_bytes >= max_bytes { MAX_BATCH_COUNT } else { MAX_PARTIAL_BATCH_COUNT };
-        if (self.queue.is_empty() && !allow_empty)
+        if self.queue.front().map_or(!allow_empty, |entry| entry.is_held)
             || self.submitted_batches.len() >= max_count
             || self.round.as_ref().is_some_and(|round| self.head >= round.get_head_limit(self, now))
         {
@@ -162,6 +198,7 @@ impl Wal {
         }
         let (mut entry_count, mut entry_bytes) = (0, 0);
         while let Some(entry) = self.queue.get(entry_count)
+            && !entry.is_held
             && (entry_count == 0 || entry_bytes + entry.encoded_bytes <= max_bytes)
         {
             entry_count += 1;
@@ -205,11 +242,11 @@ fn get_batch_bytes(entry_bytes: u64) -> u64 {
 
 impl Engine {
     pub fn log_entry(&self, replica_id: ReplicaId, entry: WalEntry) -> WalTicket {
-        let mut wal = self.wal.borrow_mut();
         // With the marker first, a recovery finds no more unapplied records than the replica had at this append.
-        if matches!(entry, WalEntry::Append(_)) && wal.unmarked_replicas.remove(&replica_id) {
-            self.push_commit_marker(&mut wal, replica_id);
+        if matches!(entry, WalEntry::Append(_)) {
+            self.queue_commit_marker(replica_id);
         }
+        let mut wal = self.wal.borrow_mut();
         let entry_bytes = wal.push_entry(replica_id, entry);
         if entry_bytes > wal.capacity_bytes / 2 {
             self.report_fatal_error(StoreError::EntryTooLarge { entry_bytes, wal_bytes: wal.capacity_bytes });
@@ -218,9 +255,21 @@ impl Engine {
         wal.last_ticket
     }
 
+    /// Does nothing unless the replica has applied records since its last marker.
+    pub fn queue_commit_marker(&self, replica_id: ReplicaId) {
+        let mut wal = self.wal.borrow_mut();
+        if wal.unmarked_replicas.remove(&replica_id) {
+            self.push_commit_marker(&mut wal, replica_id);
+        }
+    }
+
     fn push_commit_marker(&self, wal: &mut Wal, replica_id: ReplicaId) {
-        if let Some(replica) = self.find_replica(replica_id) {
-            wal.push_entry(replica_id, WalEntry::Commit { lsn: replica.state.borrow().metadata.applied.lsn });
+        if let Some(replica) = self.replicas.borrow().get(&replica_id) {
+            let mut state = replica.state.borrow_mut();
+            wal.push_entry(replica_id, WalEntry::Commit { lsn: state.metadata.applied.lsn });
+            for (_, ticket) in &mut state.unmarked_redirects {
+                ticket.get_or_insert(wal.last_ticket);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tervol_protocol::REGION_BYTES;
+use tervol_protocol::{REGION_BYTES, SnapshotId};
 
 use crate::output::{create_progress_bar, format_bytes, print_line, set_progress};
 
@@ -17,18 +17,27 @@ pub enum ReplicaCommand {
         volume: String,
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Export this snapshot instead of the current content
+        #[arg(long, value_name = "ID")]
+        snapshot_id: Option<u64>,
     },
 }
 
 impl ReplicaCommand {
     pub async fn execute(self) -> Result<()> {
-        let Self::Export { data_directory, volume, output } = self;
+        let Self::Export { data_directory, volume, output, snapshot_id } = self;
         let summary = tokio::task::spawn_blocking(move || {
             let bar = create_progress_bar(format!("Exporting {volume}"));
             let report_progress =
                 |count: u64, total: u64| set_progress(&bar, count * REGION_BYTES, total * REGION_BYTES);
-            tervol_storage::export_replica(&data_directory, &volume, &output, report_progress)
-                .with_context(|| format!("cannot export volume {volume:?} from {}", data_directory.display()))
+            tervol_storage::export_replica(
+                &data_directory,
+                &volume,
+                snapshot_id.map(SnapshotId),
+                &output,
+                report_progress,
+            )
+            .with_context(|| format!("cannot export volume {volume:?} from {}", data_directory.display()))
         });
         let summary = summary.await??;
         if summary.is_suspect {

@@ -161,7 +161,7 @@ impl<'a> ActiveFaults<'a> {
             FaultKind::BitFlip => {
                 // A trim may have freed the last blocks, but it does not shorten the file.
                 let offsets: Vec<_> = (0..8).map(|_| self.random.random_range(0..VOLUME_BYTES / 2)).collect();
-                cluster.flip_bits(server, ".data.", &offsets)?;
+                cluster.flip_bits(server, ".data.0", &offsets)?;
             }
             _ => unreachable!("kind={kind:?} does not target a server"),
         }

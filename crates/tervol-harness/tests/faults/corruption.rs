@@ -1,9 +1,10 @@
 //! Bit flips and unreadable blocks are detected and repaired from a peer, and never returned or copied.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tervol_harness::faults::{DiskFault, EventKind, FaultOptions};
 use tervol_harness::volume::{BLOCK_SIZE, Operation, Request};
 use tervol_harness::wait_until;
@@ -20,23 +21,52 @@ fn start_scenario(cluster: FaultOptions) -> Result<Scenario> {
     Scenario::start(Setup { cluster, checked_bytes: 40 * MIB, loaded_bytes: Some(8 * MIB), ..Setup::default() })
 }
 
-/// Waits until the data file of `server` holds the right bytes again, without reading them through the cluster.
-fn wait_for_repair(scenario: &Scenario, server: &str, expected: &[Vec<u8>]) -> Result<()> {
-    wait_for_condition("the blocks are repaired", || Ok(read_stored_blocks(scenario, server)? == expected))?;
+/// A block of the volume in a data file of one server.
+struct StoredBlock {
+    file_name: String,
+    path: PathBuf,
+    offset: u64,
+    data: Vec<u8>,
+}
+
+/// Finds the blocks at `DAMAGED_OFFSETS` by their content, which the volume must be able to read.
+fn find_stored_blocks(scenario: &Scenario, server: &str) -> Result<Vec<StoredBlock>> {
+    let paths = scenario.list_files(server, ".data.")?;
+    let contents = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let find_block = |volume_offset: u64| {
+        let data = scenario.volume.connect()?.read_at(volume_offset - volume_offset % BLOCK_SIZE, BLOCK_SIZE as u32)?;
+        let mut copies = paths.iter().zip(&contents).flat_map(|(path, content)| {
+            let pages = (0..).step_by(BLOCK_SIZE as usize).zip(content.chunks(BLOCK_SIZE as usize));
+            pages.filter(|(_, page)| *page == &data[..]).map(move |(offset, _)| (path.clone(), offset))
+        });
+        let (Some((path, offset)), None) = (copies.next(), copies.next()) else {
+            bail!("server={server} does not have exactly one copy of volume_offset={volume_offset}")
+        };
+        let file_name = path.file_name().unwrap().to_string_lossy().into_owned();
+        Ok(StoredBlock { file_name, path, offset, data: data.to_vec() })
+    };
+    DAMAGED_OFFSETS.map(find_block).into_iter().collect()
+}
+
+/// Reads the data files, not the volume.
+fn are_blocks_intact(blocks: &[StoredBlock]) -> Result<bool> {
+    blocks.iter().try_fold(true, |is_intact, block| {
+        Ok(is_intact && fs::read(&block.path)?[block.offset as usize..][..block.data.len()] == block.data)
+    })
+}
+
+fn wait_for_repair(scenario: &Scenario, server: &str, blocks: &[StoredBlock]) -> Result<()> {
+    wait_for_condition("the blocks are repaired", || are_blocks_intact(blocks))?;
     scenario.wait_for_counter(server, "repairs", DAMAGED_OFFSETS.len() as u64)
 }
 
-fn read_stored_blocks(scenario: &Scenario, server: &str) -> Result<Vec<Vec<u8>>> {
-    let data = fs::read(&scenario.list_files(server, ".data.")?[0])?;
-    let get_block = |offset: u64| data[(offset - offset % BLOCK_SIZE) as usize..][..BLOCK_SIZE as usize].to_vec();
-    Ok(DAMAGED_OFFSETS.map(get_block).into())
-}
-
 /// Returns the blocks as they were before.
-fn damage_blocks(scenario: &Scenario, server: &str) -> Result<Vec<Vec<u8>>> {
-    let expected = read_stored_blocks(scenario, server)?;
-    scenario.flip_bits(server, ".data.", &DAMAGED_OFFSETS)?;
-    Ok(expected)
+fn damage_blocks(scenario: &Scenario, server: &str) -> Result<Vec<StoredBlock>> {
+    let blocks = find_stored_blocks(scenario, server)?;
+    for (block, volume_offset) in blocks.iter().zip(DAMAGED_OFFSETS) {
+        scenario.flip_bits(server, &block.file_name, &[block.offset + volume_offset % BLOCK_SIZE])?;
+    }
+    Ok(blocks)
 }
 
 #[test]
@@ -67,7 +97,7 @@ fn keep_repair_through_power_loss() -> Result<()> {
     wait_for_repair(&scenario, &scenario.primary, &expected)?;
     std::thread::sleep(OBSERVATION_DURATION);
     scenario.cut_power(&[&scenario.primary], 1)?;
-    assert!(read_stored_blocks(&scenario, &scenario.primary)? == expected, "the power loss undid a repair");
+    assert!(are_blocks_intact(&expected)?, "the power loss undid a repair");
     scenario.start_node(&scenario.primary)?;
     scenario.start_load()?;
     scenario.finish()
@@ -100,8 +130,10 @@ fn repair_backup_by_paced_scrub() -> Result<()> {
 fn return_eio_for_block_damaged_on_all_replicas() -> Result<()> {
     let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     let offset = DAMAGED_OFFSETS[0] - DAMAGED_OFFSETS[0] % BLOCK_SIZE;
-    for server in scenario.list_node_names("server")? {
-        scenario.flip_bits(&server, ".data.", &[offset])?;
+    let servers = scenario.list_node_names("server")?;
+    let blocks = servers.iter().map(|server| find_stored_blocks(&scenario, server)).collect::<Result<Vec<_>>>()?;
+    for (server, blocks) in servers.iter().zip(blocks) {
+        scenario.flip_bits(server, &blocks[0].file_name, &[blocks[0].offset])?;
     }
     let result = scenario.volume.connect()?.read_at(offset, 4096);
     assert!(matches!(result, Err(ClientError::RequestFailed { error_code: EIO })), "{:?}", result.map(drop));
@@ -145,7 +177,7 @@ fn check_damaged_source(is_primary_damaged: bool) -> Result<()> {
     // The learner never received a damaged block.
     assert_eq!(scenario.sum_counter("digest_mismatches")?, 0);
     assert_eq!(scenario.get_counter(learner, "damaged_reads")?, 0);
-    assert!(read_stored_blocks(&scenario, learner)? == expected);
+    assert!(find_stored_blocks(&scenario, learner)?.iter().zip(&expected).all(|(copy, block)| copy.data == block.data));
 
     if !is_primary_damaged {
         // A backup stops sending at its first damaged block. Each comparison finds, and so repairs, another one.
@@ -169,7 +201,7 @@ fn rebuild_from_damaged_backup() -> Result<()> {
 fn withhold_promotion_of_corrupted_learner() -> Result<()> {
     let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
     let learner = &scenario.spares[0];
-    scenario.get_disk(learner).inject_fault(DiskFault::CorruptWrite { pattern: ".data.", offset: DAMAGED_OFFSETS[0] });
+    scenario.get_disk(learner).inject_fault(DiskFault::CorruptWrite { pattern: ".data.0", offset: DAMAGED_OFFSETS[0] });
     scenario.kill_node(&scenario.backups[1])?;
     let promotion = scenario.wait_for_event(0, EventKind::Promotion, learner)?;
     let mut mismatches = scenario.find_events(0, EventKind::SessionEnded, Some(learner))?;

@@ -169,7 +169,7 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     scenario.wait_for_health()?;
     let disk_bytes = scenario.measure_resources(learner)?.disk_bytes;
     assert!(disk_bytes <= wal_bytes + VOLUME_COUNT as u64 * VOLUME_BYTES * 11 / 10, "disk_bytes={disk_bytes}");
-    assert_eq!(scenario.list_files(learner, ".data.")?.len(), VOLUME_COUNT);
+    assert_eq!(scenario.list_files(learner, ".data.0")?.len(), VOLUME_COUNT);
     scenario.finish()
 }
 

@@ -1,10 +1,11 @@
 //! Server processes and the faults of their disks.
 
 use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use rand::prelude::*;
-use tervol_protocol::{BLOCK_BYTES, BootId, DiskId, ReplicaId, Timestamp};
+use tervol_protocol::{BootId, DiskId, ReplicaId, Timestamp};
 use tervol_server::{Counters, ReplicaSnapshot, ServerCore, ServerError, ServerOptions};
 use tervol_storage::{DiskOperation, DiskQueue, FileName, MemoryDisk, PAGE_SIZE};
 
@@ -207,8 +208,16 @@ impl Simulation {
     pub fn corrupt_block(&mut self, server: usize, volume: usize, block: u64) -> bool {
         let Some(replica_id) = self.find_replica_id(server, volume) else { return false };
         trace!(self, "FAULT corrupt block={block} of server-{server}");
-        let file = FileName::Data { replica_id, segment: 0 };
-        self.servers[server].disk.content.flip_bit(file, block * BLOCK_BYTES + 100, 3)
+        let Server { core, disk: SimulatedDisk { content, .. }, .. } = &mut self.servers[server];
+        // Only the running store knows what a rebuild has written since the last checkpoint.
+        let lookup = core.as_ref().and_then(ServerCore::get_store).map(|store| store.locate_block(replica_id, block));
+        let location = match lookup.map(|lookup| std::pin::pin!(lookup).poll(&mut Context::from_waker(Waker::noop()))) {
+            Some(Poll::Ready(location)) => location,
+            _ => Audit::open(content.clone(), &self.config.store)
+                .ok()
+                .and_then(|mut audit| audit.locate_block(replica_id, block)),
+        };
+        location.is_some_and(|(file, offset)| content.flip_bit(file, offset + 100, 3))
     }
 
     /// Flips a bit in a random file, except in the last WAL batches, where damage is an undetectable rollback.

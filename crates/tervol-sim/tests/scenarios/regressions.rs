@@ -158,7 +158,7 @@ fn repeated_mismatch_report_counts_once(seed: u64) -> Outcome {
 
 fn recovered_log_stays_within_its_bound(seed: u64) -> Outcome {
     let mut config = SimulationConfig::new(seed);
-    config.store.wal_bytes = 2 << 20;
+    (config.store.wal_bytes, config.store.min_redirect_bytes) = (2 << 20, u64::MAX);
     (config.replication_limits.volume_retention_bytes, config.replication_limits.window_bytes) = (64 << 10, 16 << 10);
     let (mut simulation, client, [a, ..]) = start_cluster(config)?;
     let first_write = simulation.submit_write(client, 0..300 << 10);

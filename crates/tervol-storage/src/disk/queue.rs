@@ -29,6 +29,8 @@ struct QueueState {
 struct PendingRequest {
     sender: oneshot::Sender<io::Result<DiskOutput>>,
     file: Option<FileName>,
+    /// A guest write waits for it.
+    is_foreground: bool,
     start_time: Option<Timestamp>,
 }
 
@@ -58,7 +60,11 @@ impl DiskQueue {
         let mut state = self.0.borrow_mut();
         let id = state.next_id;
         state.next_id += 1;
-        state.pending_requests.insert(id, PendingRequest { sender, file: operation.get_file(), start_time: None });
+        let file = operation.get_file();
+        let is_redirected =
+            matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, is_durable: true, .. });
+        let is_foreground = is_redirected || file == Some(FileName::Wal);
+        state.pending_requests.insert(id, PendingRequest { sender, file, is_foreground, start_time: None });
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }
     }
@@ -77,7 +83,7 @@ impl DiskQueue {
         let get_age = |time: Option<Timestamp>| time.map_or(Duration::ZERO, |time| now - time);
         let mut requests = state.pending_requests.values().filter(|request| request.file.is_some());
         let oldest_age = get_age(requests.clone().next().and_then(|request| request.start_time));
-        let wal_request = requests.find(|request| request.file == Some(FileName::Wal));
+        let wal_request = requests.find(|request| request.is_foreground);
         let wal_age = get_age(wal_request.and_then(|request| request.start_time));
         let silence = oldest_age.min(get_age(state.last_completion_time));
         wal_age.max(silence).max(oldest_age.saturating_sub(SLOW_REQUEST_GRACE))

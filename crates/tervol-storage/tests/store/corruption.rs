@@ -1,5 +1,6 @@
 //! Mutates the files of a stopped store. Recovery must not panic, and must report all damage that it cannot mask.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -54,12 +55,13 @@ fn mutate_page(disk: &mut MemoryDisk, rng: &mut SmallRng) {
     write_page(disk, file, offset, &page);
 }
 
-fn verify_replica(driver: &mut Driver, replica: &RecoveredReplica, history: &History) {
-    let id = replica.replica_id;
+fn verify_replica(driver: &mut Driver, replica: &RecoveredReplica, histories: &BTreeMap<ReplicaId, History>) {
+    let (id, history) = (replica.replica_id, &histories[&replica.replica_id]);
     let last_lsn = replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn;
     driver.store.apply_through(id, last_lsn);
-    let logs = history.states.iter().filter_map(|(_, log)| log.as_ref());
-    let content = history.get_log().map(|log| Content::from_records(&log.records));
+    // A clone inherits what another replica wrote.
+    let logs = histories.values().flat_map(|history| &history.states).filter_map(|(_, log)| log.as_ref());
+    let content = history.get_log().map(|log| log.compute_content(log.records.len()));
     for block in TESTED_RANGES.into_iter().flatten() {
         let data = match driver.resolve_future(driver.store.read_blocks(id, block..block + 1)) {
             Ok(payload) => payload.data,
@@ -78,7 +80,7 @@ fn verify_replica(driver: &mut Driver, replica: &RecoveredReplica, history: &His
             let mut records = logs.clone().filter_map(|log| log.records.last());
             assert!(data[..] == [0; BLOCK_SIZE] || records.any(|record| has_written_data(record)), "block={block}");
         } else {
-            assert!(data == content.as_ref().unwrap().read_blocks(block..block + 1).data, "block={block}");
+            assert!(data == content.as_ref().unwrap().head.read_blocks(block..block + 1).data, "block={block}");
         }
     }
 }
@@ -104,7 +106,7 @@ fn never_return_wrong_data_from_mutated_files() {
             }
             assert_eq!(driver.recovery.disk_id, disk_id);
             for replica in driver.recovery.replicas.clone() {
-                verify_replica(&mut driver, &replica, &workload.histories[&replica.replica_id]);
+                verify_replica(&mut driver, &replica, &workload.histories);
             }
         }
     });

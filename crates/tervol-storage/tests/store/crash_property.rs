@@ -1,7 +1,8 @@
-//! Random log operations, snapshot reads, crashes and full disks, compared with a model.
+//! Random log operations, clones, reads, crashes and full disks, compared with a model.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -14,10 +15,22 @@ use crate::model::*;
 
 const REPLICA_IDS: [ReplicaId; 3] = [ReplicaId(1), ReplicaId(2), ReplicaId(3)];
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub struct ReplicaLog {
     pub header: ReplicaHeader,
+    /// The content at the creation.
+    pub base: Arc<Content>,
     pub records: Vec<Arc<Record>>,
+}
+
+impl ReplicaLog {
+    pub fn compute_content(&self, record_count: usize) -> Content {
+        Content::clone(&self.base).apply_records(&self.records[..record_count])
+    }
+
+    fn get_lsn(&self, record_count: usize) -> Lsn {
+        Lsn(self.base.applied.lsn.0 + record_count as u64)
+    }
 }
 
 /// Every state of one replica ID since the last start. `None` means that the replica does not exist.
@@ -51,7 +64,13 @@ impl Workload {
     pub fn new(seed: u64) -> Self {
         let create_history = |id| (id, History { states: vec![(WalTicket::default(), None)], applied_count: 0 });
         let histories = REPLICA_IDS.map(create_history).into();
-        Self { driver: Driver::new(seed), histories, checks: Vec::new(), delayed_checks: Vec::new(), next_epoch: 1 }
+        Self {
+            driver: Driver::with_random_options(seed),
+            histories,
+            checks: Vec::new(),
+            delayed_checks: Vec::new(),
+            next_epoch: 1,
+        }
     }
 
     pub fn run_operations(&mut self, operation_count: usize) {
@@ -81,29 +100,50 @@ impl Workload {
         self.driver.wait_until(|driver| are_checks_done() && driver.store.get_status().backlog_bytes == 0);
     }
 
+    /// Creates an empty replica, or a clone of a snapshot of another one.
+    fn create_replica(&mut self, id: ReplicaId, header: ReplicaHeader) {
+        let Driver { store, rng, .. } = &mut self.driver;
+        let source_id = REPLICA_IDS[rng.random_range(0..REPLICA_IDS.len())];
+        let (source, snapshot_id) = (&self.histories[&source_id], SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
+        let base =
+            source.get_log().and_then(|log| log.compute_content(source.applied_count).clone_snapshot(snapshot_id));
+        let (ticket, base) =
+            match (store.clone_replica(id, header.clone(), source_id, snapshot_id, Coverage::new_complete()), base) {
+                (Ok((ticket, applied, state)), Some(base)) => {
+                    assert_eq!((applied, &state), (base.applied, &base.state));
+                    (ticket, base)
+                }
+                (Err(_), None) if rng.random_bool(0.6) => return,
+                (Err(_), None) => (
+                    store.create_replica(id, header.clone(), create_state(), Coverage::new_complete()),
+                    Content::from_records(&[]),
+                ),
+                (result, _) => panic!("unexpected result={result:?}"),
+            };
+        let log = ReplicaLog { header, base: Arc::new(base), records: Vec::new() };
+        self.histories.get_mut(&id).unwrap().states.push((ticket, Some(log)));
+    }
+
     fn change_log(&mut self, id: ReplicaId) {
         let (history, Driver { store, rng, .. }) = (self.histories.get_mut(&id).unwrap(), &mut self.driver);
         self.next_epoch += 1;
         let header = create_header(self.next_epoch);
-        let Some(mut log) = history.get_log().cloned() else {
-            let ticket = store.create_replica(id, header.clone(), create_state(), Coverage::new_complete());
-            return history.states.push((ticket, Some(ReplicaLog { header, records: Vec::new() })));
-        };
+        let Some(mut log) = history.get_log().cloned() else { return self.create_replica(id, header) };
         let ticket = match rng.random_range(0..200) {
-            0 => {
+            0..3 => {
                 history.applied_count = 0;
                 return history.states.push((store.delete_replica(id), None));
             }
-            1..8 => {
+            3..8 => {
                 log.header = header.clone();
                 store.write_header(id, header)
             }
             8..18 => {
                 log.records.truncate(rng.random_range(history.applied_count..=log.records.len()));
-                store.truncate(id, Lsn(log.records.len() as u64))
+                store.truncate(id, log.get_lsn(log.records.len()))
             }
             _ => {
-                let mut record = generate_record(rng, log.records.len() as u64 + 1);
+                let mut record = generate_record(rng, log.get_lsn(log.records.len() + 1).0);
                 // A unique epoch tells a record from the truncated one that had its LSN.
                 Arc::make_mut(&mut record).position.epoch = Epoch(self.next_epoch);
                 log.records.push(record.clone());
@@ -122,32 +162,48 @@ impl Workload {
         };
         let allowed_states = history.get_allowed_states(self.driver.store.get_durable_ticket());
         let durable_count = allowed_states.iter().map(count_common_records).min().unwrap();
-        history.applied_count = self.driver.rng.random_range(history.applied_count..=durable_count);
-        self.driver.store.apply_through(id, Lsn(history.applied_count as u64));
+        let applied_count = self.driver.rng.random_range(history.applied_count..=durable_count);
+        self.driver.store.apply_through(id, log.get_lsn(applied_count));
+        history.applied_count = applied_count;
     }
 
     fn start_read(&mut self, id: ReplicaId) {
         let (history, Driver { store, rng, .. }) = (&self.histories[&id], &mut self.driver);
         let Some(log) = history.get_log() else { return };
-        let content = Content::from_records(&log.records[..history.applied_count]);
-        let blocks = generate_range(rng, 16);
-        let check = match rng.random_range(0..4) {
+        let (content, blocks) = (log.compute_content(history.applied_count), generate_range(rng, 16));
+        let [base_id, snapshot_id] = [(); 2].map(|()| SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
+        let snapshot = rng.random_bool(0.4).then_some(snapshot_id);
+        let image = content.find_image(snapshot);
+        let expand_runs = |runs: Result<Vec<AllocationRun>, _>| {
+            Ok(runs?.into_iter().flat_map(|run| vec![run.has_data; run.block_count as usize]).collect::<Vec<_>>())
+        };
+        let check = match rng.random_range(0..5) {
             0 => {
                 let blocks = blocks.start..blocks.end.min((blocks.start + 1).next_multiple_of(BLOCKS_PER_REGION));
-                let first_stamp = rng.random_range(0..=history.applied_count as u64) * rng.random_range(0..2);
+                let first_stamp = rng.random_range(0..=content.applied.lsn.0) * rng.random_range(0..2);
                 let stamps = Lsn(first_stamp)..=Lsn(first_stamp + rng.random_range(0..100));
                 check_read(
                     store.read_versions(id, blocks.clone(), stamps.clone()),
-                    content.read_versions(blocks, stamps),
+                    Ok(content.read_versions(blocks, stamps)),
                 )
             }
             1 => {
-                let expand_run = |run: AllocationRun| vec![run.has_data; run.block_count as usize];
-                let read = store.read_allocation(id, blocks.clone());
-                let read = read.map(move |runs| Ok(runs?.into_iter().flat_map(expand_run).collect::<Vec<_>>()));
-                check_read(read, blocks.map(|block| content.get_version(block).1.is_some()).collect())
+                let read = store.read_allocation_at(id, snapshot, blocks.clone()).map(expand_runs);
+                check_read(read, image.map(|image| blocks.map(|block| image.get_version(block).1.is_some()).collect()))
             }
-            _ => check_read(store.read_blocks(id, blocks.clone()), content.read_blocks(blocks)),
+            2 => {
+                let read = store.read_changes(id, base_id, snapshot, blocks.clone()).map(expand_runs);
+                let expected = content.find_image(Some(base_id)).and_then(|base| {
+                    image.map(|image| {
+                        blocks.map(|block| base.get_version(block).0 != image.get_version(block).0).collect()
+                    })
+                });
+                check_read(read, expected)
+            }
+            _ => check_read(
+                store.read_blocks_at(id, snapshot, blocks.clone()),
+                image.map(|image| image.read_blocks(blocks)),
+            ),
         };
         if rng.random_bool(0.3) {
             self.delayed_checks.push(check);
@@ -170,53 +226,94 @@ impl Workload {
             let replica = recovery.replicas.iter().find(|replica| replica.replica_id == *id);
             let is_match = |log: &&Option<ReplicaLog>| match (log, replica) {
                 (Some(log), Some(replica)) => {
-                    let applied_count = replica.applied.lsn.0 as usize;
-                    log.header == replica.header
-                        && log.records.get(applied_count..) == Some(&replica.unapplied)
-                        && log.records[..applied_count].last().is_none_or(|last| last.position == replica.applied)
-                        && Content::from_records(&log.records[..applied_count]).state == replica.state
+                    let applied_count = replica.applied.lsn.0.wrapping_sub(log.base.applied.lsn.0) as usize;
+                    log.header == replica.header && log.records.get(applied_count..) == Some(&replica.unapplied) && {
+                        let content = log.compute_content(applied_count);
+                        content.applied == replica.applied && content.state == replica.state
+                    }
                 }
                 (log, replica) => log.is_none() && replica.is_none(),
             };
             let mut allowed_logs = history.get_allowed_states(durable_ticket).iter().map(|(_, log)| log);
-            let log = allowed_logs.find(is_match).expect("the recovered state is not a durable one").clone();
+            let log = allowed_logs
+                .find(is_match)
+                .unwrap_or_else(|| {
+                    panic!(
+                        "the recovered state of replica_id={id} is not a durable one: {:?}",
+                        replica.map(|replica| (&replica.header, replica.applied, replica.unapplied.len()))
+                    )
+                })
+                .clone();
             // Blocks may be ahead of the recovered applied LSN, but not of what was applied before the crash.
             let is_same_replica = history.states.iter().skip(1).all(|(_, log)| log.is_some());
             let record_count = log.as_ref().map_or(0, |log| log.records.len());
             let applied_count = if is_same_replica { history.applied_count } else { record_count };
-            self.driver.store.apply_through(*id, Lsn(applied_count as u64));
             if let Some(log) = &log {
-                verify_content(&mut self.driver, *id, &Content::from_records(&log.records[..applied_count]));
+                self.driver.store.apply_through(*id, log.get_lsn(applied_count));
+                verify_content(&mut self.driver, *id, &log.compute_content(applied_count));
             }
             *history = History { states: vec![(WalTicket::default(), log)], applied_count };
         }
         self
     }
+
+    /// Deletes every snapshot and trims every block, after which no data may occupy space.
+    fn verify_reclamation(mut self) {
+        for (id, history) in &self.histories {
+            let Some(log) = history.get_log() else { continue };
+            let deletions = (0..SNAPSHOT_ID_COUNT).map(|id| RecordBody::DeleteSnapshot { id: SnapshotId(id) });
+            for (count, body) in
+                (log.records.len() + 1..).zip(deletions.chain([RecordBody::Trim { blocks: TESTED_RANGES.into() }]))
+            {
+                let ticket = self.driver.store.append(*id, create_record(log.get_lsn(count).0, body));
+                self.driver.wait_for_ticket(ticket);
+                self.driver.store.apply_through(*id, log.get_lsn(count));
+            }
+            if log.base.applied.lsn > Lsn(0) {
+                self.driver.store.delete_replica(*id);
+            }
+        }
+        self.driver.run_for(Duration::from_secs(8));
+        assert_eq!(self.driver.count_data_pages(), 0);
+        assert_eq!(REPLICA_IDS.map(|id| self.driver.store.get_used_bytes(id)), [0; 3]);
+    }
 }
 
 fn check_read<T: PartialEq + 'static>(
     read: impl Future<Output = Result<T, ReadError>> + 'static,
-    expected: T,
+    expected: Result<T, ReadError>,
 ) -> LocalBoxFuture<'static, ()> {
-    let check = move |result| match result {
-        Ok(output) => assert!(output == expected, "a read differs from the state at its call"),
-        Err(error) => assert_eq!(error, ReadError::Deleted),
+    let check = move |result: Result<T, ReadError>| {
+        assert!(
+            result == expected || result == Err(ReadError::Deleted),
+            "a read differs from the state at its call: error={:?}",
+            result.err()
+        );
     };
     read.map(check).boxed_local()
 }
 
 pub fn verify_content(driver: &mut Driver, id: ReplicaId, content: &Content) {
-    let mut next_region = 0;
-    for region in content.list_regions() {
-        assert_eq!(driver.store.find_allocated_region(id, next_region), Some(region));
+    let find_region = |first_region| driver.store.find_allocated_region(id, first_region);
+    let regions: Vec<_> = std::iter::successors(find_region(0), |region| find_region(region + 1)).collect();
+    assert_eq!(driver.store.count_allocated_regions(id), regions.len() as u64);
+    assert!(content.list_regions().iter().all(|region| regions.contains(region)));
+    for region in regions {
         let blocks = get_region_blocks(region..region + 1);
         let versions = driver.resolve_future(driver.store.read_versions(id, blocks.clone(), ALL_STAMPS)).unwrap();
         let expected = content.read_versions(blocks, ALL_STAMPS);
         assert_eq!(versions.runs, expected.runs);
         assert!(versions.payload == expected.payload, "the data of region={region} differs");
-        next_region = region + 1;
     }
-    assert_eq!(driver.store.count_allocated_regions(id), content.list_regions().len() as u64);
+    for snapshot in content.snapshots.keys().copied().map(Some).chain([None]) {
+        for blocks in TESTED_RANGES {
+            let payload = driver.resolve_future(driver.store.read_blocks_at(id, snapshot, blocks.clone())).unwrap();
+            assert!(
+                payload == content.find_image(snapshot).unwrap().read_blocks(blocks),
+                "snapshot={snapshot:?} differs"
+            );
+        }
+    }
 }
 
 #[test]
@@ -240,5 +337,6 @@ fn keep_durable_entries_and_snapshots_across_crashes_and_full_disks() {
             workload = workload.restart_and_verify();
             workload.driver.disk.set_capacity(u64::MAX);
         }
+        workload.verify_reclamation();
     });
 }

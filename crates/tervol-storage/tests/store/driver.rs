@@ -29,6 +29,7 @@ pub struct Driver {
     pub rng: SmallRng,
     pub fatal_error: Output<StoreError>,
     pub select_fault: fn(&DiskOperation) -> Fault,
+    options: StoreOptions,
     queue: DiskQueue,
     pool: LocalPool,
     now: Timestamp,
@@ -41,6 +42,18 @@ impl Driver {
         Self::open(MemoryDisk::default(), seed).unwrap()
     }
 
+    /// Varies the placement of data with `seed`.
+    pub fn with_random_options(seed: u64) -> Self {
+        let options = StoreOptions {
+            min_redirect_bytes: [16 << 10, 16 << 10, 1 << 20][seed as usize % 3],
+            overwrites_in_place: seed % 7 != 6,
+            replica_delta_limit: [32, 32, 32, 400][seed as usize % 4],
+            total_delta_limit: [64, 64, 64, 400][seed as usize % 4],
+            ..StoreOptions::new_tiny()
+        };
+        Self::open_with_options(MemoryDisk::default(), seed, options).unwrap()
+    }
+
     pub fn open(disk: MemoryDisk, seed: u64) -> Result<Self, StoreError> {
         Self::open_with_options(disk, seed, StoreOptions::new_tiny())
     }
@@ -48,7 +61,7 @@ impl Driver {
     pub fn open_with_options(mut disk: MemoryDisk, seed: u64, options: StoreOptions) -> Result<Self, StoreError> {
         let queue = DiskQueue::new();
         let (store, recovery) =
-            disk.run_until(&queue, Store::open(queue.clone(), options, DiskId(seed), BootId(seed)))?;
+            disk.run_until(&queue, Store::open(queue.clone(), options.clone(), DiskId(seed), BootId(seed)))?;
         let mut driver = Self {
             store,
             recovery,
@@ -56,6 +69,7 @@ impl Driver {
             rng: SmallRng::seed_from_u64(seed),
             fatal_error: Output::default(),
             select_fault: |_| Fault::None,
+            options,
             queue,
             pool: LocalPool::new(),
             now: Timestamp::default(),
@@ -116,6 +130,12 @@ impl Driver {
         self.wait_until(|driver| driver.store.get_durable_ticket() >= ticket);
     }
 
+    /// Returns the number of allocated pages in the data files.
+    pub fn count_data_pages(&self) -> usize {
+        let files = self.disk.list_files().into_iter().filter(|file| matches!(file, FileName::Data { .. }));
+        files.map(|file| self.disk.list_pages(file).len()).sum()
+    }
+
     pub fn resolve_future<T: 'static>(&mut self, future: impl Future<Output = T> + 'static) -> T {
         let output = self.spawn_future(future);
         self.wait_until(|_| output.borrow().is_some());
@@ -141,12 +161,12 @@ impl Driver {
 
     /// Restarts after a power loss or a process crash, sometimes with another power loss during or after recovery.
     pub fn restart_randomly(mut self) -> Self {
-        let mut rng = SmallRng::from_rng(&mut self.rng);
+        let (mut rng, options) = (SmallRng::from_rng(&mut self.rng), self.options.clone());
         let mut disk = if rng.random_bool(0.7) { self.cut_power() } else { self.kill_process() };
         if rng.random_bool(0.3) {
             interrupt_open(&mut disk, rng.random_range(0..60), rng.random());
         }
-        Self::open(disk, rng.random()).unwrap()
+        Self::open_with_options(disk, rng.random(), options).unwrap()
     }
 }
 

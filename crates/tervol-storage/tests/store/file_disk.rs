@@ -14,8 +14,9 @@ const SIZE_BYTES: u64 = 64 << 20;
 const LEARNER: ReplicaId = ReplicaId(8);
 
 fn create_records() -> Vec<Arc<Record>> {
-    let create_writes = (1..200).map(|lsn| create_write(lsn, lsn * 13 % 2000..lsn * 13 % 2000 + lsn % 20 + 1));
-    create_writes.chain([create_trim(200, 100..700), create_write(201, 300..302)]).collect()
+    let create_writes = (1..199).map(|lsn| create_write(lsn, lsn * 13 % 2000..lsn * 13 % 2000 + lsn % 20 + 1));
+    let snapshot = create_record(199, RecordBody::CreateSnapshot { id: SnapshotId(4) });
+    create_writes.chain([snapshot, create_trim(200, 100..700), create_write(201, 300..302)]).collect()
 }
 
 /// Opens the store and drives it until `body` resolves.
@@ -76,7 +77,7 @@ async fn recover_with_io_uring_and_with_the_thread_pool() {
             store.checkpoint(REPLICA).await;
             let content = Content::from_records(&create_records());
             for blocks in (0..2400).step_by(200).map(|block| block..block + 200) {
-                assert!(store.read_blocks(REPLICA, blocks.clone()).await.unwrap() == content.read_blocks(blocks));
+                assert!(store.read_blocks(REPLICA, blocks.clone()).await.unwrap() == content.head.read_blocks(blocks));
             }
             store.delete_replica(REPLICA);
             while std::fs::read_dir(&path).unwrap().count() > 3 {
@@ -99,19 +100,31 @@ async fn export_a_sparse_image_with_the_logged_tail() {
     };
     let (original_files, mut progress) = (read_files(), (0, 0));
 
-    let summary = export_replica(&path, "volume", &output, |count, total| progress = (count, total)).unwrap();
-    let expected = Content::from_records(&create_records()).read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
+    let summary = export_replica(&path, "volume", None, &output, |count, total| progress = (count, total)).unwrap();
+    let expected = Content::from_records(&create_records()).head.read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
     assert!(std::fs::read(&output).unwrap() == expected.data && read_files() == original_files);
     assert_eq!((summary.position.lsn, progress), (Lsn(201), (8, 8)));
     assert!(output.metadata().unwrap().blocks() * 512 < SIZE_BYTES / 4);
 
-    let export_volume = |volume_name| export_replica(&path, volume_name, &output, |_, _| ());
+    let export_volume = |volume_name| export_replica(&path, volume_name, None, &output, |_, _| ());
     assert!(matches!(export_volume("volume"), Err(ExportError::Output { .. })));
     std::fs::remove_file(&output).unwrap();
+    export_replica(&path, "volume", Some(SnapshotId(4)), &output, |_, _| ()).unwrap();
+    let expected = Content::from_records(&create_records()[..199]).head.read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
+    assert!(std::fs::read(&output).unwrap() == expected.data);
+    std::fs::remove_file(&output).unwrap();
+    let result = export_replica(&path, "volume", Some(SnapshotId(5)), &output, |_, _| ());
+    assert_eq!(result.unwrap_err().to_string(), "no snapshot has snapshot_id=5; available_ids=[4]");
     assert!(matches!(export_volume("learner"), Err(ExportError::Incomplete { .. })));
     assert!(matches!(export_volume("other"), Err(ExportError::UnknownVolume { .. })));
-    let data_file = std::fs::File::options().write(true).open(path.join("replica.7.data.0")).unwrap();
-    data_file.write_all_at(b"damage", 78 * BLOCK_BYTES).unwrap();
+    run_store(FileDisk::open(&path).unwrap(), async |store, _| {
+        store.checkpoint(REPLICA).await;
+        let (file, offset) = store.locate_block(REPLICA, 78).await.unwrap();
+        let data_file = std::fs::File::options().write(true).open(path.join(file.to_string())).unwrap();
+        data_file.write_all_at(b"damage", offset).unwrap();
+    })
+    .await;
+    wait_for_unlock(&path);
     assert!(matches!(export_volume("volume"), Err(ExportError::Read(ReadError::Damaged { .. }))));
     assert!(!output.exists());
 }

@@ -50,16 +50,15 @@ fn seal_frame(frame: &mut [u8], body_length: usize) {
     frame[16..20].copy_from_slice(&header_checksum.to_le_bytes());
 }
 
-/// Replaces the varint at `position` of a frame's body with `value`. A table sector keeps its length.
+/// Replaces the varint at `position` of a frame's body with `value`.
 fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: i16, value: u64) {
     let body_length = u32::from_le_bytes(*read_page(disk, file, offset)[8..].first_chunk().unwrap()) as usize;
     let offsets = (offset..offset + (HEADER_SIZE + body_length) as u64).step_by(PAGE_SIZE);
     let mut frame: Vec<u8> = offsets.clone().flat_map(|offset| read_page(disk, file, offset)).collect();
-    let (size, is_table) = (frame.len(), matches!(file, FileName::Table { .. }));
+    let size = frame.len();
     let start = HEADER_SIZE + isize::from(position).rem_euclid(body_length as isize) as usize;
     let encoded = postcard::to_stdvec(&value).unwrap();
-    let old_length =
-        if is_table { encoded.len() } else { 1 + frame[start..].iter().take_while(|byte| **byte > 127).count() };
+    let old_length = 1 + frame[start..].iter().take_while(|byte| **byte > 127).count();
     if start + old_length > size || HEADER_SIZE + body_length + encoded.len() > size || old_length >= body_length {
         return;
     }
@@ -100,16 +99,25 @@ pub fn check_input(magics: &[&[u8; 4]], input: &[u8]) -> Option<Recovery> {
         disk
     });
     let mut driver = Driver::open(disk, 0).ok()?;
-    for RecoveredReplica { replica_id, applied, unapplied, .. } in driver.recovery.replicas.clone() {
+    for RecoveredReplica { replica_id, applied, unapplied, state, .. } in driver.recovery.replicas.clone() {
         assert!((applied.lsn.0 + 1..).zip(unapplied).all(|(lsn, record)| record.position.lsn == Lsn(lsn)));
         driver.store.apply_through(replica_id, Lsn(u64::MAX));
         let region = driver.store.find_allocated_region(replica_id, 0).unwrap_or(0);
         let blocks = get_region_blocks(region..region + 1);
         let _ = driver.resolve_future(driver.store.read_versions(replica_id, blocks, Lsn(0)..=Lsn(u64::MAX)));
         let _ = driver.resolve_future(driver.store.compute_digest(replica_id, DigestScope::Barrier));
+        for snapshot in state.catalog.iter_snapshots() {
+            let _ = driver.resolve_future(driver.store.read_blocks_at(replica_id, Some(snapshot.id), 0..24));
+            let _ = driver.resolve_future(driver.store.read_changes(
+                replica_id,
+                snapshot.id,
+                None,
+                get_region_blocks(0..END_REGION),
+            ));
+        }
         driver.resolve_future(driver.store.checkpoint(replica_id));
     }
-    driver.run_for(Duration::from_millis(50));
+    driver.run_for(Duration::from_millis(250));
     Some(driver.recovery)
 }
 

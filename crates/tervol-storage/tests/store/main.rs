@@ -6,13 +6,16 @@ mod driver;
 mod file_disk;
 mod fuzz_target;
 mod model;
+mod placement;
 mod rebuild_property;
 mod scenarios;
+mod snapshots;
 
-/// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` if set, and prints the seed that fails.
+/// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` from `TERVOL_FIRST_SEED` on, and prints the seed that fails.
 fn check_seeds(default_count: u64, check_seed: fn(u64)) {
     let seed_count = std::env::var("TERVOL_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    let first_seed = std::env::var("TERVOL_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in first_seed..first_seed + seed_count {
         assert!(std::panic::catch_unwind(|| check_seed(seed)).is_ok(), "failed with seed={seed}");
     }
 }

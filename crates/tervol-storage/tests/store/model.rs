@@ -8,13 +8,14 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tervol_protocol::*;
-use tervol_storage::{Store, WalTicket};
+use tervol_storage::{ReadError, Store, WalTicket};
 
 pub const REPLICA: ReplicaId = ReplicaId(7);
 pub const ALL_STAMPS: RangeInclusive<Lsn> = Lsn(0)..=Lsn(u64::MAX);
+pub const SNAPSHOT_ID_COUNT: u64 = 5;
 const SEGMENT_BLOCK_COUNT: u64 = 1 << 28;
 const END_BLOCK: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
-/// Random operations stay in these ranges: the start, region and delta group boundaries, a file boundary and the end.
+/// Random operations stay in these ranges: the start, region and region group boundaries, 1 TiB and the end.
 pub const TESTED_RANGES: [Range<u64>; 5] =
     [0..24, 244..268, 65_524..65_548, SEGMENT_BLOCK_COUNT - 12..SEGMENT_BLOCK_COUNT + 12, END_BLOCK - 24..END_BLOCK];
 
@@ -57,12 +58,17 @@ pub fn generate_range(rng: &mut SmallRng, max_length: u64) -> Range<u64> {
 }
 
 pub fn generate_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
-    match rng.random_range(0..40) {
+    let id = SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT));
+    match rng.random_range(0..48) {
         0 => create_record(lsn, RecordBody::Attach { generation: AttachmentGeneration(lsn) }),
         1 => create_trim(lsn, rng.random_range(0..24)..rng.random_range(244..268)),
         2..8 => create_trim(lsn, generate_range(rng, 12)),
-        _ => {
-            let blocks = generate_range(rng, 6);
+        8..12 => create_record(lsn, RecordBody::CreateSnapshot { id }),
+        12..15 => create_record(lsn, RecordBody::DeleteSnapshot { id }),
+        15 => create_record(lsn, RecordBody::Rollback { id }),
+        kind => {
+            // A long write gives its region a home.
+            let blocks = if kind < 18 { 2..20 } else { generate_range(rng, 6) };
             let payload = create_payload(rng.random(), blocks.end - blocks.start);
             create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
         }
@@ -71,61 +77,102 @@ pub fn generate_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
 
 /// Stamp and data of every stamped block.
 #[derive(Clone, Default)]
-pub struct Content {
-    pub blocks: BTreeMap<u64, (Lsn, Option<Bytes>)>,
-    pub state: VolumeState,
-}
+pub struct Image(BTreeMap<u64, (Lsn, Option<Bytes>)>);
 
-impl Content {
-    pub fn from_records(records: &[Arc<Record>]) -> Self {
-        let mut content = Self { state: create_state(), ..Self::default() };
-        for record in records {
-            let lsn = record.position.lsn;
-            content.state.apply_record(record);
-            match &record.body {
-                RecordBody::Write { first_block, payload } => {
-                    let versions = (0..payload.checksums.len()).map(|index| (lsn, Some(payload.get_block(index))));
-                    content.blocks.extend((*first_block..).zip(versions));
-                }
-                RecordBody::Trim { blocks } => {
-                    content.blocks.extend(blocks.iter().cloned().flatten().map(|block| (block, (lsn, None))));
-                }
-                _ => {}
-            }
-        }
-        content
-    }
-
+impl Image {
     pub fn get_version(&self, block: u64) -> (Lsn, Option<Bytes>) {
-        self.blocks.get(&block).cloned().unwrap_or_default()
+        self.0.get(&block).cloned().unwrap_or_default()
     }
 
     pub fn read_blocks(&self, blocks: Range<u64>) -> Payload {
         let read_block = |block| self.get_version(block).1.map_or(vec![0; BLOCK_SIZE], Vec::from);
         Payload::new(blocks.map(read_block).collect::<Vec<_>>().concat().into())
     }
+}
 
-    pub fn read_versions(&self, blocks: Range<u64>, stamps: RangeInclusive<Lsn>) -> BlockVersions {
-        let versions: Vec<_> = blocks.map(|block| (block, self.get_version(block))).collect();
-        let (mut runs, mut data) = (Vec::new(), Vec::new());
-        for run in versions.chunk_by(|(_, left), (_, right)| (left.0, left.1.is_some()) == (right.0, right.1.is_some()))
-        {
-            let (first_block, (stamp, ref first_data)) = run[0];
-            if stamps.contains(&stamp) {
-                runs.push(VersionRun {
-                    first_block,
-                    block_count: run.len() as u32,
-                    stamp,
-                    has_data: first_data.is_some(),
-                });
-                run.iter().flat_map(|(_, (_, data))| data).for_each(|block| data.extend_from_slice(block));
-            }
-        }
-        BlockVersions { runs, payload: Payload::new(data.into()) }
+/// The images are full copies, so they check the catalog as well as the store.
+#[derive(Clone, Default)]
+pub struct Content {
+    pub head: Image,
+    pub snapshots: BTreeMap<SnapshotId, Image>,
+    pub state: VolumeState,
+    pub applied: Position,
+    /// Every version ever written, by block and stamp.
+    versions: BTreeMap<(u64, Lsn), Option<Bytes>>,
+}
+
+impl Content {
+    pub fn from_records(records: &[Arc<Record>]) -> Self {
+        Self { state: create_state(), ..Self::default() }.apply_records(records)
     }
 
+    pub fn clone_snapshot(&self, id: SnapshotId) -> Option<Self> {
+        let head = self.snapshots.get(&id)?.clone();
+        let versions = head.0.iter().map(|(block, (stamp, data))| ((*block, *stamp), data.clone())).collect();
+        let applied = Position { epoch: Epoch(0), lsn: self.state.catalog.find_snapshot(id).unwrap().lsn };
+        Some(Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions })
+    }
+
+    pub fn apply_records(mut self, records: &[Arc<Record>]) -> Self {
+        for record in records {
+            self.state.apply_record(record);
+            self.applied = record.position;
+            let mut changes = Vec::new();
+            match &record.body {
+                RecordBody::Write { first_block, payload } => {
+                    changes.extend(
+                        (*first_block..).zip((0..payload.checksums.len()).map(|index| Some(payload.get_block(index)))),
+                    );
+                }
+                RecordBody::Trim { blocks } => {
+                    changes.extend(blocks.iter().cloned().flatten().map(|block| (block, None)))
+                }
+                RecordBody::CreateSnapshot { id } => {
+                    self.snapshots.entry(*id).or_insert_with(|| self.head.clone());
+                }
+                RecordBody::DeleteSnapshot { id } => drop(self.snapshots.remove(id)),
+                RecordBody::Rollback { id } => self.head = self.snapshots.get(id).unwrap_or(&self.head).clone(),
+                _ => {}
+            }
+            for (block, data) in changes {
+                self.head.0.insert(block, (record.position.lsn, data.clone()));
+                self.versions.insert((block, record.position.lsn), data);
+            }
+        }
+        self
+    }
+
+    pub fn find_image(&self, snapshot: Option<SnapshotId>) -> Result<&Image, ReadError> {
+        snapshot.map_or(Ok(&self.head), |snapshot_id| {
+            self.snapshots.get(&snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })
+        })
+    }
+
+    pub fn read_versions(&self, blocks: Range<u64>, stamps: RangeInclusive<Lsn>) -> BlockVersions {
+        let mut live = BTreeMap::from_iter(blocks.clone().map(|block| ((HEAD_LAYER, block), (Lsn(0), None))));
+        for (&(block, stamp), data) in self.versions.range((blocks.start, Lsn(0))..(blocks.end, Lsn(0))) {
+            if let Some(layer) = self.state.catalog.find_layer(stamp) {
+                live.extract_if((HEAD_LAYER, block)..=(HEAD_LAYER, block), |_, _| true).for_each(drop);
+                live.insert((layer, block), (stamp, data.as_ref()));
+            }
+        }
+        let (mut runs, mut payload) = (Vec::<VersionRun>::new(), Vec::new());
+        for ((_, block), (stamp, data)) in live.into_iter().filter(|(_, (stamp, _))| stamps.contains(stamp)) {
+            payload.extend_from_slice(data.map_or(&[], |data| data));
+            match runs.last_mut() {
+                Some(run) if (run.first_block + u64::from(run.block_count), run.stamp) == (block, stamp) => {
+                    run.block_count += 1
+                }
+                _ => runs.push(VersionRun { first_block: block, block_count: 1, stamp, has_data: data.is_some() }),
+            }
+        }
+        BlockVersions { runs, payload: Payload::new(payload.into()) }
+    }
+
+    /// Returns the regions that have a live version.
     pub fn list_regions(&self) -> Vec<u64> {
-        let mut regions: Vec<_> = self.blocks.keys().map(|block| block / BLOCKS_PER_REGION).collect();
+        let live = self.versions.keys().filter(|(_, stamp)| self.state.catalog.find_layer(*stamp).is_some());
+        let mut regions: Vec<_> = live.map(|(block, _)| block / BLOCKS_PER_REGION).collect();
         regions.dedup();
         regions
     }

@@ -58,10 +58,13 @@ fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
     let mut merges = VecDeque::new();
     for region in image.list_regions() {
         append_records(driver, records, 8);
-        // The image includes blocks that the log has overwritten since, so the merge rule must reject them.
-        let versions =
-            image.read_versions(get_region_blocks(region..region + 1), get_watermark(region).next()..=base.lsn);
-        merges.push_back(driver.store.merge_versions(REPLICA, versions));
+        // The source may be at the base, with versions that are dead by now, or as far as the learner.
+        let source = Content::from_records(&records[..driver.rng.random_range(base.lsn.0 as usize..=records.len())]);
+        let (blocks, split_index) = (get_region_blocks(region..region + 1), driver.rng.random_range(0..24));
+        for blocks in [blocks.start..blocks.start + split_index, blocks.start + split_index..blocks.end] {
+            let versions = source.read_versions(blocks, get_watermark(region).next()..=base.lsn);
+            merges.push_back(driver.store.merge_versions(REPLICA, versions));
+        }
         coverage.verified_region = region + 1;
         driver.store.set_coverage(REPLICA, coverage.clone());
         if driver.rng.random() {
@@ -79,7 +82,7 @@ fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
 #[test]
 fn converge_to_the_source_after_interrupted_rebuilds() {
     crate::check_seeds(60, |seed| {
-        let (mut driver, mut records) = (Driver::new(seed), Vec::new());
+        let (mut driver, mut records) = (Driver::with_random_options(seed), Vec::new());
         let ticket = driver.store.create_replica(REPLICA, create_header(0), create_state(), Coverage::default());
         driver.wait_for_ticket(ticket);
         loop {

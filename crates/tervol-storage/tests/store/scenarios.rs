@@ -12,17 +12,16 @@ use crate::crash_property::verify_content;
 use crate::driver::{Driver, Fault, interrupt_open};
 use crate::model::*;
 
-const DATA_FILE: FileName = FileName::Data { replica_id: REPLICA, segment: 0 };
-const TABLE_FILE: FileName = FileName::Table { replica_id: REPLICA };
-const SECOND: Duration = Duration::from_secs(1);
+pub const TABLE_FILE: FileName = FileName::Table { replica_id: REPLICA };
+pub const SECOND: Duration = Duration::from_secs(1);
 
-fn commit_record(driver: &mut Driver, record: &Arc<Record>) {
+pub fn commit_record(driver: &mut Driver, record: &Arc<Record>) {
     let ticket = driver.store.append(REPLICA, record.clone());
     driver.wait_for_ticket(ticket);
     driver.store.apply_through(REPLICA, record.position.lsn);
 }
 
-fn start_with_records(records: &[Arc<Record>]) -> Driver {
+pub fn start_with_records(records: &[Arc<Record>]) -> Driver {
     let mut driver = Driver::new(1);
     let ticket = create_complete_replica(&driver.store, REPLICA);
     driver.wait_for_ticket(ticket);
@@ -35,15 +34,25 @@ fn create_block_writes(block_count: u64) -> Vec<Arc<Record>> {
     (0..block_count).map(|block| create_write(block + 1, block..block + 1)).collect()
 }
 
-fn write_checkpoint(driver: &mut Driver) {
+pub fn write_checkpoint(driver: &mut Driver) {
     driver.resolve_future(driver.store.checkpoint(REPLICA));
 }
 
-fn read_blocks(driver: &mut Driver, blocks: Range<u64>) -> Result<Payload, ReadError> {
+pub fn locate_block(driver: &mut Driver, block: u64) -> (FileName, u64) {
+    driver.resolve_future(driver.store.locate_block(REPLICA, block)).unwrap()
+}
+
+/// Flips a bit in every table page.
+pub fn damage_table(driver: &mut Driver) {
+    let offsets = driver.disk.list_pages(TABLE_FILE);
+    assert!(!offsets.is_empty() && offsets.into_iter().all(|offset| driver.disk.flip_bit(TABLE_FILE, offset + 30, 0)));
+}
+
+pub fn read_blocks(driver: &mut Driver, blocks: Range<u64>) -> Result<Payload, ReadError> {
     driver.resolve_future(driver.store.read_blocks(REPLICA, blocks))
 }
 
-fn restart_driver(driver: Driver) -> Driver {
+pub fn restart_driver(driver: Driver) -> Driver {
     Driver::open(driver.cut_power(), 2).unwrap()
 }
 
@@ -131,7 +140,8 @@ fn repair_a_corrupt_block_with_an_equal_stamp() {
     let records = create_block_writes(4);
     let (mut driver, content) = (start_with_records(&records), Content::from_records(&records));
     write_checkpoint(&mut driver);
-    assert!(driver.disk.flip_bit(DATA_FILE, 2 * BLOCK_BYTES + 17, 3));
+    let (file, offset) = locate_block(&mut driver, 2);
+    assert!(driver.disk.flip_bit(file, offset + 17, 3));
     assert_eq!(read_blocks(&mut driver, 0..4), Err(ReadError::Damaged { blocks: 2..3 }));
     let scope = DigestScope::Content { regions: 0..1, watermark: Lsn(0) };
     let digest = driver.resolve_future(driver.store.compute_digest(REPLICA, scope));
@@ -147,10 +157,10 @@ fn report_lost_table_entries_across_merges_until_repaired() {
     let mut driver = start_with_records(&records);
     driver.run_for(SECOND);
     read_blocks(&mut driver, 0..64).unwrap();
-    assert!(driver.disk.flip_bit(TABLE_FILE, 512 + 30, 0));
+    damage_table(&mut driver);
     let scrub_result = driver.resolve_future(driver.store.read_versions(REPLICA, 0..256, ALL_STAMPS));
     let Err(ReadError::Damaged { blocks }) = scrub_result else { panic!("the scrub used the cached page") };
-    assert!(blocks.start >= 32 && blocks.end == 64);
+    assert_eq!(blocks, 0..256);
 
     for lsn in 41..100 {
         records.push(create_write(lsn, lsn + 100..lsn + 101));
@@ -201,7 +211,7 @@ fn free_the_space_of_trimmed_blocks_and_deleted_replicas() {
     write_checkpoint(&mut driver);
     commit_record(&mut driver, &create_trim(21, 2..19));
     driver.run_for(SECOND);
-    assert_eq!(driver.disk.list_pages(DATA_FILE), [0, BLOCK_BYTES, 19 * BLOCK_BYTES]);
+    assert_eq!(driver.count_data_pages(), 3);
 
     let read = driver.store.read_blocks(REPLICA, 0..1);
     driver.store.delete_replica(REPLICA);
@@ -260,7 +270,8 @@ fn report_an_unreadable_block_as_damaged() {
 #[test]
 fn report_a_hung_wal_at_once_and_a_hung_data_file_within_ten_seconds() {
     let mut driver = start_with_records(&create_block_writes(1));
-    driver.select_fault = |operation| if operation.get_file() == Some(DATA_FILE) { Fault::Hang } else { Fault::None };
+    driver.select_fault =
+        |operation| if matches!(operation.get_file(), Some(FileName::Data { .. })) { Fault::Hang } else { Fault::None };
     drop(driver.store.checkpoint(REPLICA));
     for epoch in 0..20 {
         assert!(epoch > 10 || driver.store.get_status().stall_duration < SECOND);

@@ -1,0 +1,228 @@
+//! Applies records in memory, and chooses the address of each new block version.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tervol_protocol::{BLOCK_SIZE, Lsn, Record, RecordBody};
+
+use crate::block_map::{MapChange, RegionEntry};
+use crate::geometry::{
+    Address, Extent, REGION_BLOCK_COUNT, Region, get_indexes, get_region, get_regions, intersect_region,
+};
+use crate::redirect::{Piece, Redirect, RedirectedWrite};
+use crate::replica::ReplicaState;
+use crate::table::{DataVersion, Tombstone};
+use crate::wal::WalTicket;
+use crate::writeback::get_stripe;
+
+/// A write of this many blocks gives its region a home. Shorter ones are packed, which needs no file system allocation
+/// per block and turns random writes into sequential ones.
+const MIN_HOME_BLOCK_COUNT: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct PendingRecord {
+    /// During WAL replay, the body of a redirected write is a placeholder.
+    pub record: Arc<Record>,
+    pub redirect: Option<Rc<Redirect>>,
+}
+
+impl PendingRecord {
+    pub fn list_chunks(&self) -> Vec<u32> {
+        self.redirect.iter().flat_map(|redirect| redirect.write.iter_chunks()).collect()
+    }
+}
+
+/// One new version, before it has an address.
+pub(crate) struct NewVersion {
+    pub index: usize,
+    pub stamp: Lsn,
+    pub checksum: u32,
+    pub is_logged: bool,
+}
+
+impl ReplicaState {
+    pub fn truncate_log(&mut self, last_lsn: Lsn) {
+        while let Some(pending) = self.unapplied.pop_back_if(|pending| pending.record.position.lsn > last_lsn) {
+            self.abandon_chunks(&pending);
+        }
+    }
+
+    fn abandon_chunks(&mut self, pending: &PendingRecord) {
+        pending.list_chunks().into_iter().for_each(|chunk| self.map.free_extent(Extent::Chunk(chunk)));
+    }
+
+    pub fn release_marked_redirects(&mut self, durable_ticket: WalTicket) {
+        let is_durable =
+            |(_, ticket): &mut (Region, Option<WalTicket>)| ticket.is_some_and(|ticket| ticket <= durable_ticket);
+        while self.unmarked_redirects.pop_front_if(is_durable).is_some() {}
+    }
+
+    pub fn has_unmarked_redirect(&self, region: Region) -> bool {
+        self.unmarked_redirects.iter().any(|(other, _)| *other == region)
+    }
+
+    /// Returns whether a record was applied.
+    pub fn apply_through(&mut self, lsn: Lsn) -> bool {
+        let old_count = self.unapplied.len();
+        while let Some(pending) = self.unapplied.pop_front_if(|pending| pending.record.position.lsn <= lsn) {
+            self.metadata.applied = pending.record.position;
+            match &pending.redirect {
+                Some(redirect) if redirect.is_written() => self.apply_redirected_write(&redirect.write),
+                _ => {
+                    self.abandon_chunks(&pending);
+                    self.apply_record(&pending.record);
+                }
+            }
+        }
+        self.unapplied.len() < old_count
+    }
+
+    fn apply_record(&mut self, record: &Record) {
+        let stamp = record.position.lsn;
+        self.metadata.volume_state.apply_record(record);
+        match &record.body {
+            RecordBody::Write { first_block, payload } => {
+                let blocks = *first_block..first_block + payload.get_block_count();
+                for piece in get_regions(&blocks).map(|region| intersect_region(&blocks, region)) {
+                    let (start, end) = ((piece.start - first_block) as usize, (piece.end - first_block) as usize);
+                    let data = payload.data.slice(start * BLOCK_SIZE..end * BLOCK_SIZE);
+                    self.apply_inline_piece(piece, stamp, &payload.checksums[start..end], &data);
+                }
+            }
+            RecordBody::Trim { blocks } => {
+                for range in blocks {
+                    for region in get_regions(range) {
+                        let indexes = get_indexes(&intersect_region(range, region));
+                        self.insert_tombstone(region, Tombstone::new(indexes, stamp, true));
+                    }
+                }
+            }
+            RecordBody::CreateSnapshot { .. } | RecordBody::DeleteSnapshot { .. } | RecordBody::Rollback { .. } => {
+                self.update_catalog();
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_inline_piece(&mut self, blocks: Range<u64>, stamp: Lsn, checksums: &[u32], data: &Bytes) {
+        let (region, indexes) = (get_region(blocks.start), get_indexes(&blocks));
+        let is_sequential = std::mem::replace(&mut self.next_sequential_block, blocks.end) == blocks.start;
+        let can_overwrite = self.can_overwrite_blocks(&blocks);
+        if can_overwrite && (indexes.len() >= MIN_HOME_BLOCK_COUNT || is_sequential && indexes.start == 0) {
+            self.create_home(region, stamp, indexes.len());
+        }
+        for ((index, &checksum), block) in indexes.zip(checksums).zip(data.chunks(BLOCK_SIZE)) {
+            let version = NewVersion { index, stamp, checksum, is_logged: true };
+            let address = self.choose_address(region, &version, can_overwrite);
+            self.insert_data(region, version, address, Some(data.slice_ref(block)));
+        }
+    }
+
+    fn apply_redirected_write(&mut self, write: &RedirectedWrite) {
+        let stamp = write.position.lsn;
+        for (blocks, checksums, piece) in write.iter_pieces() {
+            let chunk = match piece {
+                Piece::Inline(data) => {
+                    self.apply_inline_piece(blocks, stamp, checksums, data);
+                    continue;
+                }
+                Piece::Chunk(chunk) => *chunk,
+            };
+            let (region, indexes) = (get_region(blocks.start), get_indexes(&blocks));
+            self.next_sequential_block = blocks.end;
+            self.map.chunks.mark_used(chunk..chunk + 1);
+            self.unmarked_redirects.push_back((region, None));
+            if self.map.allocated_regions.contains(region) {
+                self.map.garbage_regions.insert(region);
+            }
+            if indexes.len() == REGION_BLOCK_COUNT || self.find_home(region, stamp).is_none() {
+                self.set_home(region, chunk, stamp);
+            }
+            for (index, &checksum) in indexes.zip(checksums) {
+                let version = NewVersion { index, stamp, checksum, is_logged: true };
+                self.insert_data(region, version, Extent::Chunk(chunk).get_address(index), None);
+            }
+        }
+    }
+
+    /// A view may still need the old data of the blocks that it covers.
+    pub fn can_overwrite_blocks(&self, blocks: &Range<u64>) -> bool {
+        self.overwrites_in_place
+            && !self.has_unmarked_redirect(get_region(blocks.start))
+            && !self.readers.values().any(|reader| reader.reads_blocks(blocks))
+    }
+
+    /// Returns whether no snapshot or clone tells the two versions of a block apart, so that one may replace the other.
+    fn is_replaceable(&self, old_stamp: Lsn, new_stamp: Lsn) -> bool {
+        let catalog = &self.metadata.volume_state.catalog;
+        old_stamp.min(new_stamp) > self.last_cloned_stamp
+            && catalog.find_layer(old_stamp) == catalog.find_layer(new_stamp)
+    }
+
+    fn find_home(&self, region: Region, stamp: Lsn) -> Option<Extent> {
+        let entry = self.map.get_entry(region);
+        entry.get_home().filter(|_| self.is_replaceable(entry.home_stamp, stamp))
+    }
+
+    /// Gives the layer of `stamp` a home, unless it or a later layer has one. The caller then places a version in it.
+    pub fn create_home(&mut self, region: Region, stamp: Lsn, block_count: usize) {
+        if self.find_home(region, stamp).is_none()
+            && stamp > self.last_cloned_stamp.max(self.map.get_entry(region).home_stamp)
+            && let Some(chunk) = self.map.chunks.reserve_units(1, block_count < REGION_BLOCK_COUNT)
+        {
+            self.map.chunks.mark_used(chunk..chunk + 1);
+            self.set_home(region, chunk, stamp);
+        }
+    }
+
+    fn set_home(&mut self, region: Region, home_chunk: u32, home_stamp: Lsn) {
+        let entry = RegionEntry { home_stamp, home_chunk, ..self.map.get_entry(region) };
+        self.map.log_change(region, MapChange::SetEntry(entry), &self.metadata.volume_state.catalog);
+    }
+
+    /// `version` must be the newest of its block in its layer.
+    pub fn choose_address(&mut self, region: Region, version: &NewVersion, can_overwrite: bool) -> Address {
+        let NewVersion { index, stamp, .. } = *version;
+        if let Some(home) = self.find_home(region, stamp).filter(|_| can_overwrite) {
+            return home.get_address(index);
+        }
+        let deltas =
+            self.map.deltas.get(region).map_or(&[][..], |deltas| deltas.get_data_versions(&(index..index + 1)));
+        let old_version = deltas.iter().rfind(|old| self.is_replaceable(old.stamp, stamp));
+        if let Some(old) = old_version
+            && can_overwrite
+            && matches!(Extent::from_address(old.address), Extent::Slot(_))
+        {
+            return old.address;
+        }
+        self.map.relocation_count += u64::from(old_version.is_some() || self.map.get_entry(region).page_count > 0);
+        if let Some(slot) = self.map.slots.reserve_units(1, false) {
+            self.map.slots.mark_used(slot..slot + 1);
+            return Extent::Slot(slot).get_address(index);
+        }
+        let chunk = self.map.chunks.reserve_units(1, true).expect("a replica occupies less than 256 TiB");
+        self.map.chunks.mark_used(chunk..chunk + 1);
+        Extent::Chunk(chunk).get_address(index)
+    }
+
+    /// `data` is `None` if it is already on disk.
+    pub fn insert_data(&mut self, region: Region, version: NewVersion, address: Address, data: Option<Bytes>) {
+        let NewVersion { index, stamp, checksum, is_logged } = version;
+        let change = MapChange::InsertData(DataVersion { stamp, address, checksum, index: index as u8, is_logged });
+        self.map.log_change(region, change, &self.metadata.volume_state.catalog);
+        if let Some(data) = data {
+            self.dirty_blocks.insert(address, data);
+            self.dirty_stripes.insert(get_stripe(address));
+        }
+    }
+
+    pub fn insert_tombstone(&mut self, region: Region, tombstone: Tombstone) {
+        if self.map.allocated_regions.contains(region) {
+            self.map.garbage_regions.insert(region);
+            self.map.punch_regions.insert(region);
+        }
+        self.map.log_change(region, MapChange::InsertTombstone(tombstone), &self.metadata.volume_state.catalog);
+    }
+}

@@ -1,0 +1,284 @@
+//! Decides which versions of one region are visible, live or retained. Performs no I/O.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tervol_protocol::{LayerId, Lsn, SnapshotCatalog, StampSet};
+
+use crate::geometry::{Address, REGION_BLOCK_COUNT};
+use crate::table::{DataVersion, Tombstone, VersionSet};
+
+pub(crate) const ALL_INDEXES: Range<usize> = 0..REGION_BLOCK_COUNT;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum BlockKind {
+    /// A tombstone, or with stamp 0 a block that was never written.
+    #[default]
+    Zero = 0,
+    Data = 1,
+    /// The version may be in a damaged table page.
+    Lost = 2,
+}
+
+/// One version of one block. `address` and `checksum` are zero unless `kind` is `Data`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct BlockEntry {
+    pub stamp: Lsn,
+    pub address: Address,
+    pub checksum: u32,
+    /// Whose files hold it: 0 for the replica itself, 1 for the source of a clone, and so on.
+    pub depth: u32,
+    pub index: u8,
+    pub kind: BlockKind,
+    is_logged: bool,
+}
+
+impl BlockEntry {
+    pub fn new_unwritten(index: usize) -> Self {
+        Self { index: index as u8, ..Self::default() }
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.kind == BlockKind::Data
+    }
+
+    fn is_unwritten(&self) -> bool {
+        self.kind == BlockKind::Zero && self.stamp == Lsn(0)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) enum TablePage {
+    #[default]
+    Absent,
+    Loaded(Arc<VersionSet>),
+    /// Damaged or unreadable.
+    Lost,
+}
+
+/// What the files of one replica hold for a region.
+#[derive(Clone, Default)]
+pub(crate) struct StoredRegion {
+    pub page: TablePage,
+    pub deltas: Option<Arc<VersionSet>>,
+}
+
+/// A region of a replica, and of the chain of sources that it was cloned from.
+#[derive(Clone)]
+pub(crate) struct RegionContent {
+    pub own: StoredRegion,
+    /// Each with the stamps of the cloned snapshot.
+    pub sources: Vec<(StoredRegion, Arc<StampSet>)>,
+}
+
+/// Decides which versions the files of a replica must keep.
+#[derive(Clone)]
+pub(crate) struct Retention {
+    /// `None` if the replica exists only for its clones.
+    pub catalog: Option<Arc<SnapshotCatalog>>,
+    pub cloned_stamps: Vec<Arc<StampSet>>,
+    pub is_clone: bool,
+}
+
+/// Calls `visit` for each version in `indexes`. Of two with the same stamp, the later one is current.
+fn visit_versions(set: &VersionSet, indexes: &Range<usize>, mut visit: impl FnMut(BlockEntry)) {
+    for tombstone in set.tombstones.iter().filter(|tombstone| tombstone.stamp > Lsn(0)) {
+        let entry = BlockEntry { stamp: tombstone.stamp, is_logged: tombstone.is_logged, ..BlockEntry::default() };
+        tombstone.intersect_indexes(indexes).for_each(|index| visit(BlockEntry { index: index as u8, ..entry }));
+    }
+    for &DataVersion { stamp, address, checksum, index, is_logged } in set.get_data_versions(indexes) {
+        visit(BlockEntry { stamp, address, checksum, depth: 0, index, kind: BlockKind::Data, is_logged });
+    }
+}
+
+impl StoredRegion {
+    pub fn get_page(&self) -> Option<&VersionSet> {
+        if let TablePage::Loaded(page) = &self.page { Some(page) } else { None }
+    }
+
+    pub fn is_page_lost(&self) -> bool {
+        matches!(self.page, TablePage::Lost)
+    }
+
+    /// Iterates from the page to the deltas.
+    pub fn iter_sets(&self) -> impl Iterator<Item = &VersionSet> {
+        self.get_page().into_iter().chain(self.deltas.as_deref())
+    }
+
+    fn visit_versions(&self, indexes: &Range<usize>, mut visit: impl FnMut(BlockEntry)) {
+        self.iter_sets().for_each(|set| visit_versions(set, indexes, &mut visit));
+    }
+
+    fn iter_restoration_marks(&self) -> impl Iterator<Item = &Tombstone> {
+        self.iter_sets().flat_map(|set| &set.tombstones).filter(|tombstone| tombstone.stamp == Lsn(0))
+    }
+
+    fn find_restored_blocks(&self) -> [bool; REGION_BLOCK_COUNT] {
+        let mut is_restored = [false; REGION_BLOCK_COUNT];
+        for index in self.iter_restoration_marks().flat_map(|mark| mark.intersect_indexes(&ALL_INDEXES)) {
+            is_restored[index] = true;
+        }
+        is_restored
+    }
+
+    /// Returns the newest stored version in `stamps` of each block, whether or not the page is lost.
+    fn find_newest_versions(&self, stamps: &StampSet, indexes: &Range<usize>) -> Vec<BlockEntry> {
+        let mut entries: Vec<_> = indexes.clone().map(BlockEntry::new_unwritten).collect();
+        self.visit_versions(indexes, |version| {
+            let entry = &mut entries[usize::from(version.index) - indexes.start];
+            if version.stamp >= entry.stamp && stamps.contains(version.stamp) {
+                *entry = BlockEntry { is_logged: version.is_logged || entry.is_logged, ..version };
+            }
+        });
+        entries
+    }
+
+    /// Returns the live versions, ascending by layer and index. `versions` are those of other files.
+    fn list_live_versions(
+        &self,
+        catalog: &SnapshotCatalog,
+        mut versions: Vec<BlockEntry>,
+        indexes: &Range<usize>,
+    ) -> Vec<(LayerId, BlockEntry)> {
+        self.visit_versions(indexes, |version| versions.push(version));
+        let find_layer = |version: BlockEntry| Some((catalog.find_layer(version.stamp)?, version));
+        let mut versions: Vec<_> = versions.into_iter().filter_map(find_layer).collect();
+        versions.sort_by_key(|(layer, version)| (*layer, version.index, version.stamp));
+        versions.dedup_by(|newer, older| {
+            let is_same_block = (newer.0, newer.1.index) == (older.0, older.1.index);
+            *older = if is_same_block { *newer } else { *older };
+            is_same_block
+        });
+        versions
+    }
+
+    /// Returns the blocks that may have a live version in a lost page.
+    fn find_lost_blocks(&self, catalog: &SnapshotCatalog) -> [bool; REGION_BLOCK_COUNT] {
+        if !self.is_page_lost() {
+            return [false; REGION_BLOCK_COUNT];
+        }
+        let mut is_lost = self.find_restored_blocks().map(|is_restored| !is_restored);
+        self.visit_versions(&ALL_INDEXES, |version| {
+            is_lost[usize::from(version.index)] &=
+                !(version.is_logged && catalog.supersedes_older_stamps(version.stamp));
+        });
+        is_lost
+    }
+
+    /// Returns the page that replaces this page and these deltas, or `None` while a lost page is not yet repaired: a
+    /// read error may be transient.
+    pub fn compute_merged_page(&self, retention: &Retention) -> Option<VersionSet> {
+        let (mut versions, mut page) = (Vec::new(), VersionSet::default());
+        page.lost_lsn = self.get_page().map_or(Lsn(0), |old_page| old_page.lost_lsn);
+        match &retention.catalog {
+            Some(catalog) if !self.find_lost_blocks(catalog).contains(&true) => {
+                versions.extend(
+                    self.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).into_iter().map(|(_, version)| version),
+                );
+            }
+            None if !self.is_page_lost() => {}
+            _ => return None,
+        }
+        for stamps in &retention.cloned_stamps {
+            versions.extend(
+                self.find_newest_versions(stamps, &ALL_INDEXES).into_iter().filter(|version| !version.is_unwritten()),
+            );
+            if self.is_page_lost() {
+                page.lost_lsn = page.lost_lsn.max(stamps.get_last_stamp());
+            }
+        }
+        if retention.is_clone {
+            let restored_indexes = ALL_INDEXES.zip(self.find_restored_blocks()).filter(|(_, is_restored)| *is_restored);
+            versions.extend(restored_indexes.map(|(index, _)| BlockEntry::new_unwritten(index)));
+        }
+
+        let (mut data_versions, mut tombstones): (Vec<_>, Vec<_>) =
+            versions.into_iter().partition(BlockEntry::has_data);
+        data_versions.sort_by_key(|version| (version.index, version.stamp));
+        data_versions.dedup_by_key(|version| (version.index, version.stamp));
+        let convert_version = |&BlockEntry { stamp, address, checksum, index, .. }| DataVersion {
+            stamp,
+            address,
+            checksum,
+            index,
+            is_logged: false,
+        };
+        page.data_versions = data_versions.iter().map(convert_version).collect();
+        tombstones.sort_by_key(|version| (version.stamp, version.index));
+        for run in tombstones.chunk_by(|left, right| left.stamp == right.stamp && right.index - left.index <= 1) {
+            let (first_index, last_index) = (run[0].index, run[run.len() - 1].index);
+            page.tombstones.push(Tombstone { stamp: run[0].stamp, first_index, last_index, is_logged: false });
+        }
+        Some(page)
+    }
+}
+
+/// The live versions of some blocks of a region.
+pub(crate) struct LiveVersions {
+    /// Ascending by layer and index.
+    pub versions: Vec<(LayerId, BlockEntry)>,
+    /// The blocks that may have more live versions than these.
+    pub is_lost: [bool; REGION_BLOCK_COUNT],
+}
+
+impl LiveVersions {
+    pub fn find_version(&self, layer: LayerId, index: usize) -> Option<&BlockEntry> {
+        let position =
+            self.versions.binary_search_by_key(&(layer, index), |(layer, version)| (*layer, version.index.into()));
+        position.ok().map(|position| &self.versions[position].1)
+    }
+}
+
+impl RegionContent {
+    /// Fills the unwritten `entries` from the sources. Their restoration marks do not count: a peer supplies only the
+    /// versions that are live in the source, and a clone may need others.
+    fn inherit_versions(&self, entries: &mut [BlockEntry], indexes: &Range<usize>) {
+        if self.sources.is_empty() {
+            return;
+        }
+        let is_restored = self.own.find_restored_blocks();
+        for (depth, (source, stamps)) in (1..).zip(&self.sources) {
+            let is_lost =
+                source.is_page_lost() || source.get_page().is_some_and(|page| stamps.get_last_stamp() <= page.lost_lsn);
+            for (entry, version) in entries.iter_mut().zip(source.find_newest_versions(stamps, indexes)) {
+                if entry.is_unwritten() && !is_restored[usize::from(entry.index)] {
+                    let kind = if is_lost && !version.is_logged { BlockKind::Lost } else { version.kind };
+                    *entry = BlockEntry { depth, kind, ..version };
+                }
+            }
+        }
+    }
+
+    /// Returns what the head or a snapshot with `stamps` reads in each block.
+    pub fn find_visible_versions(&self, stamps: &StampSet, indexes: &Range<usize>) -> Vec<BlockEntry> {
+        let mut entries = self.own.find_newest_versions(stamps, indexes);
+        if self.own.is_page_lost() {
+            let is_restored = self.own.find_restored_blocks();
+            for entry in entries.iter_mut().filter(|entry| !entry.is_logged && !is_restored[usize::from(entry.index)]) {
+                entry.kind = BlockKind::Lost;
+            }
+        }
+        self.inherit_versions(&mut entries, indexes);
+        entries
+    }
+
+    pub fn list_live_versions(&self, catalog: &SnapshotCatalog, indexes: &Range<usize>) -> LiveVersions {
+        let (mut is_lost, mut inherited_versions) = (self.own.find_lost_blocks(catalog), Vec::new());
+        if !self.sources.is_empty() {
+            inherited_versions = indexes.clone().map(BlockEntry::new_unwritten).collect();
+            self.inherit_versions(&mut inherited_versions, indexes);
+        }
+        let lost_versions: Vec<_> =
+            inherited_versions.extract_if(.., |version| version.kind == BlockKind::Lost).collect();
+        let versions = self.own.list_live_versions(catalog, inherited_versions, indexes);
+        for index in lost_versions.iter().map(|version| version.index) {
+            let is_superseded = versions
+                .iter()
+                .any(|(_, version)| version.index == index && catalog.supersedes_older_stamps(version.stamp));
+            is_lost[usize::from(index)] |= !is_superseded;
+        }
+        is_lost[..indexes.start].fill(false);
+        is_lost[indexes.end..].fill(false);
+        LiveVersions { versions, is_lost }
+    }
+}

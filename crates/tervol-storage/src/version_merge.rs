@@ -1,0 +1,190 @@
+//! Merges block versions from peers, for rebuilds and repairs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::join_all;
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, VersionRun};
+
+use crate::ReadError;
+use crate::apply::NewVersion;
+use crate::engine::Engine;
+use crate::geometry::{END_BLOCK, Region, coalesce_pages, get_blocks, get_index_in_region, get_region};
+use crate::region::{ALL_INDEXES, LiveVersions, RegionContent};
+use crate::replica::{Replica, ReplicaState};
+use crate::scheduler::IoClass;
+use crate::table::Tombstone;
+use crate::view::{CachePolicy, View};
+use crate::writeback::get_stripe;
+
+/// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
+const MIN_HOME_BLOCK_COUNT: usize = 4;
+
+struct IncomingVersion {
+    index: usize,
+    stamp: Lsn,
+    /// The checksum and the data; `None` for a tombstone.
+    content: Option<(u32, Bytes)>,
+}
+
+impl Engine {
+    /// Starts the merge at once. The future resolves when the accepted blocks are written.
+    pub fn start_merge(
+        self: &Rc<Self>,
+        replica: Rc<Replica>,
+        versions: BlockVersions,
+        replaces_lost: bool,
+    ) -> Result<oneshot::Receiver<()>, ReadError> {
+        validate_versions(&versions)?;
+        let (sender, receiver) = oneshot::channel();
+        let sequence = replica.state.borrow_mut().allocate_sequence();
+        replica.state.borrow_mut().pending_merges.insert(sequence);
+        let engine = self.clone();
+        self.spawn_replica_task(&replica.clone(), async move {
+            let mut stripes = BTreeSet::new();
+            for (region, versions) in group_by_region(&versions) {
+                let (_view, content) = engine.load_current_region(&replica, region).await;
+                if !replica.is_gone() {
+                    stripes.extend(engine.change_replica(&replica, |state| {
+                        state.merge_region(region, &content, versions, replaces_lost)
+                    }));
+                }
+            }
+            replica.update_state(|state| state.pending_merges.remove(&sequence));
+            join_all(stripes.into_iter().map(|stripe| engine.write_back_stripe(&replica, stripe, IoClass::Bulk))).await;
+            if !replica.is_gone() {
+                let _ = sender.send(());
+            }
+        });
+        Ok(receiver)
+    }
+
+    /// Returns the content as of the return, not the call, so that the merge rule can be tested without a suspension.
+    async fn load_current_region(self: &Rc<Self>, replica: &Rc<Replica>, region: Region) -> (View, RegionContent) {
+        loop {
+            let view = View::capture(self, replica, get_blocks(region), false);
+            let mut content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            let map = &replica.state.borrow().map;
+            if map.get_entry(region).get_pages() == view.own.get_pages(region) || replica.is_deleted() {
+                content.own.deltas = map.deltas.get(region).cloned();
+                return (view, content);
+            }
+        }
+    }
+}
+
+impl ReplicaState {
+    /// Returns the stripes that got dirty blocks.
+    fn merge_region(
+        &mut self,
+        region: Region,
+        content: &RegionContent,
+        mut versions: Vec<IncomingVersion>,
+        replaces_lost: bool,
+    ) -> BTreeSet<u32> {
+        let catalog = self.metadata.volume_state.catalog.clone();
+        let stored = content.list_live_versions(&catalog, &ALL_INDEXES);
+        if replaces_lost {
+            let lost_indexes = versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]);
+            self.insert_tombstones(region, Lsn(0), lost_indexes.collect());
+        } else {
+            versions.retain(|version| !stored.is_lost[version.index]);
+        }
+        let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
+        // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.
+        versions.sort_by_key(|version| version.stamp);
+        for version in versions {
+            if let Some(layer) = catalog.find_layer(version.stamp) {
+                layers.entry(layer).or_default().insert(version.index, version);
+            }
+        }
+        layers
+            .into_iter()
+            .flat_map(|(layer, versions)| self.merge_layer(region, &stored, layer, versions.into_values()))
+            .collect()
+    }
+
+    fn merge_layer(
+        &mut self,
+        region: Region,
+        stored: &LiveVersions,
+        layer: LayerId,
+        versions: impl Iterator<Item = IncomingVersion>,
+    ) -> Vec<u32> {
+        let ignores_stamps = mutation::is_enabled(Mutation::SkipMergeRule);
+        let (mut data_versions, mut tombstones) = (Vec::new(), BTreeMap::<Lsn, BTreeSet<usize>>::new());
+        for IncomingVersion { index, stamp, content } in versions {
+            let old_version = stored.find_version(layer, index);
+            let old_stamp = old_version.map_or(Lsn(0), |old| old.stamp);
+            // The merge rule. Equality counts, because the stored data may be damaged.
+            if stamp < old_stamp && !ignores_stamps {
+                continue;
+            }
+            let stamp = stamp.max(old_stamp);
+            let old_copy = old_version.filter(|old| old.stamp == stamp && old.has_data() && old.depth == 0);
+            match content {
+                Some((checksum, data)) => {
+                    let version = NewVersion { index, stamp, checksum, is_logged: false };
+                    data_versions.push((version, old_copy.map(|old| old.address), data));
+                }
+                // A restoration mark hides the source of a clone, so then even an equal tombstone is needed.
+                None if stamp > old_stamp || old_version.is_some_and(|old| old.depth > 0) => {
+                    tombstones.entry(stamp).or_default().insert(index);
+                }
+                None => {}
+            }
+        }
+        tombstones.into_iter().for_each(|(stamp, indexes)| self.insert_tombstones(region, stamp, indexes));
+
+        let can_overwrite = self.can_overwrite_blocks(&get_blocks(region));
+        let new_versions: Vec<_> = data_versions.iter().filter(|(_, address, _)| address.is_none()).collect();
+        if let [(first, ..), .., (last, ..)] = new_versions[..]
+            && can_overwrite
+            && new_versions.len() >= MIN_HOME_BLOCK_COUNT.max((last.index - first.index) / 2)
+        {
+            self.create_home(region, first.stamp, new_versions.len());
+        }
+        let insert_version = |(version, old_address, data): (NewVersion, Option<u64>, Bytes)| {
+            let address = old_address.unwrap_or_else(|| self.choose_address(region, &version, can_overwrite));
+            self.insert_data(region, version, address, Some(data));
+            get_stripe(address)
+        };
+        data_versions.into_iter().map(insert_version).collect()
+    }
+
+    fn insert_tombstones(&mut self, region: Region, stamp: Lsn, indexes: BTreeSet<usize>) {
+        for run in coalesce_pages(indexes.into_iter().map(|index| index as u64), 0, usize::MAX) {
+            self.insert_tombstone(region, Tombstone::new(run.start as usize..run.end as usize, stamp, false));
+        }
+    }
+}
+
+fn get_run_blocks(run: &VersionRun) -> std::ops::Range<u64> {
+    run.first_block..run.first_block.saturating_add(run.block_count.into())
+}
+
+fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<Region, Vec<IncomingVersion>> {
+    let mut contents = (0..payload.checksums.len()).map(|index| (payload.checksums[index], payload.get_block(index)));
+    let mut regions = BTreeMap::<Region, Vec<IncomingVersion>>::new();
+    for run in runs {
+        for block in get_run_blocks(run) {
+            let content = run.has_data.then(|| contents.next()).flatten();
+            let version = IncomingVersion { index: get_index_in_region(block), stamp: run.stamp, content };
+            regions.entry(get_region(block)).or_default().push(version);
+        }
+    }
+    regions
+}
+
+fn validate_versions(versions: &BlockVersions) -> Result<(), ReadError> {
+    let data_block_count: u64 =
+        versions.runs.iter().map(|run| u64::from(run.has_data) * u64::from(run.block_count)).sum();
+    let is_valid = versions.runs.iter().all(|run| get_run_blocks(run).end <= END_BLOCK)
+        && versions.payload.data.len() as u64 == data_block_count * BLOCK_SIZE as u64
+        && versions.payload.is_valid();
+    let first_block = versions.runs.first().map_or(0, |run| run.first_block.min(END_BLOCK - 1));
+    if is_valid { Ok(()) } else { Err(ReadError::Damaged { blocks: first_block..first_block + 1 }) }
+}

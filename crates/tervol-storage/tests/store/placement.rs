@@ -1,0 +1,91 @@
+//! Where data is written: in place, packed or redirected.
+
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::crash_property::verify_content;
+use crate::driver::{Driver, Fault};
+use crate::model::*;
+use crate::scenarios::*;
+
+fn start_with_default_thresholds() -> Driver {
+    let options = StoreOptions { wal_bytes: 4 << 20, min_redirect_bytes: REGION_BYTES, ..StoreOptions::new_tiny() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    let ticket = create_complete_replica(&driver.store, REPLICA);
+    driver.wait_for_ticket(ticket);
+    driver
+}
+
+#[test]
+fn write_whole_regions_once_and_reuse_their_space() {
+    let mut driver = start_with_default_thresholds();
+    let records: Vec<_> = (1..=60).map(|lsn| create_write(lsn, get_region_blocks(lsn % 2..lsn % 2 + 1))).collect();
+    for record in &records {
+        commit_record(&mut driver, record);
+        driver.run_for(SECOND / 10);
+    }
+    assert!(driver.store.get_status().wal_position < REGION_BYTES);
+    let last_offset = *driver.disk.list_pages(FileName::Data { replica_id: REPLICA, segment: 0 }).last().unwrap();
+    assert!(last_offset < 10 * REGION_BYTES, "last_offset={last_offset}");
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.count_data_pages(), 512);
+    verify_content(&mut restart_driver(driver), REPLICA, &Content::from_records(&records));
+}
+
+#[test]
+fn overwrite_in_place_without_reading_the_table_and_return_there_after_a_snapshot() {
+    let mut driver = start_with_default_thresholds();
+    commit_record(&mut driver, &create_write(1, 0..256));
+    driver.run_for(SECOND);
+    let home = locate_block(&mut driver, 9);
+    let mut driver = restart_driver(driver);
+    driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::Read { .. }) { Fault::Hang } else { Fault::None };
+    let write_block = |driver: &mut Driver, lsn| {
+        commit_record(driver, &create_write(lsn, 9..10));
+        write_checkpoint(driver);
+        locate_block(driver, 9)
+    };
+    assert_eq!(write_block(&mut driver, 2), home);
+    commit_record(&mut driver, &create_record(3, RecordBody::CreateSnapshot { id: SnapshotId(1) }));
+    assert_ne!(write_block(&mut driver, 4), home);
+    commit_record(&mut driver, &create_record(5, RecordBody::DeleteSnapshot { id: SnapshotId(1) }));
+    assert_eq!(write_block(&mut driver, 6), home);
+}
+
+#[test]
+fn keep_the_chunk_of_a_redirected_write_until_its_commit_marker_is_durable() {
+    let mut driver = start_with_default_thresholds();
+    let records = [create_write(1, 0..256), create_write(2, 9..10), create_trim(3, 20..30)];
+    let ticket = records.iter().map(|record| driver.store.append(REPLICA, record.clone())).max();
+    driver.wait_for_ticket(ticket.unwrap());
+    driver.select_fault = |operation| match operation.get_file() {
+        Some(FileName::Wal | FileName::Manifest { .. }) => Fault::Hang,
+        _ => Fault::None,
+    };
+    driver.store.apply_through(REPLICA, Lsn(3));
+    drop(driver.store.checkpoint(REPLICA));
+    driver.run_for(SECOND);
+    assert!(Driver::open(driver.disk.clone(), 2).unwrap().recovery.replicas[0].unapplied == records);
+}
+
+#[test]
+fn log_a_large_write_if_the_disk_has_no_space_for_its_chunk() {
+    let (mut driver, record) = (start_with_default_thresholds(), create_write(1, 0..256));
+    driver.disk.set_capacity(driver.disk.get_used_bytes() + 10 * BLOCK_BYTES);
+    commit_record(&mut driver, &record);
+    assert!(driver.store.get_status().wal_position > REGION_BYTES);
+    let mut driver = restart_driver(driver);
+    driver.store.apply_through(REPLICA, Lsn(1));
+    verify_content(&mut driver, REPLICA, &Content::from_records(&[record]));
+}
+
+#[test]
+fn clear_a_replica_whose_unapplied_redirected_write_is_damaged() {
+    let mut driver = start_with_default_thresholds();
+    let ticket = driver.store.append(REPLICA, create_write(1, 0..256));
+    driver.wait_for_ticket(ticket);
+    assert!(driver.disk.flip_bit(FileName::Data { replica_id: REPLICA, segment: 0 }, 5000, 0));
+    let replica = &restart_driver(restart_driver(driver)).recovery.replicas[0];
+    assert!(replica.header.is_suspect && !replica.coverage.is_complete && replica.unapplied.is_empty());
+}
