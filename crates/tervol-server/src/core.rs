@@ -175,6 +175,7 @@ impl RunningServer {
 impl Node for ServerCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
         let Some((running, options)) = self.get_running(now) else { return };
+        running.set.server.record_received_message(&message);
         match (source, message) {
             (NodeId::Controller, Message::ControlCommand(command)) => running.handle_command(options, *command),
             (source, message) => running.set.handle_message(source, message),
@@ -203,6 +204,11 @@ impl Node for ServerCore {
     }
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {
-        self.running.as_mut().filter(|_| self.fatal_error.is_none())?.set.effects.outputs.pop_front()
+        let set = &mut self.running.as_mut().filter(|_| self.fatal_error.is_none())?.set;
+        let output = set.effects.outputs.pop_front()?;
+        if let NetworkOutput::Send { message, .. } = &output {
+            set.server.record_sent_message(message);
+        }
+        Some(output)
     }
 }

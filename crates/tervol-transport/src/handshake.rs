@@ -81,6 +81,9 @@ impl Endpoint {
         if lane == Lane::Foreground {
             return socket.set_tcp_user_timeout(Some(timeout));
         }
+        // Rebuilds pace themselves and read a chunk's delay as a queue in the network. BBR would hold chunks back by its
+        // own estimate. Every process may select Reno; a failure costs only speed.
+        let _ = socket.set_tcp_congestion(b"reno");
         socket.set_tcp_notsent_lowat(BULK_UNSENT_BYTES)?;
         socket.set_tcp_user_timeout(Some(2 * timeout))
     }

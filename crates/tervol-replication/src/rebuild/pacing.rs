@@ -34,6 +34,7 @@ const MIN_BOTTLENECK_UTILIZATION: f64 = 0.92;
 const DECREASE_FRACTION: f64 = 0.15;
 /// Growth per interval as a fraction of the bulk rate. It is least after a decrease, and then accelerates.
 const MIN_GROWTH: f64 = 0.001;
+const UNCONFIRMED_GROWTH: f64 = 0.01;
 const MAX_GROWTH: f64 = 0.25;
 const GROWTH_ACCELERATION: f64 = 1.05;
 
@@ -49,6 +50,8 @@ struct Usage {
 pub(crate) struct LinkPacer {
     /// Bytes per second.
     drain_rate: f64,
+    /// The rate before the last decrease.
+    congested_rate: f64,
     growth: f64,
     /// When the virtual queue is empty.
     empty_time: Timestamp,
@@ -162,7 +165,9 @@ impl LinkPacer {
         let is_bottleneck = recent.total >= MIN_BOTTLENECK_UTILIZATION * rate;
         if is_bottleneck {
             self.drain_rate = (rate - DECREASE_FRACTION * recent.bulk).max(MIN_BULK_RATE);
-            self.growth = MIN_GROWTH;
+            // Noise can look like a queue, but it rarely does so twice at the same rate.
+            let is_confirmed = (rate / std::mem::replace(&mut self.congested_rate, rate) - 1.0).abs() < 0.1;
+            self.growth = if is_confirmed { MIN_GROWTH } else { UNCONFIRMED_GROWTH };
         }
     }
 }

@@ -17,9 +17,10 @@ const MIN_CHUNK_BYTES: u64 = 8 << 10;
 const MAX_GUEST_CHUNK_BYTES: u64 = 128 << 10;
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
-/// A queue is standing if it delays every chunk by `MIN_QUEUE_DELAY` for `STANDING_DURATION`. Late thread wake-ups
-/// and the guests' own bursts delay only some.
-const MIN_QUEUE_DELAY: Duration = Duration::from_micros(700);
+/// A queue is standing if it delays this many consecutive chunks, over this duration, each by `MIN_QUEUE_DELAY`.
+/// Late thread wake-ups and the guests' own bursts delay only some.
+const STANDING_CHUNK_COUNT: u32 = 24;
+const MIN_QUEUE_DELAY: Duration = Duration::from_micros(1200);
 const STANDING_DURATION: Duration = Duration::from_millis(30);
 /// The largest expected difference between the speeds of two servers' clocks.
 const MAX_CLOCK_DRIFT: f64 = 1e-4;
@@ -33,8 +34,8 @@ pub(crate) struct NetworkWindow {
     /// The least difference between a chunk's arrival and send times, which are on different clocks.
     min_transit_seconds: f64,
     receipt_time: Timestamp,
-    /// The send time of the first of the consecutive chunks that were delayed.
-    queue_start_time: Option<Timestamp>,
+    /// The send time of the first of the consecutive chunks that were delayed, and their count.
+    delayed_chunks: Option<(Timestamp, u32)>,
     has_guest: bool,
 }
 
@@ -47,7 +48,7 @@ impl NetworkWindow {
             min_round_trip: Duration::from_millis(100),
             min_transit_seconds: f64::INFINITY,
             receipt_time: now,
-            queue_start_time: None,
+            delayed_chunks: None,
             has_guest: true,
         }
     }
@@ -94,10 +95,12 @@ impl NetworkWindow {
         self.min_transit_seconds = transit_seconds.min(self.min_transit_seconds + drift_seconds);
         let min_delay = MIN_QUEUE_DELAY.max(self.min_round_trip);
         if transit_seconds - self.min_transit_seconds < min_delay.as_secs_f64() {
-            self.queue_start_time = None;
+            self.delayed_chunks = None;
             return false;
         }
-        let is_standing = send_time - *self.queue_start_time.get_or_insert(send_time) >= STANDING_DURATION;
-        self.queue_start_time.take_if(|_| is_standing).is_some()
+        let (start_time, chunk_count) = self.delayed_chunks.get_or_insert((send_time, 0));
+        *chunk_count += 1;
+        let is_standing = *chunk_count >= STANDING_CHUNK_COUNT && send_time - *start_time >= STANDING_DURATION;
+        self.delayed_chunks.take_if(|_| is_standing).is_some()
     }
 }
