@@ -14,5 +14,5 @@ pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
 pub use state::{
     Applied, CloneCommand, ClusterState, Command, ElectionCause, MoveCause, ServerLoad, ServerRecord, SnapshotCommand,
-    SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord,
+    SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };

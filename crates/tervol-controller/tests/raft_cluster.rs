@@ -133,7 +133,7 @@ async fn run_mock_server(name: &'static str, mut network: Network) {
             () = network.receive_events(&mut events) => {}
             _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
                 boot_id, has_assignments: false, config_fingerprint: 0, wal_position: 0, capacity_bytes, free_bytes,
-                is_disk_full: false, is_disk_stalled: false, volumes: Vec::new(), telemetry: None,
+                is_disk_full: false, is_disk_stalled: false, used_bytes: Vec::new(), volumes: Vec::new(), telemetry: None,
             })),
         }
         for event in events {

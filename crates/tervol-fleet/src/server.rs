@@ -231,6 +231,7 @@ impl SimulatedServer {
             free_bytes: self.registration.free_bytes,
             is_disk_full: false,
             is_disk_stalled: false,
+            used_bytes: Vec::new(),
             telemetry: None,
             volumes: self.iter_watched_replicas().filter_map(|replica| build_report(&replica.config)).collect(),
         }

@@ -18,7 +18,7 @@ fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Me
     match message {
         Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
             let body = match body {
-                GuestRequestBody::Open { .. } => GuestReplyBody::Opened,
+                GuestRequestBody::Open { .. } | GuestRequestBody::OpenStandby => GuestReplyBody::Opened,
                 GuestRequestBody::Ping { request_count } => GuestReplyBody::Pong { reply_count: request_count },
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,
@@ -78,6 +78,10 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
         config_version: ConfigVersion(1),
         primary: Some(Primary { replica_id, boot_id: BootId(1) }),
         is_new: false,
+        pending_size_bytes: None,
+        limits: Default::default(),
+        standby: None,
+        recovery: None,
         retiring_member: None,
         snapshot_operation: None,
         readers: Vec::new(),

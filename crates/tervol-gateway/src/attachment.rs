@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, MAX_STREAM_BYTES,
-    MAX_TRANSFER_BYTES, Message, NetworkOutput, NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig,
-    VolumeSummary,
+    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane,
+    MAX_STREAM_BYTES, MAX_TRANSFER_BYTES, Message, NetworkOutput, NodeId, OperationOutput, Position, StreamId,
+    Timestamp, VolumeConfig, VolumeSummary,
 };
 
 use crate::gateway::Outputs;
+use crate::rate_limiter::RateLimiter;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, IoError, IoRequest};
@@ -32,11 +33,24 @@ enum StreamState {
     Open { request_count: u64, reply_count: u64 },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Holder,
+    /// The destination of a handoff, which reads while another gateway writes.
+    Standby,
+    /// A standby that has a write. It sends nothing until it is the holder.
+    TakingOver,
+}
+
 pub(crate) struct AttachedVolume {
     pub config: VolumeConfig,
     pub client_count: usize,
     timeouts: Timeouts,
+    role: Role,
     queue: RequestQueue,
+    limiter: RateLimiter,
+    /// When the limits allow the operation that waits for them.
+    limit_deadline: Option<Timestamp>,
     last_saved: Position,
     /// `None` during an election.
     primary: Option<NodeId>,
@@ -66,7 +80,11 @@ impl AttachedVolume {
         timeouts: Timeouts,
         outputs: &mut Outputs,
     ) -> Self {
+        let is_standby = config.find_standby().is_some_and(|standby| standby.generation == generation);
         let mut volume = Self {
+            role: if is_standby { Role::Standby } else { Role::Holder },
+            limiter: RateLimiter::default(),
+            limit_deadline: None,
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
             client_count: 0,
@@ -84,6 +102,7 @@ impl AttachedVolume {
             is_primary_suspected: false,
             is_config_suspected: false,
         };
+        volume.limiter.set_limits(volume.config.limits);
         volume.switch_primary(now, outputs);
         volume
     }
@@ -96,11 +115,16 @@ impl AttachedVolume {
         VolumeSummary { name: self.config.name.clone(), size_bytes: self.config.size_bytes }
     }
 
+    pub fn is_holder(&self) -> bool {
+        self.role == Role::Holder
+    }
+
     pub fn get_deadline(&self) -> Timestamp {
+        let deadline = self.limit_deadline.map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
         if self.primary.is_some() && !self.is_primary_suspected {
-            self.next_tick.min(self.get_silence_deadline())
+            deadline.min(self.get_silence_deadline())
         } else {
-            self.next_tick
+            deadline
         }
     }
 
@@ -117,10 +141,9 @@ impl AttachedVolume {
     }
 
     /// Applies the state that this volume shares with the others on its primary's server.
-    pub fn update_server_load(&mut self, load: ServerLoad, outputs: &mut Outputs) {
+    pub fn update_server_load(&mut self, load: ServerLoad) {
         self.last_server_progress = self.last_server_progress.max(load.last_progress);
         self.queue.byte_limit = (MAX_SERVER_BYTES / load.volume_count).clamp(MAX_TRANSFER_BYTES, MAX_STREAM_BYTES);
-        self.send_operations(outputs);
     }
 
     pub fn is_unused(&self) -> bool {
@@ -131,6 +154,7 @@ impl AttachedVolume {
         self.queue.fail_requests(error, outputs);
     }
 
+    /// The caller must then call [`Self::send_operations`].
     pub fn submit_request(
         &mut self,
         client_id: ClientId,
@@ -139,18 +163,47 @@ impl AttachedVolume {
         range: Range<u64>,
         outputs: &mut Outputs,
     ) {
+        if self.role == Role::Standby
+            && matches!(request, IoRequest::Write { .. } | IoRequest::Trim { .. } | IoRequest::WriteZeros { .. })
+        {
+            self.role = Role::TakingOver;
+            self.request_takeover(outputs);
+        }
         self.queue.push_request(client_id, tag, request, range, outputs);
-        self.send_operations(outputs);
     }
 
-    /// `config` is newer than the current one and names this attachment.
-    pub fn update_config(&mut self, now: Timestamp, config: VolumeConfig, outputs: &mut Outputs) {
+    fn request_takeover(&self, outputs: &mut Outputs) {
+        let (volume_id, generation) = (self.config.volume_id, self.get_generation());
+        outputs.send_control(ControlRequest::TakeOver { volume_id, generation });
+    }
+
+    /// `config` is newer than the current one. Returns false if it ends the attachment `own`.
+    pub fn update_config(
+        &mut self,
+        now: Timestamp,
+        own: Attachment,
+        config: VolumeConfig,
+        outputs: &mut Outputs,
+    ) -> bool {
+        let successor =
+            config.standby.filter(|standby| standby.attachment == own).and_then(|standby| standby.successor);
+        let generation = successor.unwrap_or(own.generation);
+        if !config.has_attachment(Attachment { generation, ..own }) {
+            return false;
+        }
+        if successor.is_some() {
+            (self.role, self.stream_id.generation) = (Role::Holder, generation);
+            outputs.counters.takeovers += 1;
+        }
+        self.limiter.set_limits(config.limits);
         let previous = std::mem::replace(&mut self.config, config);
-        if previous.epoch != self.config.epoch
+        if successor.is_some()
+            || previous.epoch != self.config.epoch
             || previous.find_primary_location() != self.config.find_primary_location()
         {
             self.switch_primary(now, outputs);
         }
+        true
     }
 
     fn switch_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
@@ -186,7 +239,7 @@ impl AttachedVolume {
         self.is_config_suspected = false;
     }
 
-    /// Handles a reply other than `Fenced`.
+    /// Handles every reply but a holder's `Fenced`.
     pub fn handle_reply(
         &mut self,
         now: Timestamp,
@@ -205,7 +258,7 @@ impl AttachedVolume {
                 self.stream_state = StreamState::Open { request_count: 0, reply_count: 0 };
                 self.next_tick = now + self.timeouts.ping_interval;
                 self.record_liveness(now);
-                self.send_operations(outputs);
+                self.send_operations(now, outputs);
             }
             (GuestReplyBody::Waiting, _) => self.record_liveness(now),
             (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
@@ -223,7 +276,7 @@ impl AttachedVolume {
                     outputs.counters.reply_gaps += 1;
                     self.end_stream(now, outputs);
                 }
-                self.send_operations(outputs);
+                self.send_operations(now, outputs);
             }
             (GuestReplyBody::Pong { reply_count: sent_count }, StreamState::Open { reply_count, .. }) => {
                 let has_gap = sent_count > *reply_count;
@@ -235,7 +288,8 @@ impl AttachedVolume {
             }
             // Neither refusal counts as liveness: a primary that only refuses must be replaced.
             (GuestReplyBody::StreamClosed, _) => self.end_stream(now, outputs),
-            (GuestReplyBody::NotPrimary, _) => {
+            // A standby is also fenced by its own takeover, which only a config can tell it.
+            (GuestReplyBody::NotPrimary | GuestReplyBody::Fenced, _) => {
                 self.is_config_suspected = true;
                 self.end_stream(now, outputs);
             }
@@ -277,6 +331,7 @@ impl AttachedVolume {
 
     pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.discount_pause(now);
+        self.send_operations(now, outputs);
         if self.primary.is_some() && now >= self.get_silence_deadline() {
             self.suspect_primary(now, outputs);
         }
@@ -285,7 +340,11 @@ impl AttachedVolume {
         }
         let (body, delay) = match self.stream_state {
             StreamState::Opening => (
-                GuestRequestBody::Open { last_saved: self.last_saved },
+                if self.is_holder() {
+                    GuestRequestBody::Open { last_saved: self.last_saved }
+                } else {
+                    GuestRequestBody::OpenStandby
+                },
                 self.timeouts.get_retry_delay(now - self.outage_start),
             ),
             StreamState::Open { request_count, .. } => {
@@ -298,16 +357,27 @@ impl AttachedVolume {
         if self.is_primary_suspected {
             outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch: self.config.epoch });
         }
+        if self.role == Role::TakingOver {
+            self.request_takeover(outputs);
+        }
         // The controller pushes each new config, but that message may be lost.
         if self.is_primary_suspected || self.is_config_suspected || self.primary.is_none() {
             outputs.send_control(ControlRequest::GetVolume { volume_id });
         }
     }
 
-    fn send_operations(&mut self, outputs: &mut Outputs) {
+    pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        self.limit_deadline = None;
         while let StreamState::Open { request_count, .. } = &mut self.stream_state
-            && let Some(operation) = self.queue.start_operation(*request_count + 1)
+            && self.role != Role::TakingOver
+            && let Some((charged_count, charged_bytes)) = self.queue.find_next_cost()
         {
+            if self.limiter.get_ready_time() > now {
+                self.limit_deadline = Some(self.limiter.get_ready_time());
+                return;
+            }
+            let Some(operation) = self.queue.start_operation(*request_count + 1) else { return };
+            self.limiter.charge_operation(now, charged_count, charged_bytes);
             *request_count += 1;
             let body = GuestRequestBody::Operation { sequence: *request_count, operation };
             self.send_request(body, outputs);

@@ -29,4 +29,6 @@ pub struct Counters {
     pub reader_failovers: u64,
     pub attachments: u64,
     pub fenced_attachments: u64,
+    /// Handoffs that this gateway completed as the destination.
+    pub takeovers: u64,
 }

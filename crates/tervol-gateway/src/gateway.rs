@@ -87,6 +87,8 @@ pub struct GatewayCore {
     volumes: BTreeMap<VolumeId, AttachedVolume>,
     readers: ReaderSet,
     server_loads: FxHashMap<NodeId, ServerLoad>,
+    /// Volumes with requests that were submitted since the last `advance`.
+    submitted_volumes: Vec<VolumeId>,
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
     attaches: BTreeMap<u64, PendingAttach>,
@@ -108,6 +110,7 @@ impl GatewayCore {
             volumes: BTreeMap::new(),
             readers: ReaderSet::new(Timeouts::new(options.failure_timeout)),
             server_loads: FxHashMap::default(),
+            submitted_volumes: Vec::new(),
             queries: BTreeMap::new(),
             attaches: BTreeMap::new(),
             detaches: BTreeMap::new(),
@@ -190,6 +193,9 @@ impl GatewayCore {
             return self.outputs.complete_request(client_id, tag, Err(IoError::InvalidRange { offset, length }));
         };
         if length > 0 {
+            if self.submitted_volumes.last() != Some(&volume.config.volume_id) {
+                self.submitted_volumes.push(volume.config.volume_id);
+            }
             return volume.submit_request(client_id, tag, &request, offset..end, &mut self.outputs);
         }
         self.outputs.complete_request(client_id, tag, Ok(request.get_empty_output()));
@@ -272,7 +278,7 @@ impl GatewayCore {
             return;
         };
         // Generations never decrease, so `Fenced` is final on whichever stream it arrives.
-        if matches!(reply.body, GuestReplyBody::Fenced) {
+        if matches!(reply.body, GuestReplyBody::Fenced) && volume.is_holder() {
             return self.end_attachment(reply.volume_id, IoError::Fenced);
         }
         volume.handle_reply(now, source, reply.stream_id, reply.body, &mut self.outputs);
@@ -325,28 +331,29 @@ impl GatewayCore {
 
     fn handle_config(&mut self, now: Timestamp, config: VolumeConfig) {
         let gateway_id = self.gateway_id;
-        let is_current = |generation| config.attachment == Some(Attachment { gateway_id, generation });
+
         if let Some(detach) = self.detaches.get(&config.volume_id)
             && config.revision > detach.revision
-            && !is_current(detach.generation)
+            && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })
         {
             self.detaches.remove(&config.volume_id);
         }
         if let Some(volume) = self.volumes.get_mut(&config.volume_id)
             && config.revision > volume.config.revision
         {
-            if is_current(volume.get_generation()) {
-                volume.update_config(now, config, &mut self.outputs);
-            } else {
-                self.end_attachment(config.volume_id, IoError::Fenced);
+            let (volume_id, own) = (config.volume_id, Attachment { gateway_id, generation: volume.get_generation() });
+            if !volume.update_config(now, own, config, &mut self.outputs) {
+                self.end_attachment(volume_id, IoError::Fenced);
             }
         }
     }
 
     fn finish_attach(&mut self, now: Timestamp, attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
-        let result = result.and_then(|config| match config.attachment {
-            Some(attachment) if attachment.gateway_id == self.gateway_id => Ok((config, attachment.generation)),
-            _ => Err(AttachError::AttachedElsewhere { name: attach.name }),
+        let result = result.and_then(|config| {
+            match config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id) {
+                Some(attachment) => Ok((config, attachment.generation)),
+                _ => Err(AttachError::AttachedElsewhere { name: attach.name }),
+            }
         });
         let result = result.map_err(ControlError::from).map(|(config, generation)| {
             let volume_id = config.volume_id;
@@ -388,7 +395,7 @@ impl GatewayCore {
                 return false;
             }
             if let Some(primary) = volume.get_primary() {
-                volume.update_server_load(self.server_loads[&primary], &mut self.outputs);
+                volume.update_server_load(self.server_loads[&primary]);
             }
             volume.advance(now, &mut self.outputs);
             self.deadline = self.deadline.min(volume.get_deadline());
@@ -460,6 +467,12 @@ impl Node for GatewayCore {
             self.deadline = now + self.timeouts.failure_timeout;
             self.advance_volumes(now);
             self.advance_control_requests(now);
+        }
+        for volume_id in self.submitted_volumes.drain(..) {
+            if let Some(volume) = self.volumes.get_mut(&volume_id) {
+                volume.send_operations(now, &mut self.outputs);
+                self.deadline = self.deadline.min(volume.get_deadline());
+            }
         }
         self.readers.advance(now, &mut self.outputs).map_or(self.deadline, |deadline| deadline.min(self.deadline))
     }

@@ -8,6 +8,7 @@ mod gateway;
 mod guest;
 mod part;
 mod range_order;
+mod rate_limiter;
 mod reader;
 mod readers;
 mod request_queue;

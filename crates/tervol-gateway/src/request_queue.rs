@@ -121,6 +121,12 @@ impl RequestQueue {
         (is_covered && pending.predecessor_count > 0 && !pending.part.is_trim()).then_some(key)
     }
 
+    /// Returns the requests and the bytes for which the next ready part counts toward the volume's limits.
+    pub fn find_next_cost(&self) -> Option<(u64, u64)> {
+        let pending = &self.parts[*self.ready_parts.front()?];
+        Some(((pending.part_index == 0).into(), pending.part.get_transfer_bytes()))
+    }
+
     /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
     pub fn start_operation(&mut self, sequence: u64) -> Option<Operation> {
         let part_key = *self.ready_parts.front()?;

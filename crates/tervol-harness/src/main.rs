@@ -5,6 +5,7 @@ use clap::Parser;
 use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
+use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
 use tervol_harness::compare::{self, CompareArguments};
@@ -17,6 +18,8 @@ use tervol_harness::soak::{self, SoakArguments};
 enum Arguments {
     /// Start a local cluster, fail a server under open-loop load, and measure latency until full redundancy
     MainJob(MainJobArguments),
+    /// Measure how much a saturating volume raises the latency of a light one
+    Neighbor(NeighborArguments),
     /// Measure what a rebuild sends and retains
     Retention(RetentionArguments),
     /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
@@ -40,6 +43,7 @@ enum Arguments {
 fn main() -> Result<()> {
     match Arguments::parse() {
         Arguments::MainJob(arguments) => main_job::run_benchmark(&arguments),
+        Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),

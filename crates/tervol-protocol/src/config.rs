@@ -14,7 +14,11 @@ pub struct VolumeConfig {
     pub cluster_id: ClusterId,
     pub volume_id: VolumeId,
     pub name: String,
+    /// The size that gateways use. Every primary of this or a later epoch knows it.
     pub size_bytes: u64,
+    /// A greater size that the primary has yet to save.
+    pub pending_size_bytes: Option<u64>,
+    pub limits: IoLimits,
     /// The revision of the last change to any field. Receivers ignore a config older than the one they hold.
     pub revision: Revision,
     pub epoch: Epoch,
@@ -29,6 +33,8 @@ pub struct VolumeConfig {
     /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
     pub retiring_member: Option<ReplicaId>,
     pub attachment: Option<Attachment>,
+    pub standby: Option<Standby>,
+    pub recovery: Option<crate::ForcedRecovery>,
     pub snapshot_operation: Option<crate::SnapshotOperation>,
     /// The gateways that may read snapshots: the last ones that asked while they had a grant.
     pub readers: Vec<GatewayId>,
@@ -73,7 +79,43 @@ pub struct Attachment {
     pub generation: AttachmentGeneration,
 }
 
+/// The destination gateway of a handoff. Its streams only read, and fence no one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standby {
+    pub attachment: Attachment,
+    /// The generation with which it has taken the volume over.
+    pub successor: Option<AttachmentGeneration>,
+}
+
+/// Limits on the guest's requests to one volume. `None`, or `null` in JSON, means unlimited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct IoLimits {
+    pub max_iops: Option<u64>,
+    /// Of reads and writes together.
+    pub max_bytes_per_second: Option<u64>,
+}
+
 impl VolumeConfig {
+    /// The size that a primary with this config has sequenced, and therefore accepts requests for.
+    pub fn get_target_size_bytes(&self) -> u64 {
+        self.pending_size_bytes.unwrap_or(self.size_bytes)
+    }
+
+    /// Returns the standby that has not taken over yet.
+    pub fn find_standby(&self) -> Option<Attachment> {
+        self.standby.filter(|standby| standby.successor.is_none()).map(|standby| standby.attachment)
+    }
+
+    /// Returns the holder, then the standby.
+    pub fn iter_attachments(&self) -> impl Iterator<Item = Attachment> + use<> {
+        self.attachment.into_iter().chain(self.find_standby())
+    }
+
+    pub fn has_attachment(&self, attachment: Attachment) -> bool {
+        self.iter_attachments().any(|current| current == attachment)
+    }
+
     /// Returns the members, then the learners.
     pub fn iter_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
         let members = self.members.iter().map(|member| &member.location);

@@ -41,6 +41,17 @@ pub enum ControlRequest {
         target: ReplicaId,
     },
     VerifyReport(VerifyReport),
+    /// From a primary, while its config has this `pending_size_bytes`.
+    SizeSaved {
+        volume_id: VolumeId,
+        size_bytes: u64,
+    },
+    InspectionReport(crate::InspectionReport),
+    /// From the standby gateway with this `generation`, before its first write. Answered like `GetVolume`.
+    TakeOver {
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+    },
     SnapshotReport(crate::SnapshotReport),
     /// From a gateway. Answered by `SnapshotList`.
     ListSnapshots {
@@ -111,6 +122,11 @@ pub enum ControlCommand {
     Verify {
         volume_id: VolumeId,
         verify_id: u64,
+    },
+    /// Starts or polls the reading of a whole replica. Answered by `InspectionReport`.
+    Inspect {
+        volume_id: VolumeId,
+        inspection_id: u64,
     },
     VolumeList {
         request_id: u64,
@@ -189,6 +205,8 @@ pub struct Heartbeat {
     pub free_bytes: u64,
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
+    /// The space that each replica's data takes, ascending by volume.
+    pub used_bytes: Vec<(VolumeId, u64)>,
     /// Only the volumes that this server leads and that are not serving, have an unreachable or slow member or rebuild.
     pub volumes: Vec<VolumeReport>,
     pub telemetry: Option<Box<crate::Telemetry>>,

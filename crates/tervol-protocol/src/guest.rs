@@ -35,6 +35,8 @@ pub struct GuestRequest {
 pub enum GuestRequestBody {
     /// Idempotent. Answered by `Opened` once the attachment is saved, and by `Waiting` until then.
     Open { last_saved: Position },
+    /// Like `Open`, for the config's standby. The stream can only read.
+    OpenStandby,
     /// `sequence` counts from 1 within the stream. The gateway never has two overlapping writes or trims in flight.
     Operation { sequence: u64, operation: Operation },
     /// Answered by `Pong`, unless a request is missing.

@@ -165,5 +165,12 @@ pub enum RepairMessage {
     /// `blocks` lies within one region.
     Request { volume_id: VolumeId, blocks: Range<u64> },
     /// `current_lsn` is the LSN as of which `versions` are the newest. A learner or a suspect replica knows none.
-    Reply { volume_id: VolumeId, blocks: Range<u64>, current_lsn: Option<Lsn>, versions: BlockVersions },
+    /// `replica_id` is the sender: after a forced recovery, its server may still hold a replica of the lost history.
+    Reply {
+        volume_id: VolumeId,
+        replica_id: ReplicaId,
+        blocks: Range<u64>,
+        current_lsn: Option<Lsn>,
+        versions: BlockVersions,
+    },
 }

@@ -26,6 +26,8 @@ pub enum RecordBody {
     Trim { blocks: Vec<Range<u64>> },
     /// Fences every gateway with a lower generation.
     Attach { generation: AttachmentGeneration },
+    /// Grows the volume.
+    Resize { size_bytes: u64 },
     /// Asks for a digest of the state at exactly this record.
     Digest { audience: DigestAudience, scope: DigestScope },
     /// On a log lane only: a write that a later committed record overwrites.
@@ -92,6 +94,7 @@ impl VolumeState {
         let (lsn, size_bytes) = (record.position.lsn, self.size_bytes);
         match record.body {
             RecordBody::Attach { generation } => self.attachment_generation = generation,
+            RecordBody::Resize { size_bytes } => self.size_bytes = size_bytes,
             RecordBody::CreateSnapshot { id } => {
                 Arc::make_mut(&mut self.catalog).create_snapshot(Snapshot { id, lsn, size_bytes });
             }

@@ -49,6 +49,7 @@ impl Record {
                 blocks.iter().all(|range| is_range_within(range, END_BLOCK))
                     && blocks.iter().map(|range| range.end - range.start).sum::<u64>() <= MAX_RANGE_BYTES / BLOCK_BYTES
             }
+            RecordBody::Resize { size_bytes } => *size_bytes <= END_BLOCK * BLOCK_BYTES,
             RecordBody::Digest { scope: DigestScope::Content { regions, .. }, .. } => {
                 is_range_within(regions, END_REGION)
             }

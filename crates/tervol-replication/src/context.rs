@@ -93,6 +93,7 @@ pub enum JobTag {
     RepairRead { requester: ServerId, blocks: Range<u64>, current_lsn: Option<Lsn> },
     RepairWrite { complete_blocks: Option<Range<u64>> },
     RepairReadBack,
+    Inspection { inspection_id: u64, read: crate::InspectionRead },
     RepairCheckpoint,
     SnapshotRead { gateway_id: GatewayId, tag: ReaderTag, byte_count: u64 },
 }

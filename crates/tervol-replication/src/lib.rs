@@ -6,6 +6,7 @@
 mod context;
 mod counters;
 mod follower;
+mod inspection;
 mod log;
 mod primary;
 mod rebuild;
@@ -15,4 +16,5 @@ mod snapshot_reads;
 
 pub use context::*;
 pub use counters::Counters;
+pub use inspection::InspectionRead;
 pub use replica::{Replica, ReplicaSnapshot, StoredReplica};

@@ -94,6 +94,8 @@ impl Repairer {
                 let current_lsn = is_readable.then_some(applied_lsn);
                 context.io.start_job(JobTag::RepairRead { requester: source, blocks, current_lsn }, job);
             }
+            RepairMessage::Reply { replica_id, .. }
+                if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
             RepairMessage::Reply { blocks, current_lsn, versions, .. } => {
                 let index = self.repairs.iter().position(|repair| repair.blocks == blocks);
                 let Some(index) = index.filter(|_| is_readable && versions::is_valid(&versions)) else { return };
@@ -117,7 +119,13 @@ impl Repairer {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, output) {
             (JobTag::RepairRead { requester, blocks, current_lsn }, JobOutput::Versions(versions)) => {
-                let reply = RepairMessage::Reply { volume_id: local.header.volume_id, blocks, current_lsn, versions };
+                let reply = RepairMessage::Reply {
+                    volume_id: local.header.volume_id,
+                    replica_id: local.replica_id,
+                    blocks,
+                    current_lsn,
+                    versions,
+                };
                 context.io.send_message(NodeId::Server(requester), Lane::Foreground, Message::Repair(reply));
             }
             (JobTag::RepairWrite { complete_blocks }, JobOutput::Done) => {

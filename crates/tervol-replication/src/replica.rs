@@ -11,6 +11,7 @@ use tervol_protocol::{
 };
 
 use crate::follower::Follower;
+use crate::inspection::Inspection;
 use crate::log::Log;
 use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
@@ -78,6 +79,7 @@ pub struct Replica {
     local: LocalState,
     role: Role,
     repairer: Repairer,
+    inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
     /// This replica's part of `ServerState::retained_bytes`.
     accounted_bytes: u64,
@@ -100,6 +102,7 @@ impl Replica {
             local,
             role,
             repairer: Repairer::default(),
+            inspection: None,
             snapshot_reads: SnapshotReads::default(),
             accounted_bytes: 0,
         };
@@ -158,6 +161,13 @@ impl Replica {
     }
 
     fn apply_config(&mut self, context: &mut Context) {
+        let LocalState { config, header, replica_id, .. } = &mut self.local;
+        // The operator has accepted whatever this replica lacks. Sealing the epoch makes that durable.
+        if config.recovery.as_ref().is_some_and(|recovery| header.sealed_epoch < recovery.epoch)
+            && config.find_member(*replica_id).is_some()
+        {
+            header.is_suspect = false;
+        }
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
@@ -270,6 +280,10 @@ impl Replica {
         }
     }
 
+    pub fn handle_inspection_request(&mut self, context: &mut Context, inspection_id: u64) {
+        Inspection::handle_request(&mut self.inspection, &self.local, context, inspection_id);
+    }
+
     pub fn handle_disconnect(&mut self, context: &mut Context, peer: NodeId) {
         match (&mut self.role, peer) {
             (Role::Primary(primary), NodeId::Server(server_id)) => primary.handle_disconnect(context, server_id),
@@ -311,6 +325,11 @@ impl Replica {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
                 if self.repairer.take_disk_failure(context.server) {
                     self.handle_disk_failure(context);
+                }
+            }
+            (_, JobTag::Inspection { inspection_id, read }) => {
+                if let Some(inspection) = &mut self.inspection {
+                    inspection.handle_job_result(&self.local, context, (inspection_id, read), output);
                 }
             }
             (Role::Primary(primary), tag) => primary.handle_job_result(&self.local, context, tag, output),

@@ -40,6 +40,10 @@ pub(crate) fn send_heartbeat(set: &mut ReplicaSet, has_assignments: bool, is_dis
             || !report.rebuilds.is_empty()
     };
     let reports = set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server));
+    let store = &set.effects.store;
+    let mut used_bytes: Vec<_> =
+        set.replicas.iter().map(|(volume_id, replica)| (*volume_id, store.get_used_bytes(replica.get_id()))).collect();
+    used_bytes.sort_unstable();
     let heartbeat = Heartbeat {
         boot_id: set.server.boot_id,
         has_assignments,
@@ -52,6 +56,7 @@ pub(crate) fn send_heartbeat(set: &mut ReplicaSet, has_assignments: bool, is_dis
         free_bytes: status.free_bytes,
         is_disk_full: status.is_disk_full,
         is_disk_stalled,
+        used_bytes,
         telemetry: set.telemetry.take_telemetry(&set.server),
         volumes: reports.filter(is_abnormal).collect(),
     };

@@ -120,6 +120,9 @@ impl ReplicaSet {
             ControlCommand::PrepareHandover { volume_id, epoch, target } => {
                 self.deliver(volume_id, |replica, context| replica.handle_handover_request(context, epoch, target));
             }
+            ControlCommand::Inspect { volume_id, inspection_id } => {
+                self.deliver(volume_id, |replica, context| replica.handle_inspection_request(context, inspection_id));
+            }
             ControlCommand::Verify { volume_id, verify_id } => {
                 self.deliver(volume_id, |replica, context| replica.handle_verify_request(context, verify_id));
             }

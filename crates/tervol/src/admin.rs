@@ -1,10 +1,13 @@
 //! The commands that use the controllers' API.
 
+mod attachment;
 mod client;
 mod events;
 mod grant;
 mod image;
+mod limits;
 mod rebuild;
+mod recovery;
 mod server;
 mod snapshot;
 mod status;

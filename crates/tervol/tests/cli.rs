@@ -118,7 +118,8 @@ fn manage_volume_in_directory_with_long_path() {
     workspace.run_command("cluster up");
     let mut client = NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
     assert!(client.read_at(0, 8 << 20).unwrap() == expected);
-    workspace.run_command("volume detach db");
+    workspace.assert_failure("volume detach db", "disconnect its clients");
+    workspace.run_command("volume detach db --force");
     workspace.run_command("volume delete db");
     assert_eq!(workspace.run_command("volume list --json"), "[]");
 }

@@ -28,8 +28,26 @@ pub enum ApiError {
     InvalidSize { size_bytes: u64 },
     #[error("{parameter}=0 is invalid: expected a positive value, or null for unlimited")]
     InvalidLimit { parameter: String },
-    #[error("volume {name:?} is attached: disconnect its clients, or force a detach")]
+    #[error("volume {name:?} is attached: disconnect its clients, and detach it if it is reserved for a gateway")]
     VolumeAttached { name: String },
+    #[error("a gateway holds volume {name:?}: disconnect its clients, or force the detach")]
+    VolumeInUse { name: String },
+    #[error("volume {name:?} is attached to another gateway: detach it, hand it off, or force the attach")]
+    AttachedElsewhere { name: String },
+    #[error("no gateway other than {gateway:?} holds volume {name:?}, so it needs no handoff")]
+    NoHandoffSource { name: String, gateway: String },
+    #[error("volume {name:?} has a pending handoff to gateway {gateway:?}: cancel it first")]
+    HandoffPending { name: String, gateway: String },
+    #[error("volume {name:?} has no pending handoff: the destination may already have taken over")]
+    NoHandoff { name: String },
+    #[error("size_bytes={size_bytes} is less than current_bytes={current_bytes}: volume {name:?} can only grow")]
+    CannotShrink { name: String, size_bytes: u64, current_bytes: u64 },
+    #[error("forced recovery of volume {name:?} is refused: {reason}")]
+    RecoveryRefused { name: String, reason: String },
+    #[error("plan_id={plan_id} is not a current recovery plan of the volume: make a new plan")]
+    UnknownRecoveryPlan { plan_id: u64 },
+    #[error("the recovery plan is outdated, because {reason}: make a new plan")]
+    RecoveryPlanOutdated { reason: String },
     #[error("cannot place a replica of volume {name:?}: {reason}")]
     PlacementImpossible { name: String, reason: String },
     #[error("server {server:?} holds no reachable in-sync replica of volume {name:?}")]
@@ -64,6 +82,7 @@ impl ApiError {
             Self::UnknownVolume { .. }
             | Self::UnknownSnapshot { .. }
             | Self::UnknownServer { .. }
+            | Self::UnknownRecoveryPlan { .. }
             | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
             Self::InvalidName { .. }
             | Self::InvalidSnapshotName { .. }
@@ -76,6 +95,14 @@ impl ApiError {
             | Self::TooManyRollbacks { .. }
             | Self::ServerInUse { .. }
             | Self::VolumeAttached { .. }
+            | Self::VolumeInUse { .. }
+            | Self::AttachedElsewhere { .. }
+            | Self::NoHandoffSource { .. }
+            | Self::HandoffPending { .. }
+            | Self::NoHandoff { .. }
+            | Self::CannotShrink { .. }
+            | Self::RecoveryRefused { .. }
+            | Self::RecoveryPlanOutdated { .. }
             | Self::PlacementImpossible { .. }
             | Self::NotInSync { .. }
             | Self::VolumeUnavailable { .. } => StatusCode::CONFLICT,

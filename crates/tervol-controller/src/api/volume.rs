@@ -35,7 +35,13 @@ pub enum ReplicaState {
 pub struct VolumeStatus {
     pub name: String,
     pub volume_id: VolumeId,
+    /// The provisioned size.
     pub size_bytes: u64,
+    /// The target of a resize that has not finished.
+    pub pending_size_bytes: Option<u64>,
+    /// The data of one replica, snapshots included. `None` until a member has reported it.
+    pub used_bytes: Option<u64>,
+    pub limits: tervol_protocol::IoLimits,
     pub health: Health,
     pub epoch: Epoch,
     /// The primary's server. `None` during an election.
@@ -43,6 +49,10 @@ pub struct VolumeStatus {
     pub replicas: Vec<ReplicaStatus>,
     pub rebuilds: Vec<RebuildStatus>,
     pub attachment: Option<AttachmentStatus>,
+    /// The only gateway that may attach the volume without force.
+    pub reserved_gateway: Option<String>,
+    /// The gateway that may read the volume and take it over.
+    pub handoff_gateway: Option<String>,
     /// Why a missing replica has no target.
     pub placement_error: Option<String>,
 }

@@ -4,6 +4,7 @@ mod access;
 mod cluster;
 mod servers;
 mod snapshots;
+mod updates;
 mod volumes;
 
 use std::error::Error;

@@ -48,10 +48,6 @@ impl ApiClient {
         self.send_request(Method::PUT, &format_volume_path(name, "/primary")?, |request| request.json(&body)).await
     }
 
-    pub async fn force_detach(&self, name: &str) -> Result<(), ClientError> {
-        self.send_request(Method::DELETE, &format_volume_path(name, "/attachment")?, |request| request).await
-    }
-
     /// Starts a comparison of the volume's replicas. Poll [`Self::get_verification`] until it has an outcome.
     pub async fn start_verification(&self, name: &str) -> Result<VerifyStatus, ClientError> {
         self.send_request(Method::POST, &format_volume_path(name, "/verifications")?, |request| request).await

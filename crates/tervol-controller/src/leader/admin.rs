@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{AttachmentGeneration, ControlCommand, NodeId, REPLICA_COUNT, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{ControlCommand, NodeId, REPLICA_COUNT, ServerId, Timestamp, VolumeId};
 
 use super::placement::{PlacementRequest, choose_server};
 use super::servers::{Reservation, Resource};
@@ -10,11 +10,11 @@ use super::snapshots::{CloneGoal, SnapshotGoal};
 use super::view::VolumeView;
 use super::{Leader, PendingCommand, StatusReader};
 use crate::api::{
-    ApiError, CloneRequest, CreateVolumeRequest, RebalanceStatus, RebuildLimits, ServerMode, SnapshotRequest,
-    SnapshotStatus, VerifyStatus, VolumeStatus,
+    ApiError, CloneRequest, CreateVolumeRequest, RebalanceStatus, RebuildLimits, RecoveryStatus, ServerMode,
+    SnapshotRequest, SnapshotStatus, VerifyStatus, VolumeStatus,
 };
 use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
-use crate::{ClusterState, Command, VolumeRecord};
+use crate::{ClusterState, Command, VolumeRecord, VolumeUpdate};
 
 const OPERATION_CAPACITY: usize = 1024;
 const OPERATION_TIMEOUTS: u32 = 20;
@@ -31,8 +31,12 @@ pub enum AdminRequest {
     CloneVolume { source_name: String, request: CloneRequest },
     /// Answered by `Volume` once the replica on `server` is elected.
     SetPrimary { name: String, server: String },
-    /// Answered by `Done`.
-    ForceDetach { name: String },
+    /// Answered by `Volume` once the update has taken effect.
+    UpdateVolume { name: String, update: VolumeUpdate },
+    /// Answered by `Recovery` at once; [`StatusReader::get_recovery_plan`] returns the progress.
+    PlanRecovery { name: String, server: Option<String> },
+    /// Answered like `UpdateVolume`.
+    Recover { name: String, plan_id: u64 },
     /// Answered by `Verify` at once; [`StatusReader::get_verification`] returns the progress.
     StartVerify { name: String },
     /// Answered by `Done`.
@@ -48,6 +52,7 @@ pub enum AdminReply {
     Done,
     Volume(Box<VolumeStatus>),
     Verify(VerifyStatus),
+    Recovery(Box<RecoveryStatus>),
     Snapshot(SnapshotStatus),
     Rebalance(RebalanceStatus),
 }
@@ -58,7 +63,7 @@ enum Goal {
     Snapshot(SnapshotGoal),
     Delete { volume_id: VolumeId },
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
-    Detach { volume_id: VolumeId, generation: Option<AttachmentGeneration> },
+    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate },
     SetLimits(RebuildLimits),
     SetMode { server_id: ServerId, mode: ServerMode },
 }
@@ -77,6 +82,7 @@ pub(super) struct Operation {
     pending: Option<PendingCommand>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a step is never stored")]
 pub(super) enum Step {
     Finish(AdminReply),
     Propose(Command, Vec<Reservation>),
@@ -127,10 +133,18 @@ impl Leader {
                 let volume_id = find_volume(&name)?.config.volume_id;
                 (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
             }
-            AdminRequest::ForceDetach { name } => {
-                let config = &find_volume(&name)?.config;
-                let generation = config.attachment.map(|attachment| attachment.generation);
-                (Goal::Detach { volume_id: config.volume_id, generation }, name)
+            AdminRequest::UpdateVolume { name, update } => {
+                (Goal::Update { volume_id: find_volume(&name)?.config.volume_id, token: request_id, update }, name)
+            }
+            AdminRequest::PlanRecovery { name, server } => {
+                let status = self.start_recovery_plan(now, state, find_volume(&name)?, server)?;
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Recovery(Box::new(status)))));
+                return Ok(request_id);
+            }
+            AdminRequest::Recover { name, plan_id } => {
+                let record = find_volume(&name)?;
+                let update = VolumeUpdate::Recover(self.find_recovery_order(now, state, record, plan_id)?);
+                (Goal::Update { volume_id: record.config.volume_id, token: request_id, update }, name)
             }
             AdminRequest::SetRebuildLimits(limits) => {
                 validate_limits(&limits)?;
@@ -178,7 +192,7 @@ impl Leader {
                 | Command::CloneVolume(_)
                 | Command::StartSnapshotOperation { .. }
                 | Command::SetServerMode { .. }
-                | Command::Detach { .. }
+                | Command::UpdateVolume { .. }
                 | Command::SetRebuildLimits { .. }
         );
         if is_from_operation {
@@ -248,11 +262,11 @@ impl Leader {
                 Some(record) if record.config.primary.is_some() => finish_with_volume(record),
                 Some(_) => Step::Wait,
             },
-            Goal::Delete { volume_id } => match volumes.get(&volume_id).map(|record| record.config.attachment) {
+            Goal::Delete { volume_id } => match volumes.get(&volume_id).map(VolumeRecord::is_attached) {
                 None => Step::Finish(AdminReply::Done),
-                Some(None) if state.has_pending_clone(volume_id, None) => Step::Wait,
-                Some(None) => Step::Propose(Command::DeleteVolume { volume_id }, Vec::new()),
-                Some(Some(_)) => return Err(ApiError::VolumeAttached { name: name.into() }),
+                Some(false) if state.has_pending_clone(volume_id, None) => Step::Wait,
+                Some(false) => Step::Propose(Command::DeleteVolume { volume_id }, Vec::new()),
+                Some(true) => return Err(ApiError::VolumeAttached { name: name.into() }),
             },
             Goal::Handover { volume_id, server_id, ref server_name } => {
                 let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
@@ -267,12 +281,16 @@ impl Leader {
                     None => Step::Wait,
                 }
             }
-            Goal::Detach { volume_id, generation } => {
-                match volumes.get(&volume_id).and_then(|record| record.config.attachment) {
-                    Some(attachment) if Some(attachment.generation) == generation => {
-                        Step::Propose(Command::Detach { volume_id, generation: attachment.generation }, Vec::new())
+            Goal::Update { volume_id, token, ref update } => {
+                let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+                match *update {
+                    _ if record.update_token != token => {
+                        record.validate_update(update)?;
+                        let (previous_token, update) = (record.update_token, update.clone());
+                        Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new())
                     }
-                    _ => Step::Finish(AdminReply::Done),
+                    VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
+                    _ => finish_with_volume(record),
                 }
             }
             Goal::SetMode { server_id, mode } => match &state.get_servers()[&server_id] {
@@ -320,7 +338,10 @@ impl Operation {
             ),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
             Goal::Handover { server_name, .. } => format!("the handover of volume {name:?} to server {server_name:?}"),
-            Goal::Detach { .. } => format!("the detachment of volume {name:?}"),
+            Goal::Update { update: VolumeUpdate::Resize { .. }, .. } => {
+                format!("two replicas of volume {name:?} to save its size; the resize stays pending")
+            }
+            Goal::Update { .. } => format!("the update of volume {name:?}"),
             Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
             Goal::SetLimits(_) => "the commit of the rebuild limits".into(),
         }

@@ -95,11 +95,11 @@ impl FailureDetector {
         let lost_since = view.get_server(primary).lost_since;
         let iter_backups = || view.iter_voters().filter(|location| location.replica_id != primary.replica_id);
         if !self.suspicions.is_empty() {
-            let gateway = view.config.attachment.map(|attachment| NodeId::Gateway(attachment.gateway_id));
+            let mut gateways = view.config.iter_attachments().map(|attachment| NodeId::Gateway(attachment.gateway_id));
             if lost_since.is_some() {
                 return Some(ElectionCause::SuspectedAndLost);
             }
-            if gateway.is_some_and(|gateway| self.suspicions.contains_key(&gateway)) {
+            if gateways.any(|gateway| self.suspicions.contains_key(&gateway)) {
                 return Some(ElectionCause::SuspectedByGateway);
             }
             let is_suspecting =

@@ -13,6 +13,7 @@ mod outbox;
 mod placement;
 mod progress;
 mod rebalance;
+mod recovery;
 mod repair;
 mod requests;
 mod servers;
@@ -57,6 +58,7 @@ pub(crate) struct Leader {
     operations: BTreeMap<u64, Operation>,
     admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
     verifications: BTreeMap<u64, Verification>,
+    recoveries: BTreeMap<u64, recovery::PlannedRecovery>,
     outbox: Outbox,
     /// The sum of what the servers have reported to this leader.
     guest_latency: tervol_protocol::GuestLatency,
@@ -94,6 +96,7 @@ impl Leader {
             operations: BTreeMap::new(),
             admin_replies: VecDeque::new(),
             verifications: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
             outbox: Outbox::default(),
             guest_latency: Default::default(),
         }
@@ -180,6 +183,7 @@ impl Leader {
         let deadlines = [
             self.advance_operations(now, state),
             self.advance_verifications(now, state),
+            self.advance_recoveries(now, state),
             self.timers.first().map(|(wake_at, _)| *wake_at),
         ];
         deadlines.into_iter().flatten().fold(self.servers.get_next_sweep_time(), Timestamp::min)
@@ -323,7 +327,7 @@ impl Leader {
 
 fn iter_nodes(config: &VolumeConfig) -> impl Iterator<Item = NodeId> {
     let servers = config.iter_locations().map(|location| NodeId::Server(location.server_id));
-    servers.chain(config.attachment.map(|attachment| NodeId::Gateway(attachment.gateway_id)))
+    servers.chain(config.iter_attachments().map(|attachment| NodeId::Gateway(attachment.gateway_id)))
 }
 
 /// Returns the volume whose reconciliation may have proposed `command`.

@@ -1,8 +1,8 @@
 //! Checks the sender of each request and turns it into an observation, a command or a reply.
 
 use tervol_protocol::{
-    BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, Registration,
-    ServerId, SessionEndReason, Timestamp, VolumeId, VolumeSummary,
+    Attachment, BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings,
+    Registration, ServerId, SessionEndReason, Timestamp, VolumeId, VolumeSummary,
 };
 
 use super::{Leader, VolumeTracker};
@@ -167,6 +167,14 @@ impl Leader {
                 config.snapshot_operation.filter(|operation| operation.id == report.operation_id)?;
                 self.outbox.propose(Command::FinishSnapshotOperation(report));
             }
+            ControlRequest::SizeSaved { volume_id, size_bytes }
+                if is_primary && config.pending_size_bytes == Some(size_bytes) =>
+            {
+                self.outbox.propose(Command::FinishResize { volume_id, size_bytes });
+            }
+            ControlRequest::InspectionReport(report) if report.replica_id == sender_replica => {
+                self.record_inspection_report(now, report)
+            }
             ControlRequest::VerifyReport(report) if is_primary => self.record_verify_report(now, state, record, report),
             _ => return None,
         }
@@ -183,7 +191,7 @@ impl Leader {
         let source = NodeId::Gateway(gateway_id);
         let find_attached_config = |volume_id| {
             let config = &state.get_volumes().get(&volume_id)?.config;
-            config.attachment.is_some_and(|attachment| attachment.gateway_id == gateway_id).then_some(config)
+            config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id).then_some(config)
         };
         match request {
             ControlRequest::SuspectPrimary { volume_id, epoch } => {
@@ -214,9 +222,19 @@ impl Leader {
                 self.outbox.propose(Command::Attach { gateway_id, boot_id, request_id, name, is_forced });
             }
             ControlRequest::Detach { volume_id, generation } => {
-                let attachment = find_attached_config(volume_id).and_then(|config| config.attachment);
-                if attachment.is_some_and(|attachment| attachment.generation == generation) {
+                if find_attached_config(volume_id)
+                    .is_some_and(|config| config.has_attachment(Attachment { gateway_id, generation }))
+                {
                     self.outbox.propose(Command::Detach { volume_id, generation });
+                } else {
+                    self.outbox.send_volume(state, source, volume_id);
+                }
+            }
+            ControlRequest::TakeOver { volume_id, generation } => {
+                if find_attached_config(volume_id).and_then(|config| config.find_standby())
+                    == Some(Attachment { gateway_id, generation })
+                {
+                    self.outbox.propose(Command::TakeOver { volume_id, standby_generation: generation });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
                 }
@@ -238,9 +256,11 @@ fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
         ControlRequest::SealReport(report) => Some(report.volume_id),
         ControlRequest::ProposeMembers(proposal) => Some(proposal.volume_id),
         ControlRequest::VerifyReport(report) => Some(report.volume_id),
+        ControlRequest::InspectionReport(report) => Some(report.volume_id),
         ControlRequest::SnapshotReport(report) => Some(report.volume_id),
         ControlRequest::SuspectPrimary { volume_id, .. }
         | ControlRequest::SurrenderVote { volume_id, .. }
+        | ControlRequest::SizeSaved { volume_id, .. }
         | ControlRequest::SessionEnded { volume_id, .. }
         | ControlRequest::HandoverReady { volume_id, .. } => Some(*volume_id),
         _ => None,

@@ -45,6 +45,8 @@ pub(super) struct ServerObservation {
     /// Bytes per second, in the last rebuild that the server received.
     rebuild_rate: Option<u64>,
     pub is_disk_stalled: bool,
+    /// Ascending by volume.
+    pub used_bytes: Vec<(VolumeId, u64)>,
     pub is_disk_full: bool,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
@@ -165,6 +167,7 @@ impl ServerTable {
         server.capacity_bytes = heartbeat.capacity_bytes;
         server.free_bytes = heartbeat.free_bytes;
         server.wal_position = server.wal_position.max(heartbeat.wal_position);
+        server.used_bytes = heartbeat.used_bytes;
         server.reports = heartbeat.volumes.into_iter().map(|report| (report.volume_id, report)).collect();
         previous_availability != (server.is_online(), server.is_disk_full)
     }

@@ -141,6 +141,10 @@ impl<'a> StatusReader<'a> {
         self.state.get_limits()
     }
 
+    pub fn get_recovery_plan(&self, plan_id: u64) -> Result<crate::api::RecoveryStatus, ApiError> {
+        Ok(self.leader.recoveries.get(&plan_id).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?.status.clone())
+    }
+
     pub fn get_verification(&self, verify_id: u64) -> Result<VerifyStatus, ApiError> {
         let verification =
             self.leader.verifications.get(&verify_id).ok_or(ApiError::UnknownVerification { verify_id })?;
@@ -169,6 +173,11 @@ impl<'a> StatusReader<'a> {
             name: config.name.clone(),
             volume_id: config.volume_id,
             size_bytes: config.size_bytes,
+            pending_size_bytes: config.pending_size_bytes,
+            used_bytes: view.find_used_bytes(),
+            limits: config.limits,
+            reserved_gateway: record.reserved_gateway.clone(),
+            handoff_gateway: record.handoff_gateway.clone(),
             health: view.compute_health(),
             epoch: config.epoch,
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),

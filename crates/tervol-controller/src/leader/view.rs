@@ -73,6 +73,14 @@ impl<'a> VolumeView<'a> {
         self.config.members.iter().filter(|member| self.is_in_sync(member)).count()
     }
 
+    /// As the primary, or else another member, last reported it.
+    pub fn find_used_bytes(&self) -> Option<u64> {
+        self.config.find_primary_location().into_iter().chain(self.iter_voters()).find_map(|location| {
+            let entries = &self.get_server(location).used_bytes;
+            Some(entries[entries.binary_search_by_key(&self.config.volume_id, |entry| entry.0).ok()?].1)
+        })
+    }
+
     pub fn is_primary_online(&self) -> bool {
         self.config.find_primary_location().is_some_and(|location| self.get_server(location).is_online())
     }

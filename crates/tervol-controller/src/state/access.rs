@@ -99,7 +99,7 @@ impl Transaction<'_> {
         let volume = (!pattern.ends_with('*')).then_some(pattern);
         self.log_event(EventKind::GrantRemoved, volume, None, format!("gateway={gateway} pattern={pattern}"));
         let attachments: Vec<_> = (self.state.volumes.values())
-            .filter_map(|record| Some((&record.config, record.config.attachment?)))
+            .flat_map(|record| record.config.iter_attachments().map(|attachment| (&record.config, attachment)))
             .filter(|(config, attachment)| {
                 attachment.gateway_id == gateway_id && !self.state.is_granted(gateway_id, &config.name)
             })

@@ -1,7 +1,7 @@
 //! Which gateway may use a volume.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, VolumeId};
+use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, Standby, VolumeId};
 
 use super::Transaction;
 use crate::api::EventKind;
@@ -46,13 +46,15 @@ impl Transaction<'_> {
             && request_id <= previous.request_id
         {
             if request_id == previous.request_id {
-                let is_held = previous.granted.is_some() && previous.granted == record.config.attachment;
+                let is_held = previous.granted.is_some_and(|granted| record.config.has_attachment(granted));
                 self.applied.attach_result = Some(if is_held { Ok(record.config) } else { refusal });
             }
             return None;
         }
 
-        let is_granted = is_forced || record.config.attachment.is_none_or(|holder| holder.gateway_id == gateway_id);
+        // The destination of a migration connects while the source runs, so it never fences, not even by force.
+        let is_standby = record.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id);
+        let is_granted = is_forced || is_standby || !record.is_held_by_other(gateway_id);
         let granted =
             is_granted.then(|| Attachment { gateway_id, generation: AttachmentGeneration(self.allocate_id()) });
         record.attach_requests.retain(|request| !is_same_boot(request));
@@ -63,18 +65,48 @@ impl Transaction<'_> {
             self.applied.attach_result = Some(refusal);
             return None;
         };
-        record.config.attachment = granted;
-        let detail =
-            format!("gateway_id={:x} generation={} is_forced={is_forced}", gateway_id.0, attachment.generation);
+        if is_standby {
+            record.config.standby = Some(Standby { attachment, successor: None });
+        } else {
+            if record.is_held_by_other(gateway_id) {
+                record.revoke_gateways(Some(gateway_id));
+            }
+            record.config.attachment = granted;
+        }
+        let detail = format!(
+            "gateway_id={:x} generation={} is_forced={is_forced} is_standby={is_standby}",
+            gateway_id.0, attachment.generation
+        );
         self.log_event(EventKind::Attached, Some(name), None, detail);
         self.publish_volume(record);
         self.applied.attach_result = Some(Ok(self.state.volumes[&volume_id].config.clone()));
         Some(())
     }
 
+    /// The standby gets a generation above the source's, however often the source has attached since.
+    pub(super) fn take_over_volume(
+        &mut self,
+        volume_id: VolumeId,
+        standby_generation: AttachmentGeneration,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        let standby = record.config.find_standby().filter(|standby| standby.generation == standby_generation)?;
+        let (gateway, generation) = (record.handoff_gateway.take()?, AttachmentGeneration(self.allocate_id()));
+        record.config.attachment = Some(Attachment { generation, ..standby });
+        record.config.standby = Some(Standby { attachment: standby, successor: Some(generation) });
+        let detail = format!("gateway={gateway} took over with generation={generation}");
+        record.reserved_gateway = record.reserved_gateway.and(Some(gateway));
+        self.log_event(EventKind::Handoff, Some(&record.config.name), None, detail);
+        self.publish_volume(record)
+    }
+
     pub(super) fn detach_volume(&mut self, volume_id: VolumeId, generation: AttachmentGeneration) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
-        record.config.attachment.take_if(|attachment| attachment.generation == generation)?;
+        if record.config.find_standby().is_some_and(|standby| standby.generation == generation) {
+            record.config.standby = None;
+        } else {
+            record.config.attachment.take_if(|attachment| attachment.generation == generation)?;
+        }
         self.log_event(EventKind::Detached, Some(&record.config.name), None, format!("generation={generation}"));
         self.publish_volume(record)
     }

@@ -86,6 +86,21 @@ pub enum Command {
         volume_id: VolumeId,
         generation: AttachmentGeneration,
     },
+    TakeOver {
+        volume_id: VolumeId,
+        standby_generation: AttachmentGeneration,
+    },
+    /// `token` identifies the request, and `previous_token` the last one that the volume has applied.
+    UpdateVolume {
+        volume_id: VolumeId,
+        previous_token: u64,
+        token: u64,
+        update: super::VolumeUpdate,
+    },
+    FinishResize {
+        volume_id: VolumeId,
+        size_bytes: u64,
+    },
     SetRebuildLimits {
         previous_version: u64,
         limits: RebuildLimits,
@@ -158,6 +173,8 @@ pub enum ElectionCause {
     SuspectedAndLost,
     #[display("the primary's server is silent")]
     Silent,
+    #[display("forced recovery")]
+    ForcedRecovery,
     #[display("handover to replica_id={target}")]
     Handover { target: ReplicaId },
 }

@@ -113,6 +113,7 @@ impl Transaction<'_> {
         let learners = &mut record.config.learners;
         let index = learners.iter().position(|learner| learner.location.replica_id == proof.replica_id)?;
         record.config.members.push(Member { location: learners.remove(index).location, has_vote: true });
+        record.config.recovery = None;
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(
             proof.replica_id,

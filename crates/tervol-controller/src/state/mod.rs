@@ -6,9 +6,11 @@ mod clone;
 mod command;
 mod election;
 mod membership;
+mod recovery;
 mod refusal;
 mod registration;
 mod snapshot;
+mod update;
 mod volume;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,8 +28,10 @@ pub use self::clone::CloneCommand;
 pub use self::command::{Command, ElectionCause, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::membership::is_proposal_resolved;
+pub(crate) use self::recovery::RecoveryOrder;
 pub(crate) use self::snapshot::validate_snapshot_name;
 pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
+pub use self::update::VolumeUpdate;
 pub(crate) use self::volume::{validate_name, validate_volume};
 use crate::api::{Event, EventKind, RebuildLimits, ServerMode};
 
@@ -89,6 +93,12 @@ pub struct VolumeRecord {
     /// The latest proposal that was accepted or refused, so that its retransmissions log no event.
     pub(crate) last_proposal: Option<(Epoch, ConfigVersion)>,
     attach_requests: VecDeque<AttachRequest>,
+    /// The only gateway that may attach without force.
+    pub(crate) reserved_gateway: Option<String>,
+    /// The gateway whose attach makes it the standby.
+    pub(crate) handoff_gateway: Option<String>,
+    /// Of the last `Command::UpdateVolume`.
+    pub(crate) update_token: u64,
     /// The latest stale sessions that have an event, each with the server that refused it.
     logged_refusals: VecDeque<(ServerId, tervol_protocol::Session)>,
 }
@@ -275,6 +285,13 @@ impl Transaction<'_> {
             Command::Attach { gateway_id, boot_id, request_id, name, is_forced } => {
                 self.attach_volume(*gateway_id, *boot_id, *request_id, name, *is_forced)
             }
+            Command::TakeOver { volume_id, standby_generation } => {
+                self.take_over_volume(*volume_id, *standby_generation)
+            }
+            Command::UpdateVolume { volume_id, previous_token, token, update } => {
+                self.update_volume(*volume_id, [*previous_token, *token], update)
+            }
+            Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),
             Command::Detach { volume_id, generation } => self.detach_volume(*volume_id, *generation),
             Command::SetRebuildLimits { previous_version, limits } => (*previous_version == self.state.limits_version)
                 .then(|| {

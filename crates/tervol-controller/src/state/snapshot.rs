@@ -125,7 +125,11 @@ impl ClusterState {
             }
             SnapshotCommandKind::Rollback => {
                 record.get_snapshot(name)?;
-                record.config.attachment.map_or(Ok(true), |_| Err(ApiError::VolumeAttached { name: volume.clone() }))
+                record
+                    .config
+                    .iter_attachments()
+                    .next()
+                    .map_or(Ok(true), |_| Err(ApiError::VolumeAttached { name: volume.clone() }))
             }
         }
     }
@@ -183,7 +187,6 @@ impl Transaction<'_> {
     }
 
     /// Makes the registry follow a log that may lack saved records.
-    #[allow(dead_code)]
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
         if record.config.snapshot_operation.is_none() && record.registry.last_operation_id != Revision(0) {
             let id = Revision(self.allocate_id());

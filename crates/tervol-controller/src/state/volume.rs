@@ -72,6 +72,9 @@ impl Transaction<'_> {
             last_proposal: None,
             logged_refusals: VecDeque::new(),
             attach_requests: VecDeque::new(),
+            reserved_gateway: None,
+            handoff_gateway: None,
+            update_token: 0,
             config: VolumeConfig {
                 cluster_id: self.state.get_cluster_id(),
                 volume_id,
@@ -82,6 +85,10 @@ impl Transaction<'_> {
                 config_version: ConfigVersion(1),
                 primary: None,
                 is_new: true,
+                pending_size_bytes: None,
+                limits: Default::default(),
+                standby: None,
+                recovery: None,
                 retiring_member: None,
                 snapshot_operation: None,
                 readers: Vec::new(),
@@ -94,9 +101,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Option<()> {
-        if self.state.volumes.get(&volume_id)?.config.attachment.is_some()
-            || self.state.has_pending_clone(volume_id, None)
-        {
+        if self.state.volumes.get(&volume_id)?.is_attached() || self.state.has_pending_clone(volume_id, None) {
             return None;
         }
         let config = self.remove_volume(volume_id)?.config;

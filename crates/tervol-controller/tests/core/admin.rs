@@ -102,7 +102,12 @@ fn delete_only_detached_volume() {
     let volume_id = fixture.get_config().volume_id;
     let deletion = AdminRequest::DeleteVolume { name: "db".into() };
     assert_eq!(fixture.execute(deletion.clone()), Err(ApiError::VolumeAttached { name: "db".into() }));
-    fixture.execute(AdminRequest::ForceDetach { name: "db".into() }).unwrap();
+    fixture
+        .execute(AdminRequest::UpdateVolume {
+            name: "db".into(),
+            update: tervol_controller::VolumeUpdate::Detach { is_forced: true },
+        })
+        .unwrap();
     assert_eq!(fixture.execute(deletion), Ok(AdminReply::Done));
     for server_id in servers {
         let deletion = ControlCommand::VolumeDeleted {

@@ -215,6 +215,7 @@ impl Fixture {
         let Server { registration, is_disk_full, is_disk_stalled, reports, .. } = &self.servers[&server_id];
         let record = self.core.get_state().get_servers().get(&server_id);
         Heartbeat {
+            used_bytes: Vec::new(),
             boot_id: registration.boot_id,
             has_assignments: true,
             config_fingerprint: record.map_or(0, |record| record.load.config_fingerprint),

@@ -37,6 +37,10 @@ impl MockCluster {
             config_version: ConfigVersion(1),
             primary: Some(Primary { replica_id: ReplicaId(0), boot_id: BootId(0) }),
             is_new: false,
+            pending_size_bytes: None,
+            limits: Default::default(),
+            standby: None,
+            recovery: None,
             retiring_member: None,
             snapshot_operation: None,
             readers: Vec::new(),
@@ -131,7 +135,7 @@ impl MockCluster {
             return GuestReplyBody::StreamClosed;
         };
         match request.body {
-            GuestRequestBody::Open { .. } => GuestReplyBody::Opened,
+            GuestRequestBody::Open { .. } | GuestRequestBody::OpenStandby => GuestReplyBody::Opened,
             GuestRequestBody::Ping { request_count } if request_count <= count => {
                 GuestReplyBody::Pong { reply_count: count }
             }

@@ -5,6 +5,7 @@ mod disk_limit;
 pub mod external;
 mod link_limit;
 pub mod main_job;
+pub mod neighbor;
 mod plot;
 pub mod retention;
 pub mod saturation;

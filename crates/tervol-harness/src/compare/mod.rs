@@ -4,7 +4,7 @@ mod ceph;
 mod report;
 mod roofline;
 mod system;
-mod workload;
+pub(crate) mod workload;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -122,6 +122,15 @@ impl Workload {
         }
     }
 
+    /// Some workloads leave no deferred work that the run would have to outlast.
+    pub fn get_runtime_divisor(self) -> u32 {
+        if matches!(self, Self::ReadLatency | Self::RandomRead | Self::SequentialRead | Self::WriteLatency) {
+            3
+        } else {
+            1
+        }
+    }
+
     pub fn run_fio(
         self,
         fio: Command,
@@ -129,9 +138,7 @@ impl Workload {
         size_bytes: u64,
         runtime: Duration,
     ) -> Result<FioSummary> {
-        // These leave no deferred work that the run would have to outlast.
-        let is_short = matches!(self, Self::ReadLatency | Self::RandomRead | Self::SequentialRead | Self::WriteLatency);
-        let runtime = if is_short { runtime / 3 } else { runtime };
+        let runtime = runtime / self.get_runtime_divisor();
         let options = format!("time_based runtime={}ms {}", runtime.as_millis(), self.get_options());
         run_jobs(fio, &options, targets, size_bytes).with_context(|| format!("workload={self:?} failed"))
     }

@@ -1,7 +1,7 @@
 //! A server serves only the attachment that the controllers have published, so it needs no list of grants.
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{GatewayId, GuestReplyBody, StreamId, VolumeConfig};
+use tervol_protocol::{Attachment, GatewayId, GuestReplyBody, StreamId, VolumeConfig};
 
 /// `gateway_id` is authenticated, but the gateway chooses `stream_id`. The error is the reply.
 pub(crate) fn authorize_stream(
@@ -9,9 +9,7 @@ pub(crate) fn authorize_stream(
     gateway_id: GatewayId,
     stream_id: StreamId,
 ) -> Result<(), GuestReplyBody> {
-    let is_holder = config
-        .attachment
-        .is_some_and(|holder| (holder.gateway_id, holder.generation) == (gateway_id, stream_id.generation));
+    let is_holder = config.has_attachment(Attachment { gateway_id, generation: stream_id.generation });
     if is_holder || mutation::is_enabled(Mutation::SkipAttachmentFencing) {
         Ok(())
     } else if stream_id.generation.0 > config.revision.0 {

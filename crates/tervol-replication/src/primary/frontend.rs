@@ -17,7 +17,7 @@ pub(super) struct Frontend {
     pub reads: ReadQueue,
     pub writes: WriteQueue,
     /// The generation as of the last sequenced record.
-    generation: AttachmentGeneration,
+    pub generation: AttachmentGeneration,
     /// A stream opens once this record is saved: the epoch's start, or a later attachment.
     attachment_lsn: Lsn,
     epoch_start_lsn: Lsn,
@@ -75,7 +75,7 @@ impl Frontend {
                 stream.request_count = sequence;
                 stream.record_arrival(context.server.now, sequence, &operation);
                 context.server.guest_traffic_time = Some(context.server.now);
-                match (validate_operation(&operation, local.config.size_bytes), operation) {
+                match (validate_operation(&operation, local.config.get_target_size_bytes()), operation) {
                     (Err(error), _) => stream.complete_operation(context, sequence, Err(error)),
                     (_, Operation::Read { offset, length }) => {
                         self.reads.push(local, context, sequence, offset, length, false)

@@ -6,16 +6,18 @@ mod frontend;
 pub(crate) mod link;
 mod membership;
 mod reads;
+mod size;
 mod slow_backups;
 mod snapshots;
+mod standby;
 pub(crate) mod stream;
 mod verify;
 mod writes;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, Digest, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lane, Lsn,
-    PrimaryMessage, RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+    ControlRequest, Digest, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage, RecordBody, ReplicaId,
+    ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
 };
 
 use self::frontend::Frontend;
@@ -57,6 +59,8 @@ pub(crate) struct Primary {
     membership: Membership,
     slow_backups: SlowBackups,
     frontend: Frontend,
+    standby: Frontend,
+    size: size::VolumeSize,
     verification: Option<Verification>,
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
@@ -88,6 +92,8 @@ impl Primary {
             membership: Membership::default(),
             slow_backups: SlowBackups::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
+            standby: Frontend::new(local, epoch_start_lsn),
+            size: size::VolumeSize::new(local, epoch_start_lsn),
             verification: None,
             snapshot_operation: None,
             handover: None,
@@ -96,13 +102,18 @@ impl Primary {
             heartbeat_interval: None,
             accounted_bytes,
         };
+        primary.standby.reads = reads::ReadQueue::new_standby();
+        for body in local.config.recovery.iter().flat_map(|recovery| recovery.damage.list_records()).collect::<Vec<_>>()
+        {
+            local.log.sequence_record(context, epoch, body);
+        }
         primary.apply_config(local, context);
         primary
     }
 
     /// Tells the gateway that this primary's epoch has ended.
     pub fn close(self, context: &mut Context) {
-        if let Some(stream) = self.frontend.stream {
+        for stream in self.frontend.stream.into_iter().chain(self.standby.stream) {
             stream.send(context, GuestReplyBody::NotPrimary);
         }
     }
@@ -111,7 +122,8 @@ impl Primary {
         local.log.get_commit_lsn() >= self.epoch_start_lsn
     }
 
-    pub fn apply_config(&mut self, local: &LocalState, context: &mut Context) {
+    pub fn apply_config(&mut self, local: &mut LocalState, context: &mut Context) {
+        self.size.apply_config(local, context);
         let config = &local.config;
         self.membership.apply_config(config);
         self.peers.retain_mut(|peer| {
@@ -136,16 +148,6 @@ impl Primary {
                 self.peers.push(Peer { link, has_vote: true, rebuild: Some(rebuild) });
             }
         }
-    }
-
-    pub fn handle_guest_request(
-        &mut self,
-        local: &mut LocalState,
-        context: &mut Context,
-        gateway_id: GatewayId,
-        request: GuestRequest,
-    ) {
-        self.frontend.handle_request(local, context, gateway_id, request);
     }
 
     pub fn handle_follower_message(
@@ -202,7 +204,9 @@ impl Primary {
         let current_epoch = local.header.sealed_epoch;
         match tag {
             JobTag::GuestRead { epoch, read_id } if epoch == current_epoch => {
-                self.frontend.reads.handle_job_result(context.server, read_id, output);
+                let is_standby = reads::ReadQueue::STANDBY_READ_IDS.contains(&read_id);
+                let frontend = if is_standby { &mut self.standby } else { &mut self.frontend };
+                frontend.reads.handle_job_result(context.server, read_id, output);
             }
             JobTag::PartialWriteRead { epoch, block, read_id } if epoch == current_epoch => {
                 self.frontend.writes.handle_job_result(context.server, block, read_id, output);
@@ -258,6 +262,8 @@ impl Primary {
             false => 0,
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
+        self.standby.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
+        self.size.advance(local, context, self.saved_lsn, is_heartbeat);
         self.advance_handover(local, context, is_heartbeat);
         self.advance_snapshot_operation(local, context, is_heartbeat);
         let is_write_waiting = self.admit_writes(local, context);
@@ -268,6 +274,7 @@ impl Primary {
         is_write_waiting
             || is_rebuild_waiting
             || self.frontend.reads.has_retries()
+            || self.standby.reads.has_retries()
             || self.frontend.writes.has_retries()
     }
 

@@ -67,6 +67,18 @@ impl ReadQueue {
         self.probe_sequence
     }
 
+    /// The read IDs of a standby's queue, which its job results must not share with the holder's.
+    pub const STANDBY_READ_IDS: std::ops::RangeFrom<u64> = 1 << 63..;
+
+    pub fn new_standby() -> Self {
+        Self { read_count: Self::STANDBY_READ_IDS.start, ..Self::default() }
+    }
+
+    /// Makes the next read of this queue wait for the next probe of `owner`, whose probes are the ones sent.
+    pub fn share_next_probe(&mut self, owner: &mut Self) {
+        (self.probe_sequence, owner.is_probe_required) = (owner.probe_sequence, true);
+    }
+
     pub fn has_retries(&self) -> bool {
         self.deferred.iter().any(|read| read.retry.is_some())
     }

@@ -283,9 +283,13 @@ impl<'a> Generator<'a> {
                 let (blocks, current_lsn) = (self.choose_blocks(), self.choose_flag().then(|| self.choose_lsn()));
                 let message = match self.choose_flag() {
                     true => RepairMessage::Request { volume_id, blocks },
-                    false => {
-                        RepairMessage::Reply { volume_id, blocks, current_lsn, versions: self.generate_versions() }
-                    }
+                    false => RepairMessage::Reply {
+                        volume_id,
+                        replica_id: ReplicaId(self.choose_below(5)),
+                        blocks,
+                        current_lsn,
+                        versions: self.generate_versions(),
+                    },
                 };
                 (peer, Message::Repair(message))
             }
@@ -328,6 +332,10 @@ impl<'a> Generator<'a> {
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
         let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
         let config = VolumeConfig {
+            pending_size_bytes: None,
+            limits: Default::default(),
+            standby: None,
+            recovery: None,
             retiring_member: None,
             snapshot_operation: None,
             readers: Vec::new(),

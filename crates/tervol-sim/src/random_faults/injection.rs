@@ -104,7 +104,10 @@ impl FaultInjector<'_> {
                 self.simulation.migrate_guest(volume, gateway, self.random.random_bool(0.8));
             }
             Fault::ForcedDetach => {
-                _ = self.simulation.submit_admin_request(AdminRequest::ForceDetach { name: get_volume_name(volume) })
+                _ = self.simulation.submit_admin_request(AdminRequest::UpdateVolume {
+                    name: get_volume_name(volume),
+                    update: tervol_controller::VolumeUpdate::Detach { is_forced: true },
+                })
             }
             Fault::VolumeCreation => {
                 let (name, size_bytes) =

@@ -38,14 +38,16 @@ impl Client {
         })
     }
 
+    pub fn get_default_gateway(&self) -> Result<&str> {
+        Ok(self.socket_paths.keys().next().context("the client configuration has no [gateways] entry")?)
+    }
+
     /// Without `gateway`, uses the first gateway by name.
     pub fn format_volume_uri(&self, volume_name: &str, gateway: Option<&str>) -> Result<String> {
-        let socket_path = match gateway {
-            None => self.socket_paths.values().next().context("the client configuration has no [gateways] entry"),
-            Some(name) => self.socket_paths.get(name).with_context(|| {
-                format!("gateway={name:?} is not among the configured gateways {:?}", self.socket_paths.keys())
-            }),
-        };
+        let name = gateway.map_or_else(|| self.get_default_gateway(), Ok)?;
+        let socket_path = self.socket_paths.get(name).with_context(|| {
+            format!("gateway={name:?} is not among the configured gateways {:?}", self.socket_paths.keys())
+        });
         Ok(tervol_nbd::format_export_uri(socket_path?, volume_name))
     }
 }

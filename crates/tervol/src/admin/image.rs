@@ -166,7 +166,7 @@ pub async fn wait_until_detached(client: &Client, name: &str) {
 
 /// Fences the transfer's connections first, because an interrupted transfer still has them.
 pub async fn delete_volume(client: &Client, name: &str) -> Result<()> {
-    client.api.force_detach(name).await?;
+    client.api.detach_volume(name, true).await?;
     Ok(client.api.delete_volume(name).await?)
 }
 

@@ -41,7 +41,7 @@ pub enum RebuildCommand {
 }
 
 #[derive(Clone)]
-pub struct Limit<T>(Option<T>);
+pub struct Limit<T>(pub Option<T>);
 
 impl<T: FromStr> FromStr for Limit<T> {
     type Err = T::Err;

@@ -59,8 +59,19 @@ pub enum VolumeCommand {
     Import(super::image::ImportCommand),
     /// Write a volume to a new sparse raw image
     Export(super::image::ExportCommand),
-    /// Release the attachment of a gateway that is gone, so that another one can attach
-    Detach { name: String },
+    /// Grow a volume online. NBD connections that are opened afterwards have the new size
+    Resize {
+        name: String,
+        /// A multiple of 4 KiB, such as 2GiB
+        #[arg(long)]
+        size: ByteSize,
+    },
+    /// Show a volume's IOPS and bandwidth limits, after changing those that are given
+    Limits(super::limits::LimitsCommand),
+    #[command(flatten)]
+    Attachment(super::attachment::AttachmentCommand),
+    /// State what continuing from one replica would lose, and do so once that is confirmed
+    Recover(super::recovery::RecoverCommand),
 }
 
 impl VolumeCommand {
@@ -102,10 +113,15 @@ impl VolumeCommand {
             Self::Verify { name, format } => verify_volume(client, &name, format).await,
             Self::Import(command) => command.execute(client).await,
             Self::Export(command) => command.execute(client).await,
-            Self::Detach { name } => {
-                api.force_detach(&name).await?;
-                print_line(format_args!("Detached {name}"))
+            Self::Resize { name, size } => {
+                let spinner = create_spinner(format!("Resizing {name}"));
+                api.resize_volume(&name, size.0).await?;
+                drop(spinner);
+                print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))
             }
+            Self::Limits(command) => command.execute(client).await,
+            Self::Attachment(command) => command.execute(client).await,
+            Self::Recover(command) => command.execute(client).await,
         }
     }
 }

@@ -9,6 +9,7 @@ mod openapi;
 mod rebuilds;
 mod servers;
 mod snapshots;
+mod updates;
 mod volumes;
 
 use std::sync::Arc;
@@ -58,6 +59,7 @@ fn collect_routes() -> Routes {
         .merge(rebuilds::build_routes())
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
+        .merge(updates::build_routes())
         .merge(volumes::build_routes())
 }
 
@@ -121,6 +123,7 @@ async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult 
         AdminReply::Done => Json(()).into_response(),
         AdminReply::Volume(volume) => Json(volume).into_response(),
         AdminReply::Rebalance(status) => Json(status).into_response(),
+        AdminReply::Recovery(status) => Json(status).into_response(),
         AdminReply::Verify(status) => Json(status).into_response(),
         AdminReply::Snapshot(status) => Json(status).into_response(),
     })

@@ -15,7 +15,6 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(get_volume))
         .routes(routes!(delete_volume))
         .routes(routes!(set_primary))
-        .routes(routes!(force_detach))
         .routes(routes!(start_verification))
         .routes(routes!(get_verification))
 }
@@ -52,12 +51,6 @@ async fn set_primary(
     Json(request): Json<SetPrimaryRequest>,
 ) -> ApiResult {
     execute_request(&context, AdminRequest::SetPrimary { name, server: request.server }).await
-}
-
-/// Forces a detach. The primary fences the old gateway at the next attach.
-#[utoipa::path(delete, path = "/v1/volumes/{name}/attachment", responses((status = OK, body = ())))]
-async fn force_detach(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
-    execute_request(&context, AdminRequest::ForceDetach { name }).await
 }
 
 /// Starts a comparison of the replicas, or returns the one that is running.

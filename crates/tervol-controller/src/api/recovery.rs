@@ -1,0 +1,88 @@
+//! Forced recovery of a volume.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{Epoch, Lsn};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PlanRecoveryRequest {
+    /// The server whose replica to keep. The default is the one with the latest record.
+    #[serde(default)]
+    pub server: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverRequest {
+    pub plan_id: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryStatus {
+    pub plan_id: u64,
+    pub completed_bytes: u64,
+    pub total_bytes: u64,
+    /// `null` while the reachable replicas are being read.
+    pub outcome: Option<RecoveryOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum RecoveryOutcome {
+    Planned(RecoveryPlan),
+    /// Recovery is unnecessary or impossible.
+    Refused {
+        reason: String,
+    },
+}
+
+/// What confirming the plan keeps and loses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryPlan {
+    /// The server whose replica is kept.
+    pub server: String,
+    /// With `lsn`, the position of that replica's last record.
+    pub epoch: Epoch,
+    pub lsn: Lsn,
+    pub write_loss: WriteLoss,
+    /// Unreadable on that replica. They will read as zeros.
+    #[schema(value_type = Vec<ByteRange>)]
+    pub damaged_byte_ranges: Vec<Range<u64>>,
+    /// Snapshots that are unreadable on that replica. They will be deleted, as will those that it never received.
+    pub damaged_snapshots: Vec<String>,
+    /// Their servers delete them, at the latest when they return.
+    pub dropped_replicas: Vec<DroppedReplica>,
+    /// Recovery fences the volume's gateways.
+    pub is_attached: bool,
+}
+
+/// The schema of a `Range<u64>`.
+#[derive(ToSchema)]
+pub struct ByteRange {
+    pub start: u64,
+    /// Exclusive.
+    pub end: u64,
+}
+
+/// Which acknowledged writes the kept replica may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum WriteLoss {
+    None,
+    /// It was in sync, but the other two may have saved writes that it had not yet received.
+    Recent,
+    /// All since it stopped following the primary. `unix_milliseconds` is the time of its eviction, if that is known.
+    SinceDeparture {
+        unix_milliseconds: Option<u64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DroppedReplica {
+    pub server: String,
+    /// As observed by the current controller leader; `null` if the server is online.
+    pub offline_seconds: Option<u64>,
+}

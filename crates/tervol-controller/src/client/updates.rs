@@ -1,0 +1,59 @@
+//! Changes to one volume: size, limits, attachment, handoff and forced recovery.
+
+use reqwest::Method;
+use serde::Serialize;
+use tervol_protocol::IoLimits;
+
+use super::{ApiClient, ClientError, format_volume_path};
+use crate::api::{
+    AttachRequest, HandoffRequest, PlanRecoveryRequest, RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus,
+};
+
+type UpdateResult = Result<VolumeStatus, ClientError>;
+
+impl ApiClient {
+    async fn put_volume_resource(&self, name: &str, suffix: &str, body: impl Serialize) -> UpdateResult {
+        self.send_request(Method::PUT, &format_volume_path(name, suffix)?, |request| request.json(&body)).await
+    }
+
+    /// Returns when the new size is saved.
+    pub async fn resize_volume(&self, name: &str, size_bytes: u64) -> UpdateResult {
+        self.put_volume_resource(name, "/size", ResizeRequest { size_bytes }).await
+    }
+
+    pub async fn set_volume_limits(&self, name: &str, limits: IoLimits) -> UpdateResult {
+        self.put_volume_resource(name, "/limits", limits).await
+    }
+
+    pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
+        self.put_volume_resource(name, "/attachment", AttachRequest { gateway: gateway.into(), is_forced }).await
+    }
+
+    pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
+        let path = format_volume_path(name, "/attachment")?;
+        self.send_request(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await
+    }
+
+    pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {
+        self.put_volume_resource(name, "/handoff", HandoffRequest { gateway: gateway.into() }).await
+    }
+
+    pub async fn cancel_handoff(&self, name: &str) -> UpdateResult {
+        self.send_request(Method::DELETE, &format_volume_path(name, "/handoff")?, |request| request).await
+    }
+
+    /// Poll [`Self::get_recovery_plan`] until it has an outcome.
+    pub async fn plan_recovery(&self, name: &str, server: Option<String>) -> Result<RecoveryStatus, ClientError> {
+        let (path, body) = (format_volume_path(name, "/recovery-plans")?, PlanRecoveryRequest { server });
+        self.send_request(Method::POST, &path, |request| request.json(&body)).await
+    }
+
+    pub async fn get_recovery_plan(&self, plan_id: u64) -> Result<RecoveryStatus, ClientError> {
+        self.send_request(Method::GET, &format!("recovery-plans/{plan_id}"), |request| request).await
+    }
+
+    pub async fn recover_volume(&self, name: &str, plan_id: u64) -> UpdateResult {
+        let (path, body) = (format_volume_path(name, "/recovery")?, RecoverRequest { plan_id });
+        self.send_request(Method::POST, &path, |request| request.json(&body)).await
+    }
+}

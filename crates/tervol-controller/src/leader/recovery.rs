@@ -1,0 +1,248 @@
+//! Plans a forced recovery: inspects the reachable replicas, chooses one, and states what the others took with them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tervol_protocol::{
+    BLOCK_BYTES, ControlCommand, InspectionReport, NodeId, ReplicaId, ReplicaLocation, ServerId, Timestamp, VolumeId,
+};
+
+use super::Leader;
+use super::view::VolumeView;
+use crate::api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
+use crate::state::{RecoveryOrder, compute_seal_quorum};
+use crate::{ClusterState, VolumeRecord};
+
+const RECOVERY_CAPACITY: usize = 1024;
+const REPORT_TIMEOUTS: u32 = 30;
+/// A finished plan can be confirmed for this long.
+const PLAN_TIMEOUTS: u32 = 3600;
+
+pub(super) struct PlannedRecovery {
+    volume_id: VolumeId,
+    /// The server whose replica the operator has chosen.
+    required_server: Option<ServerId>,
+    reports: BTreeMap<ReplicaId, InspectionReport>,
+    pub status: RecoveryStatus,
+    /// With the servers that were offline when it was made.
+    order: Option<(RecoveryOrder, Vec<ServerId>)>,
+    progressed_at: Timestamp,
+    next_poll_at: Timestamp,
+}
+
+impl VolumeView<'_> {
+    fn count_online_voters(&self) -> usize {
+        self.iter_voters().filter(|voter| self.get_server(voter).is_online()).count()
+    }
+
+    /// Whether a reachable replica holds every saved write and is, or can become, the primary.
+    fn has_current_replica(&self) -> bool {
+        self.is_primary_online() || self.count_online_voters() >= compute_seal_quorum(self.config)
+    }
+
+    fn iter_online_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
+        self.config.iter_locations().filter(|location| self.get_server(location).is_online())
+    }
+
+    fn check_recovery_need(&self) -> Result<(), String> {
+        match self.count_online_voters() {
+            voter_count @ 2.. if self.has_current_replica() => {
+                Err(format!("{voter_count} in-sync replicas are online"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Leader {
+    /// Replaces the volume's earlier plan.
+    pub(super) fn start_recovery_plan(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        record: &VolumeRecord,
+        server: Option<String>,
+    ) -> Result<RecoveryStatus, ApiError> {
+        let (volume_id, name) = (record.config.volume_id, record.config.name.clone());
+        let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        view.check_recovery_need().map_err(|reason| ApiError::RecoveryRefused { name, reason })?;
+        self.recoveries.retain(|_, recovery| recovery.volume_id != volume_id);
+        if self.recoveries.len() >= RECOVERY_CAPACITY {
+            let mut finished = self.recoveries.extract_if(.., |_, recovery| recovery.status.outcome.is_some());
+            finished.next().ok_or(ApiError::Overloaded)?;
+        }
+        let plan_id = self.allocate_unique_id();
+        let status = RecoveryStatus { plan_id, completed_bytes: 0, total_bytes: 0, outcome: None };
+        let recovery = PlannedRecovery {
+            volume_id,
+            required_server: server.as_deref().map(ServerId::from_name),
+            reports: BTreeMap::new(),
+            status: status.clone(),
+            order: None,
+            progressed_at: now,
+            next_poll_at: now,
+        };
+        self.recoveries.insert(plan_id, recovery);
+        Ok(status)
+    }
+
+    pub(super) fn record_inspection_report(&mut self, now: Timestamp, report: InspectionReport) {
+        let Some(recovery) = self.recoveries.get_mut(&report.inspection_id) else { return };
+        let is_finished = recovery.reports.get(&report.replica_id).is_some_and(|known| known.damage.is_some());
+        if recovery.volume_id == report.volume_id && recovery.status.outcome.is_none() && !is_finished {
+            recovery.progressed_at = now;
+            recovery.reports.insert(report.replica_id, report);
+            let reports = recovery.reports.values().filter(|report| report.is_complete);
+            (recovery.status.completed_bytes, recovery.status.total_bytes) = reports.fold((0, 0), |sums, report| {
+                (report.completed_bytes.saturating_add(sums.0), report.total_bytes.saturating_add(sums.1))
+            });
+        }
+    }
+
+    /// Returns the time of the next poll.
+    pub(super) fn advance_recoveries(&mut self, now: Timestamp, state: &ClusterState) -> Option<Timestamp> {
+        let failure_timeout = self.options.failure_timeout;
+        self.recoveries.retain(|_, recovery| {
+            state.get_volumes().contains_key(&recovery.volume_id)
+                && now - recovery.progressed_at < failure_timeout * PLAN_TIMEOUTS
+        });
+        let running = self.recoveries.values_mut().filter(|recovery| recovery.status.outcome.is_none());
+        let poll_times = running.filter_map(|recovery| {
+            let (volume_id, inspection_id) = (recovery.volume_id, recovery.status.plan_id);
+            let view = VolumeView::new(now, self.options, state, &state.get_volumes()[&volume_id], &self.servers);
+            let candidates = recovery.iter_candidates(&view);
+            let unfinished = candidates.filter(|(_, report)| report.is_none_or(|report| report.damage.is_none()));
+            let server_ids: Vec<_> = unfinished.map(|(location, _)| location.server_id).collect();
+            let result = match server_ids.first() {
+                None => recovery.build_plan(&view),
+                Some(server_id) if now - recovery.progressed_at > failure_timeout * REPORT_TIMEOUTS => {
+                    Err(format!("server {:?} is online but does not report", state.get_server_name(*server_id)))
+                }
+                Some(_) => {
+                    if now >= recovery.next_poll_at {
+                        recovery.next_poll_at = now + failure_timeout / 10;
+                        for server_id in server_ids {
+                            let command = ControlCommand::Inspect { volume_id, inspection_id };
+                            self.outbox.send(NodeId::Server(server_id), command);
+                        }
+                    }
+                    return Some(recovery.next_poll_at);
+                }
+            };
+            let refuse_recovery = |reason| RecoveryOutcome::Refused { reason };
+            recovery.status.outcome = Some(result.map_or_else(refuse_recovery, RecoveryOutcome::Planned));
+            None
+        });
+        poll_times.min()
+    }
+
+    /// Fails if a lost server has returned, since its replica may make the loss unnecessary.
+    pub(super) fn find_recovery_order(
+        &self,
+        now: Timestamp,
+        state: &ClusterState,
+        record: &VolumeRecord,
+        plan_id: u64,
+    ) -> Result<RecoveryOrder, ApiError> {
+        let recovery = self.recoveries.get(&plan_id).filter(|recovery| recovery.volume_id == record.config.volume_id);
+        let (order, offline_servers) =
+            recovery.and_then(|recovery| recovery.order.as_ref()).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?;
+        let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        let returned = view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id));
+        let reason = if let Some(location) = returned {
+            format!("server {:?} is online again", state.get_server_name(location.server_id))
+        } else if view.iter_online_locations().all(|location| location.replica_id != order.survivor_id) {
+            "the chosen replica is offline".into()
+        } else {
+            return Ok(order.clone());
+        };
+        Err(ApiError::RecoveryPlanOutdated { reason })
+    }
+}
+
+impl PlannedRecovery {
+    /// A replica that is known to hold every saved write is the only candidate.
+    fn iter_candidates<'a>(
+        &'a self,
+        view: &'a VolumeView,
+    ) -> impl Iterator<Item = (&'a ReplicaLocation, Option<&'a InspectionReport>)> {
+        let locations = view.iter_online_locations().filter(|location| {
+            self.required_server.is_none_or(|server_id| server_id == location.server_id)
+                && (view.record.has_vote(location.replica_id) || !view.has_current_replica())
+        });
+        locations.map(|location| (location, self.reports.get(&location.replica_id)))
+    }
+
+    /// Every candidate has finished its inspection. The error is the reason of a refusal.
+    fn build_plan(&mut self, view: &VolumeView) -> Result<RecoveryPlan, String> {
+        view.check_recovery_need()?;
+        let candidates = self.iter_candidates(view).filter_map(|(location, report)| Some((location, report?)));
+        let complete = candidates.filter(|(_, report)| report.is_complete);
+        let Some((survivor, report)) = complete.max_by_key(|(_, report)| (report.position, !report.is_suspect)) else {
+            return Err(match self.required_server {
+                Some(_) => "the chosen server is offline or has no usable replica".into(),
+                None => "every replica is offline, empty or in the middle of a rebuild".into(),
+            });
+        };
+        let (config, server) = (view.config, view.state.get_server_name(survivor.server_id).to_owned());
+        let damage = report.damage.clone().unwrap_or_default();
+        let write_loss = if view.has_current_replica() {
+            WriteLoss::None
+        } else if config.find_member(survivor.replica_id).is_some_and(|member| member.has_vote) && !report.is_suspect {
+            WriteLoss::Recent
+        } else {
+            WriteLoss::SinceDeparture { unix_milliseconds: find_departure_time(view, &server) }
+        };
+        if write_loss == WriteLoss::None && damage == Default::default() {
+            let remedy = "I/O resumes once it is copied to a second server";
+            return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
+        }
+        let describe_dropped = |location: &ReplicaLocation| DroppedReplica {
+            server: view.state.get_server_name(location.server_id).to_owned(),
+            offline_seconds: view.get_server(location).lost_since.map(|time| (view.now - time).as_secs()),
+        };
+        let snapshots = view.record.registry.snapshots.iter();
+        let damaged_snapshots = snapshots.filter(|snapshot| damage.snapshot_ids.contains(&snapshot.id));
+        let plan = RecoveryPlan {
+            server,
+            epoch: report.position.epoch,
+            lsn: report.position.lsn,
+            write_loss,
+            damaged_byte_ranges: convert_to_byte_ranges(&damage.blocks),
+            damaged_snapshots: damaged_snapshots.map(|snapshot| snapshot.name.clone()).collect(),
+            dropped_replicas: config
+                .iter_locations()
+                .filter(|other| *other != survivor)
+                .map(describe_dropped)
+                .collect(),
+            is_attached: view.record.is_attached(),
+        };
+        let order = RecoveryOrder {
+            epoch: config.epoch,
+            config_version: config.config_version,
+            members: config.members.clone(),
+            survivor_id: survivor.replica_id,
+            position: report.position,
+            damage,
+        };
+        let offline = config.iter_locations().filter(|location| !view.get_server(location).is_online());
+        self.order = Some((order, offline.map(|location| location.server_id).collect()));
+        Ok(plan)
+    }
+}
+
+/// Returns `None` if the replica was rolled back to an unknown time, or the event is no longer retained.
+fn find_departure_time(view: &VolumeView, server: &str) -> Option<u64> {
+    let events = view.state.get_events().iter().rev();
+    let mut own_events = events
+        .filter(|event| event.volume.as_ref() == Some(&view.config.name) && event.server.as_deref() == Some(server))
+        .filter(|event| matches!(event.kind, EventKind::Eviction | EventKind::VoteLost | EventKind::Promotion));
+    let eviction = own_events.next().filter(|event| event.kind == EventKind::Eviction)?;
+    own_events.next().is_none_or(|event| event.kind == EventKind::Promotion).then_some(eviction.unix_milliseconds)
+}
+
+fn convert_to_byte_ranges(blocks: &[Range<u64>]) -> Vec<Range<u64>> {
+    let runs = blocks.chunk_by(|left, right| left.end == right.start);
+    runs.map(|run| run[0].start.saturating_mul(BLOCK_BYTES)..run[run.len() - 1].end.saturating_mul(BLOCK_BYTES))
+        .collect()
+}

@@ -1,0 +1,106 @@
+//! Changes to one volume: size, limits, attachment, handoff and forced recovery.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use serde::Deserialize;
+use tervol_protocol::IoLimits;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
+use crate::api::{
+    AttachRequest, HandoffRequest, PlanRecoveryRequest, RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus,
+};
+use crate::{AdminRequest, VolumeUpdate};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+struct DetachQuery {
+    /// Whether to fence a gateway that has clients or is gone.
+    #[serde(default)]
+    is_forced: bool,
+}
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(resize_volume))
+        .routes(routes!(set_volume_limits))
+        .routes(routes!(attach_volume))
+        .routes(routes!(detach_volume))
+        .routes(routes!(start_handoff))
+        .routes(routes!(cancel_handoff))
+        .routes(routes!(plan_recovery))
+        .routes(routes!(get_recovery_plan))
+        .routes(routes!(recover_volume))
+}
+
+async fn update_volume(State(context): SharedContext, Path(name): Path<String>, update: VolumeUpdate) -> ApiResult {
+    execute_request(&context, AdminRequest::UpdateVolume { name, update }).await
+}
+
+/// Grows a volume, and returns once the new size is saved. After a timeout, the resize stays pending.
+#[utoipa::path(put, path = "/v1/volumes/{name}/size", responses((status = OK, body = VolumeStatus)))]
+async fn resize_volume(context: SharedContext, name: Path<String>, Json(request): Json<ResizeRequest>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Resize { size_bytes: request.size_bytes }).await
+}
+
+/// Replaces a volume's IOPS and bandwidth limits.
+#[utoipa::path(put, path = "/v1/volumes/{name}/limits", responses((status = OK, body = VolumeStatus)))]
+async fn set_volume_limits(context: SharedContext, name: Path<String>, Json(limits): Json<IoLimits>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetLimits(limits)).await
+}
+
+/// Reserves a volume for one gateway until it is detached.
+#[utoipa::path(put, path = "/v1/volumes/{name}/attachment", responses((status = OK, body = VolumeStatus)))]
+async fn attach_volume(context: SharedContext, name: Path<String>, Json(request): Json<AttachRequest>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced }).await
+}
+
+/// Ends a volume's reservation and handoff. Refused while a gateway holds the volume, unless forced.
+#[utoipa::path(
+    delete,
+    path = "/v1/volumes/{name}/attachment",
+    params(DetachQuery),
+    responses((status = OK, body = VolumeStatus))
+)]
+async fn detach_volume(context: SharedContext, name: Path<String>, Query(query): Query<DetachQuery>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Detach { is_forced: query.is_forced }).await
+}
+
+/// Lets a second gateway read a volume, and take it over with its first write.
+#[utoipa::path(put, path = "/v1/volumes/{name}/handoff", responses((status = OK, body = VolumeStatus)))]
+async fn start_handoff(context: SharedContext, name: Path<String>, Json(request): Json<HandoffRequest>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetHandoff { gateway: Some(request.gateway) }).await
+}
+
+/// Fences the second gateway. Refused once it has taken over.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/handoff", responses((status = OK, body = VolumeStatus)))]
+async fn cancel_handoff(context: SharedContext, name: Path<String>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetHandoff { gateway: None }).await
+}
+
+/// Starts to determine what a forced recovery would lose. Changes nothing.
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery-plans", responses((status = OK, body = RecoveryStatus)))]
+async fn plan_recovery(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<PlanRecoveryRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::PlanRecovery { name, server: request.server }).await
+}
+
+/// Returns the progress or the outcome of a recovery plan.
+#[utoipa::path(get, path = "/v1/recovery-plans/{plan_id}", responses((status = OK, body = RecoveryStatus)))]
+async fn get_recovery_plan(State(context): SharedContext, Path(plan_id): Path<u64>) -> ApiResult {
+    read_status(&context, |reader| reader.get_recovery_plan(plan_id)).await
+}
+
+/// Executes a recovery plan, and accepts the losses that it states.
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", responses((status = OK, body = VolumeStatus)))]
+async fn recover_volume(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(request): Json<RecoverRequest>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::Recover { name, plan_id: request.plan_id }).await
+}

@@ -1,0 +1,158 @@
+//! An operator's changes to one volume: its size, its limits, the gateways that may use it, and forced recovery.
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{GatewayId, IoLimits, VolumeId};
+
+use super::recovery::RecoveryOrder;
+use super::{Transaction, VolumeRecord, validate_name, validate_volume};
+use crate::api::{ApiError, EventKind};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeUpdate {
+    /// Gateways get the size once the primary has saved it.
+    Resize {
+        size_bytes: u64,
+    },
+    SetLimits(IoLimits),
+    /// Reserves the volume for `gateway`. `is_forced` fences another one.
+    Attach {
+        gateway: String,
+        is_forced: bool,
+    },
+    /// Ends the reservation and any handoff. `is_forced` fences the connected gateways.
+    Detach {
+        is_forced: bool,
+    },
+    /// Lets `gateway` read the volume, and take it over with its first write. `None` cancels that.
+    SetHandoff {
+        gateway: Option<String>,
+    },
+    Recover(RecoveryOrder),
+}
+
+impl VolumeRecord {
+    /// Whether a gateway is connected, or the operator has reserved the volume for one.
+    pub(crate) fn is_attached(&self) -> bool {
+        self.config.attachment.is_some() || self.reserved_gateway.is_some() || self.handoff_gateway.is_some()
+    }
+
+    /// Whether a gateway other than `gateway_id` holds the volume or its reservation.
+    pub(super) fn is_held_by_other(&self, gateway_id: GatewayId) -> bool {
+        self.config.attachment.is_some_and(|holder| holder.gateway_id != gateway_id)
+            || self.reserved_gateway.as_ref().is_some_and(|name| GatewayId::from_name(name) != gateway_id)
+    }
+
+    pub(crate) fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+        let (config, name) = (&self.config, self.config.name.clone());
+        let identify_gateway = |gateway: &String| match validate_name(gateway) {
+            Ok(()) => Ok(GatewayId::from_name(gateway)),
+            Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),
+        };
+        match *update {
+            VolumeUpdate::Resize { size_bytes } => {
+                validate_volume(&name, size_bytes)?;
+                let current_bytes = config.get_target_size_bytes();
+                if size_bytes < current_bytes {
+                    return Err(ApiError::CannotShrink { name, size_bytes, current_bytes });
+                }
+            }
+            VolumeUpdate::SetLimits(limits) => {
+                let parameters = [("max_iops", limits.max_iops), ("max_bytes_per_second", limits.max_bytes_per_second)];
+                if let Some((parameter, _)) = parameters.into_iter().find(|(_, value)| *value == Some(0)) {
+                    return Err(ApiError::InvalidLimit { parameter: parameter.into() });
+                }
+            }
+            VolumeUpdate::Attach { ref gateway, is_forced } => {
+                if self.is_held_by_other(identify_gateway(gateway)?) && !is_forced {
+                    return Err(ApiError::AttachedElsewhere { name });
+                }
+            }
+            VolumeUpdate::Detach { is_forced } => {
+                if (config.attachment.is_some() || config.find_standby().is_some()) && !is_forced {
+                    return Err(ApiError::VolumeInUse { name });
+                }
+            }
+            VolumeUpdate::SetHandoff { gateway: Some(ref gateway) } => {
+                if !self.is_held_by_other(identify_gateway(gateway)?) {
+                    return Err(ApiError::NoHandoffSource { name, gateway: gateway.clone() });
+                }
+                if let Some(other) = self.handoff_gateway.clone().filter(|other| other != gateway) {
+                    return Err(ApiError::HandoffPending { name, gateway: other });
+                }
+            }
+            // Success tells the operator that the source may resume, which is false after a takeover.
+            VolumeUpdate::SetHandoff { gateway: None } => {
+                if self.handoff_gateway.is_none() {
+                    return Err(ApiError::NoHandoff { name });
+                }
+            }
+            VolumeUpdate::Recover(ref order) => order.validate(self)?,
+        }
+        Ok(())
+    }
+
+    /// Fences every gateway but `kept_id`, and ends a handoff to another one.
+    pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
+        self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
+        self.config.standby.take_if(|standby| Some(standby.attachment.gateway_id) != kept_id);
+        self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
+        self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn update_volume(
+        &mut self,
+        volume_id: VolumeId,
+        [previous_token, token]: [u64; 2],
+        update: &VolumeUpdate,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id).filter(|record| record.update_token == previous_token)?;
+        record.validate_update(update).ok()?;
+        record.update_token = token;
+        let (kind, detail) = match update {
+            VolumeUpdate::Resize { size_bytes } => {
+                record.config.pending_size_bytes = Some(*size_bytes).filter(|size| *size > record.config.size_bytes);
+                return self.publish_volume(record);
+            }
+            VolumeUpdate::SetLimits(limits) => {
+                record.config.limits = *limits;
+                let [iops, rate] = [limits.max_iops, limits.max_bytes_per_second]
+                    .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
+                (EventKind::LimitsChanged, format!("max_iops={iops} max_bytes_per_second={rate}"))
+            }
+            VolumeUpdate::Attach { gateway, is_forced } => {
+                let gateway_id = GatewayId::from_name(gateway);
+                if record.is_held_by_other(gateway_id) {
+                    record.revoke_gateways(Some(gateway_id));
+                }
+                record.reserved_gateway = Some(gateway.clone());
+                (EventKind::Attached, format!("reserved for gateway={gateway} is_forced={is_forced}"))
+            }
+            VolumeUpdate::Detach { is_forced } => {
+                record.revoke_gateways(None);
+                (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
+            }
+            VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
+                record.handoff_gateway = Some(gateway.clone());
+                (EventKind::Handoff, format!("gateway={gateway} may take over"))
+            }
+            VolumeUpdate::SetHandoff { gateway: None } => {
+                record.config.standby = None;
+                (EventKind::Handoff, format!("cancelled for gateway={}", record.handoff_gateway.take()?))
+            }
+            VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
+        };
+        self.log_event(kind, Some(&record.config.name), None, detail);
+        self.publish_volume(record)
+    }
+
+    pub(super) fn finish_resize(&mut self, volume_id: VolumeId, size_bytes: u64) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        record.config.pending_size_bytes.take_if(|pending_bytes| *pending_bytes == size_bytes)?;
+        let previous_bytes = std::mem::replace(&mut record.config.size_bytes, size_bytes);
+        let detail = format!("size_bytes={size_bytes} previous_bytes={previous_bytes}");
+        self.log_event(EventKind::VolumeResized, Some(&record.config.name), None, detail);
+        self.publish_volume(record)
+    }
+}

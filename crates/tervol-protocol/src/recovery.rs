@@ -1,0 +1,51 @@
+//! Forced recovery: what a replica reports about itself, and what it is told once it is chosen.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Position, RecordBody, ReplicaId, SnapshotId, VolumeId};
+
+/// An inspection ends at this many damaged ranges. A further recovery handles the rest.
+pub const MAX_DAMAGED_RANGE_COUNT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InspectionReport {
+    pub volume_id: VolumeId,
+    pub replica_id: ReplicaId,
+    pub inspection_id: u64,
+    /// The last record.
+    pub position: Position,
+    /// False in the middle of a rebuild, when the blocks are those of no single position.
+    pub is_complete: bool,
+    pub is_suspect: bool,
+    pub completed_bytes: u64,
+    pub total_bytes: u64,
+    /// `None` while the replica is being read.
+    pub damage: Option<Damage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Damage {
+    /// Ascending and disjoint, each within one region.
+    pub blocks: Vec<Range<u64>>,
+    /// Snapshots that have a damaged block.
+    pub snapshot_ids: Vec<SnapshotId>,
+}
+
+impl Damage {
+    /// Returns the records that discard the damage.
+    pub fn list_records(&self) -> impl Iterator<Item = RecordBody> {
+        let deletions = self.snapshot_ids.iter().map(|&id| RecordBody::DeleteSnapshot { id });
+        deletions.chain(self.blocks.iter().map(|blocks| RecordBody::Trim { blocks: vec![blocks.clone()] }))
+    }
+}
+
+/// Part of a config from a forced recovery until the next promotion, so no guest write happens while it is set.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ForcedRecovery {
+    /// The sole member stops being suspect when it seals this epoch or a later one.
+    pub epoch: Epoch,
+    /// Each primary discards this first.
+    pub damage: Damage,
+}

@@ -1,0 +1,150 @@
+//! Reads a whole replica before a forced recovery, to name the blocks that it cannot provide.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use tervol_protocol::{
+    BLOCKS_PER_REGION, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT, REGION_BYTES,
+    SnapshotId, Timestamp, get_region_blocks,
+};
+
+use crate::replica::LocalState;
+use crate::{Context, Job, JobOutput, JobTag, SnapshotQuery};
+
+const MAX_READ_COUNT: usize = 4;
+/// Reading pauses when the controller has not asked for this long.
+const REQUEST_TIMEOUTS: u32 = 5;
+
+/// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.
+#[derive(Clone, Debug)]
+pub enum InspectionRead {
+    Region(u64),
+    Block(u64),
+    Snapshot(SnapshotId, Range<u64>),
+}
+
+pub(crate) struct Inspection {
+    id: u64,
+    request_time: Timestamp,
+    /// `None` once every region's read has started.
+    next_region: Option<u64>,
+    region_count: u64,
+    read_count: usize,
+    /// They start before the next region, so this holds those of at most `MAX_READ_COUNT` regions.
+    queued_reads: VecDeque<InspectionRead>,
+    damaged_snapshots: BTreeSet<SnapshotId>,
+    damaged_blocks: BTreeSet<u64>,
+}
+
+impl Inspection {
+    /// Starts the inspection `id` unless it or a later one exists, and reports its state.
+    pub fn handle_request(slot: &mut Option<Self>, local: &LocalState, context: &mut Context, id: u64) {
+        slot.take_if(|inspection| inspection.id < id);
+        let inspection = slot.get_or_insert_with(|| Self {
+            id,
+            request_time: context.server.now,
+            next_region: local.coverage.is_complete.then_some(0),
+            region_count: 0,
+            read_count: 0,
+            queued_reads: VecDeque::new(),
+            damaged_snapshots: BTreeSet::new(),
+            damaged_blocks: BTreeSet::new(),
+        });
+        inspection.request_time = context.server.now;
+        inspection.start_reads(context);
+        let is_finished = inspection.read_count == 0;
+        context.send_to_controller(ControlRequest::InspectionReport(InspectionReport {
+            volume_id: local.header.volume_id,
+            replica_id: local.replica_id,
+            inspection_id: inspection.id,
+            position: local.log.get_position(local.log.get_last_lsn()),
+            is_complete: local.coverage.is_complete,
+            is_suspect: local.header.is_suspect,
+            completed_bytes: inspection.region_count * REGION_BYTES,
+            total_bytes: context.io.count_allocated_regions().max(inspection.region_count) * REGION_BYTES,
+            damage: is_finished.then(|| Damage {
+                blocks: inspection.list_damaged_ranges(),
+                snapshot_ids: inspection.damaged_snapshots.iter().copied().collect(),
+            }),
+        }));
+    }
+
+    fn start_reads(&mut self, context: &mut Context) {
+        let server = &*context.server;
+        if server.now - self.request_time > server.failure_timeout * REQUEST_TIMEOUTS {
+            return;
+        }
+        if self.damaged_blocks.len() as u64 >= MAX_DAMAGED_RANGE_COUNT as u64 * BLOCKS_PER_REGION {
+            self.next_region = None;
+        }
+        while self.read_count < MAX_READ_COUNT {
+            let Some(read) = self.queued_reads.pop_front().or_else(|| self.take_region(context)) else { return };
+            let job = match read.clone() {
+                InspectionRead::Region(region) => {
+                    Job::ReadVersions { blocks: get_region_blocks(region..region + 1), stamps: Lsn(0)..=Lsn(u64::MAX) }
+                }
+                InspectionRead::Block(block) => Job::ReadBlocks(block..block + 1),
+                InspectionRead::Snapshot(snapshot_id, blocks) => {
+                    Job::ReadSnapshot { snapshot_id, query: SnapshotQuery::Blocks, blocks }
+                }
+            };
+            self.read_count += 1;
+            context.io.start_job(JobTag::Inspection { inspection_id: self.id, read }, job);
+        }
+    }
+
+    fn take_region(&mut self, context: &Context) -> Option<InspectionRead> {
+        let region = context.io.find_allocated_region(self.next_region.take()?)?;
+        self.next_region = Some(region + 1);
+        self.region_count += 1;
+        Some(InspectionRead::Region(region))
+    }
+
+    pub fn handle_job_result(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        (inspection_id, read): (u64, InspectionRead),
+        output: JobOutput,
+    ) {
+        if inspection_id != self.id {
+            return;
+        }
+        self.read_count -= 1;
+        match (read, output) {
+            // After a crash, a block may be unreadable until the record that overwrites it is applied.
+            (InspectionRead::Block(block), JobOutput::Damaged(_)) => {
+                let is_logged = local.log.iter_unapplied().any(|record| record.overlaps_blocks(&(block..block + 1)));
+                self.damaged_blocks.extend((!is_logged).then_some(block));
+            }
+            (InspectionRead::Snapshot(id, _), JobOutput::Damaged(_)) => _ = self.damaged_snapshots.insert(id),
+            (InspectionRead::Region(_), JobOutput::Damaged(blocks)) => {
+                let catalog = local.log.compute_state(local.log.get_applied_lsn()).catalog;
+                let snapshots =
+                    catalog.iter_snapshots().filter(|snapshot| !self.damaged_snapshots.contains(&snapshot.id));
+                self.queued_reads
+                    .extend(snapshots.map(|snapshot| InspectionRead::Snapshot(snapshot.id, blocks.clone())));
+                self.queued_reads.extend(blocks.map(InspectionRead::Block));
+            }
+            // A block that is ahead of a damaged log has a stamp that the next records would reuse.
+            (InspectionRead::Region(_), JobOutput::Versions(versions)) => {
+                let runs = versions.runs.iter().filter(|run| run.stamp > local.log.get_last_lsn());
+                self.damaged_blocks.extend(runs.flat_map(|run| (run.first_block..).take(run.block_count as usize)));
+            }
+            _ => {}
+        }
+        self.start_reads(context);
+    }
+
+    fn list_damaged_ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        for &block in &self.damaged_blocks {
+            match ranges.last_mut() {
+                Some(last) if last.end == block && !block.is_multiple_of(BLOCKS_PER_REGION) => last.end += 1,
+                _ => ranges.push(block..block + 1),
+            }
+        }
+        ranges.truncate(MAX_DAMAGED_RANGE_COUNT);
+        ranges
+    }
+}

@@ -1,0 +1,37 @@
+//! Puts a new volume size into the log, and tells the controller once every later primary will know it.
+
+use tervol_protocol::{ControlRequest, Lsn, RecordBody};
+
+use crate::Context;
+use crate::replica::LocalState;
+
+pub(super) struct VolumeSize {
+    /// As of the last sequenced record.
+    pub size_bytes: u64,
+    /// The record that set `size_bytes`, or a later one.
+    lsn: Lsn,
+    is_reported: bool,
+}
+
+impl VolumeSize {
+    pub fn new(local: &LocalState, epoch_start_lsn: Lsn) -> Self {
+        let size_bytes = local.log.compute_state(epoch_start_lsn).size_bytes;
+        Self { size_bytes, lsn: epoch_start_lsn, is_reported: false }
+    }
+
+    /// After a forced recovery, the log may also lack the size that gateways already use.
+    pub fn apply_config(&mut self, local: &mut LocalState, context: &mut Context) {
+        let size_bytes = local.config.get_target_size_bytes();
+        if size_bytes > self.size_bytes {
+            let lsn = local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::Resize { size_bytes });
+            *self = Self { size_bytes, lsn, is_reported: false };
+        }
+    }
+
+    pub fn advance(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
+        let Some(size_bytes) = local.config.pending_size_bytes.filter(|_| saved_lsn >= self.lsn) else { return };
+        if !std::mem::replace(&mut self.is_reported, true) || is_heartbeat {
+            context.send_to_controller(ControlRequest::SizeSaved { volume_id: local.header.volume_id, size_bytes });
+        }
+    }
+}

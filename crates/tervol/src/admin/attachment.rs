@@ -1,0 +1,68 @@
+//! `tervol volume attach`, `detach` and `handoff`
+
+use anyhow::Result;
+
+use super::Client;
+use crate::output::print_line;
+
+#[derive(clap::Subcommand)]
+pub enum AttachmentCommand {
+    /// Reserve a volume for one gateway, also while no client is connected
+    Attach {
+        name: String,
+        /// [default: the first gateway of the client configuration]
+        #[arg(long, value_name = "NAME")]
+        gateway: Option<String>,
+        /// Take the volume from another gateway, whose requests then fail
+        #[arg(long)]
+        force: bool,
+    },
+    /// End a volume's reservation and any handoff
+    Detach {
+        name: String,
+        /// Also fence a gateway that has clients or is gone
+        #[arg(long)]
+        force: bool,
+    },
+    /// Prepare a live migration: a second gateway may read the volume, and takes it over with its first write
+    Handoff {
+        name: String,
+        /// The gateway of the destination host
+        #[arg(long, value_name = "GATEWAY", required_unless_present = "cancel")]
+        to: Option<String>,
+        /// Fence the destination after a failed migration. Fails if it has already taken over
+        #[arg(long, conflicts_with = "to")]
+        cancel: bool,
+    },
+}
+
+impl AttachmentCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let api = &client.api;
+        match self {
+            Self::Attach { name, gateway, force } => {
+                let gateway = gateway.map_or_else(|| client.get_default_gateway().map(str::to_owned), Ok)?;
+                api.attach_volume(&name, &gateway, force).await?;
+                print_line(format_args!("Attached {name} to {gateway}{}", format_uri_suffix(client, &name, &gateway)))
+            }
+            Self::Detach { name, force } => {
+                api.detach_volume(&name, force).await?;
+                print_line(format_args!("Detached {name}"))
+            }
+            Self::Handoff { name, to: Some(gateway), .. } => {
+                api.start_handoff(&name, &gateway).await?;
+                let suffix = format_uri_suffix(client, &name, &gateway);
+                print_line(format_args!("{gateway} may open {name}, and takes it over with its first write{suffix}"))
+            }
+            Self::Handoff { name, to: None, .. } => {
+                api.cancel_handoff(&name).await?;
+                print_line(format_args!("Cancelled the handoff of {name}; the destination has written nothing"))
+            }
+        }
+    }
+}
+
+/// Only the socket of a gateway on this machine is known.
+fn format_uri_suffix(client: &Client, name: &str, gateway: &str) -> String {
+    client.format_volume_uri(name, Some(gateway)).map(|uri| format!(": {uri}")).unwrap_or_default()
+}

@@ -1,0 +1,103 @@
+//! `tervol volume recover`
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use tervol_controller::api::{ApiError, DroppedReplica, RecoveryOutcome, RecoveryPlan, WriteLoss};
+
+use super::Client;
+use crate::output::{Format, create_progress_bar, format_bytes, print_line, set_progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PRINTED_RANGE_COUNT: usize = 20;
+
+#[derive(clap::Args)]
+pub struct RecoverCommand {
+    name: String,
+    /// Keep the replica on this server [default: the one with the latest write]
+    #[arg(long, value_name = "SERVER", conflicts_with = "confirm")]
+    from: Option<String>,
+    /// Execute the plan that this command printed, and accept its losses
+    #[arg(long, value_name = "PLAN_ID")]
+    confirm: Option<u64>,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl RecoverCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let name = self.name;
+        if let Some(plan_id) = self.confirm {
+            let volume = client.api.recover_volume(&name, plan_id).await?;
+            let remainder = "I/O resumes once it is copied to a second server; follow that with `tervol status`";
+            return self.format.print_value(&volume, |_| format!("Recovered {name} from one replica. {remainder}"));
+        }
+        let bar = create_progress_bar(format!("Reading the reachable replicas of {name}"));
+        let mut status = client.api.plan_recovery(&name, self.from).await?;
+        while status.outcome.is_none() {
+            set_progress(&bar, status.completed_bytes, status.total_bytes);
+            tokio::time::sleep(POLL_INTERVAL).await;
+            status = client.api.get_recovery_plan(status.plan_id).await?;
+        }
+        drop(bar);
+        match status.outcome.clone().expect("the loop has ended") {
+            RecoveryOutcome::Refused { reason } => bail!(ApiError::RecoveryRefused { name, reason }),
+            RecoveryOutcome::Planned(_) if self.format.json => self.format.print_value(&status, |_| String::new()),
+            RecoveryOutcome::Planned(plan) => print_line(format_plan(&name, status.plan_id, &plan)),
+        }
+    }
+}
+
+fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
+    let RecoveryPlan { server, epoch, lsn, .. } = plan;
+    let mut lines = vec![
+        format!(
+            "Recovery would keep only the replica of {name} on {server}, which ends at epoch {epoch}, LSN {lsn}.\n"
+        ),
+        format!("Writes:\t{}", format_write_loss(server, plan.write_loss)),
+    ];
+    let ranges = &plan.damaged_byte_ranges;
+    lines.push(match ranges.iter().map(|range| range.end - range.start).sum() {
+        0 => "Damage:\tNone in the volume; every block was read and verified".into(),
+        byte_count => format!("Damage:\t{} is unreadable and will read as zeros:", format_bytes(byte_count)),
+    });
+    let printed_ranges = ranges.iter().take(MAX_PRINTED_RANGE_COUNT);
+    lines.extend(printed_ranges.map(|range| format!("\toffset={} length={}", range.start, range.end - range.start)));
+    if ranges.len() > MAX_PRINTED_RANGE_COUNT {
+        lines.push(format!("\tand {} more ranges, which --json lists", ranges.len() - MAX_PRINTED_RANGE_COUNT));
+    }
+    if plan.write_loss != WriteLoss::None {
+        lines.push("Snapshots:\tThose taken after the first lost write are lost with it".into());
+    }
+    lines.extend(plan.damaged_snapshots.iter().map(|name| format!("Snapshot:\t{name} is damaged and will be deleted")));
+    lines.extend(plan.dropped_replicas.iter().map(format_dropped_replica));
+    if plan.is_attached {
+        lines.push("Guest:\tIts requests will fail. Stop it now, because its memory may be ahead of the volume".into());
+    }
+    lines.push("\nNothing has changed yet. If a lost server can still return, start it instead.".into());
+    lines.push(format!("To accept these losses: tervol volume recover {name} --confirm {plan_id}"));
+    lines.join("\n")
+}
+
+fn format_write_loss(server: &str, write_loss: WriteLoss) -> String {
+    match write_loss {
+        WriteLoss::None => format!("None is lost; {server} holds every acknowledged write"),
+        WriteLoss::Recent => format!(
+            "The last acknowledged writes MAY BE LOST. {server} was in sync, but the others can save a write before it does"
+        ),
+        WriteLoss::SinceDeparture { unix_milliseconds: Some(time) } => {
+            let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time));
+            format!("ALL WRITES ARE LOST since {server} fell behind, shortly before its eviction at {time}")
+        }
+        WriteLoss::SinceDeparture { unix_milliseconds: None } => {
+            format!("ALL WRITES ARE LOST since an unknown time, when {server} fell behind or its disk was rolled back")
+        }
+    }
+}
+
+fn format_dropped_replica(DroppedReplica { server, offline_seconds }: &DroppedReplica) -> String {
+    match offline_seconds.map(Duration::from_secs).map(humantime::format_duration) {
+        Some(duration) => format!("Replica:\t{server}, offline for {duration}, will delete its replica if it returns"),
+        None => format!("Replica:\t{server} will delete its replica"),
+    }
+}
