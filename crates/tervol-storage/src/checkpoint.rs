@@ -97,13 +97,15 @@ impl Engine {
                 round.written_block_count += block_count;
             }
         };
-        futures::stream::iter(dirty_stripes).for_each_concurrent(CONCURRENT_STRIPE_COUNT, write_stripe).await;
-        let (segments, has_pages) =
-            replica.update_state(|state| (take(&mut state.unflushed_segments), take(&mut state.has_unflushed_pages)));
-        let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id: replica.id, segment });
-        let files = data_files.chain(has_pages.then_some(FileName::Table { replica_id: replica.id }));
-        let (_, extent) =
-            futures::join!(join_all(files.map(|file| self.flush_file(file))), self.write_index_update(replica, update));
+        let write_data = async {
+            futures::stream::iter(dirty_stripes).for_each_concurrent(CONCURRENT_STRIPE_COUNT, write_stripe).await;
+            let (segments, has_pages) = replica
+                .update_state(|state| (take(&mut state.unflushed_segments), take(&mut state.has_unflushed_pages)));
+            let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id: replica.id, segment });
+            let files = data_files.chain(has_pages.then_some(FileName::Table { replica_id: replica.id }));
+            join_all(files.map(|file| self.flush_file(file))).await;
+        };
+        let ((), extent) = futures::join!(write_data, self.write_index_update(replica, update));
         if replica.is_deleted() {
             return;
         }

@@ -23,8 +23,10 @@ use crate::scheduler::IoClass;
 use crate::table::VersionSet;
 use crate::{FileName, FormatError};
 
-const CHANGES_PER_FRAME: usize = 16_384;
-const RECORD_BYTES_PER_FRAME: u64 = 1 << 20;
+/// A frame is written once its items have about this size.
+const FRAME_BYTES: u64 = 256 << 10;
+const CHANGES_PER_ITEM: usize = 4096;
+const ENCODED_CHANGE_BYTES: u64 = 20;
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 
 /// The valid part of an index log. Frames are only appended past `length`, so a crash cannot tear a valid one.
@@ -49,12 +51,6 @@ impl IndexExtent {
 }
 
 #[derive(Serialize, Deserialize)]
-enum LoggedRecord {
-    Inline(Arc<Record>),
-    Redirected(Arc<RedirectedWrite>),
-}
-
-#[derive(Serialize, Deserialize)]
 struct MapSummary {
     /// Of chunks, slots and table pages.
     allocations: [AllocationChanges; 3],
@@ -65,12 +61,13 @@ struct MapSummary {
 }
 
 #[derive(Serialize, Deserialize)]
-enum IndexFrame {
+enum IndexItem {
     Changes(Vec<(Region, MapChange)>),
     Layers(Vec<LayerRegions>),
     Summary(Box<MapSummary>),
-    /// Counts only in the last checkpoint.
-    Records(Vec<LoggedRecord>),
+    /// This variant and the next count only in the last checkpoint.
+    Record(Arc<Record>),
+    RedirectedRecord(Arc<RedirectedWrite>),
 }
 
 enum MapUpdate {
@@ -117,77 +114,90 @@ impl IndexUpdate {
     }
 }
 
+/// Packs items into frames, so that a small checkpoint is one write.
+struct FrameWriter<'a> {
+    engine: &'a Engine,
+    replica: &'a Replica,
+    extent: IndexExtent,
+    items: Vec<IndexItem>,
+    item_bytes: u64,
+}
+
+impl FrameWriter<'_> {
+    async fn push_item(&mut self, item: IndexItem, approximate_bytes: u64) {
+        self.items.push(item);
+        self.item_bytes += approximate_bytes;
+        if self.item_bytes >= FRAME_BYTES {
+            self.write_frame().await;
+        }
+    }
+
+    async fn push_changes(&mut self, changes: impl Iterator<Item = (Region, MapChange)>) {
+        let mut changes = changes.peekable();
+        while changes.peek().is_some() {
+            let item: Vec<_> = changes.by_ref().take(CHANGES_PER_ITEM).collect();
+            let item_bytes = item.len() as u64 * ENCODED_CHANGE_BYTES;
+            self.push_item(IndexItem::Changes(item), item_bytes).await;
+        }
+    }
+
+    async fn write_frame(&mut self) {
+        let Self { engine, replica, extent, items, item_bytes } = self;
+        if items.is_empty() {
+            return;
+        }
+        let (key, items, _) =
+            (extent.get_key(engine.disk_id, replica.id, extent.length), take(items), take(item_bytes));
+        let frame: Bytes = engine.compute(move || key.encode(&items)).await;
+        for chunk in frame.chunks(MAX_BACKGROUND_PAGE_COUNT * PAGE_SIZE) {
+            let target = (extent.get_file(replica.id), extent.length, chunk.len());
+            engine.write_replica_file(replica, IoClass::Writeback, target, || frame.slice_ref(chunk)).await;
+            extent.length += chunk.len() as u64;
+        }
+    }
+}
+
 impl Engine {
     /// Makes `update` durable, and returns the extent that the manifest must name.
     pub async fn write_index_update(&self, replica: &Replica, update: IndexUpdate) -> IndexExtent {
-        let IndexUpdate { map, summary, mut records } = update;
-        let mut extent = replica.state.borrow().index_extent;
-        extent.checkpoint_offset = extent.length;
+        let (IndexUpdate { map, summary, records }, old_extent) = (update, replica.state.borrow().index_extent);
+        let extent = IndexExtent { checkpoint_offset: old_extent.length, ..old_extent };
+        let mut writer = FrameWriter { engine: self, replica, extent, items: Vec::new(), item_bytes: 0 };
         match map {
+            MapUpdate::Incremental(changes) if changes.is_empty() && summary.garbage_regions.is_empty() => {}
             MapUpdate::Incremental(changes) => {
-                let has_changes = !changes.is_empty() || !summary.garbage_regions.is_empty();
-                self.append_changes(replica, &mut extent, changes.into_iter()).await;
-                if has_changes {
-                    self.append_frame(replica, &mut extent, IndexFrame::Summary(summary)).await;
-                }
+                writer.push_changes(changes.into_iter()).await;
+                writer.push_item(IndexItem::Summary(summary), 0).await;
             }
             MapUpdate::Complete { directory, deltas, layers } => {
-                extent = IndexExtent { generation: extent.generation + 1, ..IndexExtent::default() };
-                self.append_frame(replica, &mut extent, IndexFrame::Layers(layers)).await;
+                writer.extent = IndexExtent { generation: extent.generation + 1, ..IndexExtent::default() };
+                writer.push_item(IndexItem::Layers(layers), 0).await;
                 let entries = directory.iter_from(0).map(|(region, entry)| (region, MapChange::SetEntry(*entry)));
                 let versions = deltas.iter_from(0).flat_map(|(region, deltas)| {
                     let tombstones = deltas.tombstones.iter().copied().map(MapChange::InsertTombstone);
                     let data_versions = deltas.data_versions.iter().copied().map(MapChange::InsertData);
                     tombstones.chain(data_versions).map(move |change| (region, change))
                 });
-                self.append_changes(replica, &mut extent, entries.chain(versions)).await;
-                self.append_frame(replica, &mut extent, IndexFrame::Summary(summary)).await;
-                extent.base_length = extent.length;
+                writer.push_changes(entries.chain(versions)).await;
+                writer.push_item(IndexItem::Summary(summary), FRAME_BYTES).await;
+                writer.extent.base_length = writer.extent.length;
                 self.compute(move || drop((directory, deltas))).await;
             }
         }
-
-        let is_settled =
-            |pending: &PendingRecord| pending.redirect.iter().all(|redirect| redirect.has_succeeded.get().is_some());
-        replica.wait_until(|_| records.iter().all(is_settled)).await;
-        while !records.is_empty() {
-            let (mut frame_records, mut frame_bytes) = (Vec::new(), 0);
-            while let Some(PendingRecord { record, redirect }) =
-                records.pop_front_if(|_| frame_bytes < RECORD_BYTES_PER_FRAME)
-            {
-                let write = redirect.filter(|redirect| redirect.is_written()).map(|redirect| redirect.write.clone());
-                frame_bytes += if write.is_some() { PAGE_BYTES } else { record.get_size_bytes() };
-                frame_records.push(write.map_or(LoggedRecord::Inline(record), LoggedRecord::Redirected));
+        for PendingRecord { record, redirect } in records {
+            replica.wait_until(|_| redirect.iter().all(|redirect| redirect.has_succeeded.get().is_some())).await;
+            match redirect.filter(|redirect| redirect.is_written()) {
+                Some(redirect) => {
+                    writer.push_item(IndexItem::RedirectedRecord(redirect.write.clone()), PAGE_BYTES).await
+                }
+                None => writer.push_item(IndexItem::Record(record.clone()), record.get_size_bytes()).await,
             }
-            self.append_frame(replica, &mut extent, IndexFrame::Records(frame_records)).await;
         }
-        if extent.length > extent.checkpoint_offset {
-            self.flush_file(extent.get_file(replica.id)).await;
+        writer.write_frame().await;
+        if writer.extent.length > writer.extent.checkpoint_offset {
+            self.flush_file(writer.extent.get_file(replica.id)).await;
         }
-        extent
-    }
-
-    async fn append_changes(
-        &self,
-        replica: &Replica,
-        extent: &mut IndexExtent,
-        changes: impl Iterator<Item = (Region, MapChange)>,
-    ) {
-        let mut changes = changes.peekable();
-        while changes.peek().is_some() {
-            let frame = IndexFrame::Changes(changes.by_ref().take(CHANGES_PER_FRAME).collect());
-            self.append_frame(replica, extent, frame).await;
-        }
-    }
-
-    async fn append_frame(&self, replica: &Replica, extent: &mut IndexExtent, frame: IndexFrame) {
-        let key = extent.get_key(self.disk_id, replica.id, extent.length);
-        let frame: Bytes = self.compute(move || key.encode(&frame)).await;
-        for chunk in frame.chunks(MAX_BACKGROUND_PAGE_COUNT * PAGE_SIZE) {
-            let target = (extent.get_file(replica.id), extent.length, chunk.len());
-            self.write_replica_file(replica, IoClass::Writeback, target, || frame.slice_ref(chunk)).await;
-            extent.length += chunk.len() as u64;
-        }
+        writer.extent
     }
 
     /// Loads the log that `state.index_extent` names into `state`.
@@ -199,10 +209,10 @@ impl Engine {
         // `buffer[start..]` holds the file from `offset` to `read_offset`.
         let (mut buffer, mut start, mut offset, mut read_offset) = (Vec::new(), 0, 0, 0);
         while offset < extent.length {
-            match extent.get_key(self.disk_id, replica_id, offset).decode::<IndexFrame>(&buffer[start..]) {
-                Ok((frame, _)) if !frame.is_well_formed() => return Err(FormatError::Malformed),
-                Ok((frame, frame_size)) => {
-                    load_frame(state, frame, offset >= extent.checkpoint_offset);
+            match extent.get_key(self.disk_id, replica_id, offset).decode::<Vec<IndexItem>>(&buffer[start..]) {
+                Ok((items, _)) if !items.iter().all(IndexItem::is_well_formed) => return Err(FormatError::Malformed),
+                Ok((items, frame_size)) => {
+                    items.into_iter().for_each(|item| load_item(state, item, offset >= extent.checkpoint_offset));
                     start += frame_size;
                     offset += frame_size as u64;
                 }
@@ -222,7 +232,7 @@ impl Engine {
     }
 }
 
-impl IndexFrame {
+impl IndexItem {
     fn is_well_formed(&self) -> bool {
         let is_below = |values: &RoaringBitmap, end: u64| values.max().is_none_or(|value| u64::from(value) < end);
         match self {
@@ -234,22 +244,20 @@ impl IndexFrame {
                     && is_below(&summary.allocations[0].added, END_CHUNK.into())
                     && summary.relocation_count < 1 << 62
             }
-            Self::Records(records) => records.iter().all(|record| match record {
-                LoggedRecord::Inline(record) => record.is_well_formed(),
-                LoggedRecord::Redirected(write) => write.is_well_formed(),
-            }),
+            Self::Record(record) => record.is_well_formed(),
+            Self::RedirectedRecord(write) => write.is_well_formed(),
         }
     }
 }
 
-fn load_frame(state: &mut ReplicaState, frame: IndexFrame, is_last_checkpoint: bool) {
+fn load_item(state: &mut ReplicaState, item: IndexItem, is_last_checkpoint: bool) {
     let (map, catalog) = (&mut state.map, &state.metadata.volume_state.catalog);
-    match frame {
-        IndexFrame::Changes(changes) => {
+    match item {
+        IndexItem::Changes(changes) => {
             changes.into_iter().for_each(|(region, change)| map.replay_change(region, change, catalog));
         }
-        IndexFrame::Layers(layers) => layers.into_iter().for_each(|layer| map.insert_layer(layer, catalog)),
-        IndexFrame::Summary(summary) => {
+        IndexItem::Layers(layers) => layers.into_iter().for_each(|layer| map.insert_layer(layer, catalog)),
+        IndexItem::Summary(summary) => {
             let MapSummary { allocations, garbage_regions, punch_regions, table_version_count, relocation_count } =
                 *summary;
             map.get_allocators()
@@ -259,12 +267,12 @@ fn load_frame(state: &mut ReplicaState, frame: IndexFrame, is_last_checkpoint: b
             (map.garbage_regions, map.punch_regions) = (garbage_regions, punch_regions);
             (map.table_version_count, map.relocation_count) = (table_version_count, relocation_count);
         }
-        IndexFrame::Records(records) if is_last_checkpoint => {
-            state.unapplied.extend(records.into_iter().map(|record| match record {
-                LoggedRecord::Inline(record) => PendingRecord { record, redirect: None },
-                LoggedRecord::Redirected(write) => PendingRecord::from_recovered_write(write),
-            }));
+        IndexItem::Record(record) if is_last_checkpoint => {
+            state.unapplied.push_back(PendingRecord { record, redirect: None })
         }
-        IndexFrame::Records(_) => {}
+        IndexItem::RedirectedRecord(write) if is_last_checkpoint => {
+            state.unapplied.push_back(PendingRecord::from_recovered_write(write))
+        }
+        IndexItem::Record(_) | IndexItem::RedirectedRecord(_) => {}
     }
 }

@@ -40,11 +40,12 @@ impl Default for StoreOptions {
 }
 
 impl StoreOptions {
-    /// Gives an eighth of a server's `memory_bytes` each to the page cache and the deltas.
+    /// Gives an eighth of a server's `memory_bytes` each to the page cache and the deltas, and a quarter, but at
+    /// most 256 MiB, to the blocks in the WAL.
     pub fn with_memory_limit(memory_bytes: u64) -> Self {
         let delta_limit = (memory_bytes / 8 / DELTA_BYTES) as usize;
         Self {
-            wal_bytes: 256 << 20,
+            wal_bytes: (memory_bytes >> 22).min(256) << 20,
             reserve_margin_bytes: 256 << 20,
             cache_bytes: (memory_bytes / 8) as usize,
             replica_delta_limit: delta_limit,

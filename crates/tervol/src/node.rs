@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tervol_controller::ControllerOptions;
 use tervol_gateway::GatewayOptions;
 use tervol_protocol::{BootId, DiskId};
-use tervol_server::ServerOptions;
+use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::StoreOptions;
 use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Role};
 use tokio::signal::unix::{SignalKind, signal};
@@ -26,6 +26,8 @@ use crate::config_file::load_config;
 
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
 const LOG_QUEUE_CAPACITY: usize = 16_384;
+const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
@@ -50,6 +52,7 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
 
 pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
+    let (store, limits) = resolve_storage_settings(&config)?;
     let _log_guard = start_logging();
     let credentials = initialize_node(&directory.join(config.credentials), Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
@@ -59,8 +62,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         "advertised_address is required, because other nodes cannot dial listen_address={listen_address}"
     );
     let host = config.host.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into());
-    let mut store = StoreOptions::default();
-    store.wal_bytes = config.wal_size.map_or(Ok(store.wal_bytes), validate_wal_size)?;
+
     let options = ServerOptions {
         name: credentials.get_identity().name.clone(),
         address: validate_address(config.advertised_address.unwrap_or(config.listen_address))?,
@@ -70,7 +72,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         new_disk_id: DiskId(rand::random()),
         failure_timeout,
         store,
-        limits: Default::default(),
+        limits,
         scrub: Default::default(),
     };
     let network = Network::start(NetworkOptions {
@@ -188,6 +190,28 @@ fn resolve_failure_timeout(configured: Option<Duration>) -> Result<Duration> {
 
 pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
     resolve_failure_timeout(Some(humantime::parse_duration(text)?))
+}
+
+/// Divides `memory_limit` among the store and the retained log. Three sixteenths remain for the region directory.
+fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, ReplicationLimits)> {
+    let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
+    ensure!(
+        memory_limit >= MIN_MEMORY_LIMIT,
+        "memory_limit={memory_limit} is less than the minimum of {MIN_MEMORY_LIMIT}"
+    );
+    let mut store = StoreOptions::with_memory_limit(memory_limit.0);
+    store.wal_bytes = config.wal_size.map_or(Ok(store.wal_bytes), validate_wal_size)?;
+    if let Some(cache_size) = config.metadata_cache_size {
+        ensure!(
+            cache_size.0 <= memory_limit.0 / 2,
+            "metadata_cache_size={cache_size} exceeds half of memory_limit={memory_limit}"
+        );
+        store.cache_bytes = cache_size.0 as usize;
+    }
+    store.min_redirect_bytes = config.redirect_threshold.map_or(store.min_redirect_bytes, |threshold| threshold.0);
+    store.overwrites_in_place = config.overwrite_in_place.unwrap_or(store.overwrites_in_place);
+    let (volume_retention_bytes, server_retention_bytes) = (memory_limit.0 / 16 * 3, memory_limit.0 / 16 * 5);
+    Ok((store, ReplicationLimits { volume_retention_bytes, server_retention_bytes, ..ReplicationLimits::default() }))
 }
 
 /// Rounds down to whole MiB.

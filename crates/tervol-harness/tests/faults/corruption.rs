@@ -14,7 +14,7 @@ use crate::scenario::*;
 
 const EIO: u32 = 5;
 const SCRUB_BYTES_PER_SECOND: f64 = (8 * MIB) as f64;
-/// In three regions that the load does not touch. The rest of the fill has pushed them out of the WAL.
+/// In three regions that the load does not touch. The fill has written them straight to the data files.
 const DAMAGED_OFFSETS: [u64; 3] = [9 * MIB + 100, 12 * MIB + 5000, 14 * MIB + 4095];
 
 fn start_scenario(cluster: FaultOptions) -> Result<Scenario> {
@@ -213,6 +213,10 @@ fn withhold_promotion_of_corrupted_learner() -> Result<()> {
 
 /// The primary restarts with damage that costs it its vote until a rebuild has proven it.
 fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<()> {
+    // The fill bypassed the WAL, but shorter writes do not.
+    let create_write =
+        |index| Request { operation: Operation::Write, offset: 8 * MIB + index * MIB / 2, length: 512 << 10 };
+    scenario.volume.execute_requests((0..48).map(create_write))?;
     let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
     scenario.kill_node(victim)?;
     scenario.flip_bits(victim, pattern, &[offset])?;
@@ -226,10 +230,9 @@ fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<(
 
 #[test]
 fn rebuild_replica_with_damaged_wal() -> Result<()> {
-    // The fill is still in the WAL, because a checkpoint starts only when a quarter of it is used.
-    let cluster = FaultOptions { server_count: 3, wal_bytes: 128 * MIB, ..FaultOptions::default() };
-    let scenario = Scenario::start(Setup { cluster, checked_bytes: 8 * MIB, ..Setup::default() })?;
-    check_damaged_log(scenario, "wal", 4 * MIB + 100)
+    // The writes stay in the WAL, because a checkpoint starts only when a quarter of it is used.
+    let cluster = FaultOptions { server_count: 3, wal_bytes: 256 * MIB, ..FaultOptions::default() };
+    check_damaged_log(start_scenario(cluster)?, "wal", 4 * MIB + 100)
 }
 
 #[test]

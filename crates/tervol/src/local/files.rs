@@ -103,6 +103,10 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 poll_duration: None,
                 send_threads: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),
+                memory_limit: None,
+                metadata_cache_size: None,
+                redirect_threshold: None,
+                overwrite_in_place: None,
             };
             write_config(&node.config_file, &config)
         }

@@ -52,6 +52,12 @@ pub struct ServerConfig {
     pub send_threads: Option<usize>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
+    /// Scales the retained log, the deltas and the default of `metadata_cache_size`.
+    pub memory_limit: Option<ByteSize>,
+    pub metadata_cache_size: Option<ByteSize>,
+    /// The least part of a write, within one 1 MiB region, that bypasses the WAL. Above 1 MiB nothing does.
+    pub redirect_threshold: Option<ByteSize>,
+    pub overwrite_in_place: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
