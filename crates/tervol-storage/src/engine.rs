@@ -14,7 +14,7 @@ use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::manifest::{Manifest, ManifestWriter};
-use crate::pacer::DiskPacer;
+use crate::pacer::{Direction, DiskPacer};
 use crate::page_cache::PageCache;
 use crate::replica::Replica;
 use crate::scheduler::Permit;
@@ -221,15 +221,18 @@ impl Engine {
         self.blocked_write_count.update(|count| count - usize::from(is_blocked));
     }
 
-    async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
+    async fn acquire_permit(&self, class: IoClass, direction: Direction, transfer_bytes: usize) -> Permit {
         let permit = self.scheduler.acquire_permit(class, transfer_bytes).await;
         if matches!(class, IoClass::Bulk | IoClass::Writeback) {
             // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
             let is_paced =
                 self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling();
-            let reserve =
-                if class == IoClass::Bulk { DiskPacer::reserve_transfer } else { DiskPacer::reserve_writeback };
-            let start_time = reserve(&mut self.pacer.borrow_mut(), self.get_time(), transfer_bytes, is_paced);
+            let start_time = match class {
+                IoClass::Bulk => {
+                    self.pacer.borrow_mut().reserve_transfer(self.get_time(), direction, transfer_bytes, is_paced)
+                }
+                _ => self.pacer.borrow_mut().reserve_writeback(self.get_time(), transfer_bytes, is_paced),
+            };
             let poll_start = || {
                 let is_due = self.get_time() >= start_time;
                 if !is_due {
@@ -240,11 +243,15 @@ impl Engine {
             };
             self.pacer_signal.wait_until(poll_start).await;
         }
+        if class != IoClass::Bulk {
+            self.pacer.borrow_mut().record_transfer(self.get_time(), direction, transfer_bytes);
+        }
         permit
     }
 
     /// Writes to the WAL or the manifest.
     pub async fn write_durably(&self, file: FileName, offset: u64, data: Bytes) {
+        self.pacer.borrow_mut().record_transfer(self.get_time(), Direction::Write, data.len());
         self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
     }
 
@@ -275,7 +282,7 @@ impl Engine {
         self.tick.wait_until(|| replica.is_deleted() || !self.is_removing_files(replica.id)).await;
         self.retry_until_space(Some(replica), || self.create_replica_file(replica, file)).await;
         let write_data = || async {
-            let _permit = self.acquire_permit(class, length).await;
+            let _permit = self.acquire_permit(class, Direction::Write, length).await;
             self.has_written.set(true);
             let operation = DiskOperation::Write { file, offset, data: build_data(), is_durable: false };
             self.disk.execute(operation).await.map(drop)
@@ -292,8 +299,12 @@ impl Engine {
 
     /// Returns `None` if the range is unreadable, which callers treat as damage.
     pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<BytesMut> {
-        let _permit = self.acquire_permit(class, length).await;
+        let _permit = self.acquire_permit(class, Direction::Read, length).await;
+        let start_time = self.get_time();
         let result = self.disk.read(file, offset, length).await;
+        if class == IoClass::Guest {
+            self.pacer.borrow_mut().record_guest_read(start_time, self.get_time());
+        }
         result.inspect_err(|error| tracing::debug!(%error, offset, length, "read failed")).ok()
     }
 

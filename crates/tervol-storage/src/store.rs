@@ -391,6 +391,17 @@ impl Store {
         id: ReplicaId,
         scope: DigestScope,
     ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        self.compute_source_digest(id, scope, Vec::new())
+    }
+
+    /// Like [`Self::compute_digest`], but takes the data of `known_versions` from memory. They must be results of
+    /// [`Self::read_versions`] on this replica, so this is no read-back of what was written.
+    pub fn compute_source_digest(
+        &self,
+        id: ReplicaId,
+        scope: DigestScope,
+        known_versions: Vec<BlockVersions>,
+    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
         let view = match &scope {
             DigestScope::Content { regions, .. } => {
                 let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
@@ -403,7 +414,7 @@ impl Store {
         async move {
             let mut view = view?;
             let result = match scope {
-                DigestScope::Content { watermark, .. } => view.compute_content_digest(watermark).await,
+                DigestScope::Content { watermark, .. } => view.compute_content_digest(watermark, &known_versions).await,
                 DigestScope::Barrier => view.compute_barrier_digest(volume_state).await,
             };
             view.check_deletion(result)
