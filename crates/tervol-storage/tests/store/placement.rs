@@ -37,6 +37,7 @@ fn overwrite_in_place_without_reading_the_table_and_return_there_after_a_snapsho
     let mut driver = start_with_default_thresholds();
     commit_record(&mut driver, &create_write(1, 0..256));
     driver.run_for(SECOND);
+    write_checkpoint(&mut driver);
     let home = locate_block(&mut driver, 9);
     let mut driver = restart_driver(driver);
     driver.select_fault =
