@@ -133,7 +133,8 @@ fn main() -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let network = start_network(Role::Gateway, vec![controller_address]).await?;
         let options = GatewayOptions { name: "null".to_owned(), boot_id: BootId(1), failure_timeout: FAILURE_TIMEOUT };
-        let config = RuntimeConfig { options, socket_path, is_attach_forced: false };
+        let config =
+            RuntimeConfig { options, socket_path, has_group_access: false, tls: None, is_attach_forced: false };
         let counters = tokio::sync::watch::Sender::new(Counters::default());
         Ok(run(config, network, counters, async { _ = tokio::signal::ctrl_c().await }).await?)
     })

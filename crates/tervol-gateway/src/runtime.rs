@@ -5,7 +5,9 @@
 
 mod backend;
 mod driver;
+mod tls_listener;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -16,6 +18,8 @@ use tokio::task::{JoinError, JoinSet};
 
 use self::backend::VolumeBackend;
 use self::driver::{SharedCore, drive_core};
+pub use self::tls_listener::TlsConfig;
+use self::tls_listener::TlsListener;
 use crate::{Counters, GatewayCore, GatewayOptions};
 
 #[derive(Clone, Debug)]
@@ -23,6 +27,9 @@ pub struct RuntimeConfig {
     pub options: GatewayOptions,
     /// The NBD socket. Export names are volume names.
     pub socket_path: PathBuf,
+    /// Whether the socket's group may connect, besides its owner.
+    pub has_group_access: bool,
+    pub tls: Option<TlsConfig>,
     /// Whether a connection fences another gateway that holds its volume, instead of being refused.
     pub is_attach_forced: bool,
 }
@@ -31,6 +38,8 @@ pub struct RuntimeConfig {
 pub enum RuntimeError {
     #[error(transparent)]
     Listen(#[from] ListenError),
+    #[error("cannot listen on tls_listen_address={address}: {error}")]
+    ListenTls { address: std::net::SocketAddr, error: std::io::Error },
     #[error("the gateway's driver task failed: {0}")]
     Driver(#[from] JoinError),
 }
@@ -44,16 +53,21 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), RuntimeError> {
     let listener = Listener::bind(&config.socket_path).await?;
+    let permissions = std::fs::Permissions::from_mode(if config.has_group_access { 0o660 } else { 0o600 });
+    std::fs::set_permissions(&config.socket_path, permissions)
+        .map_err(|error| ListenError::Io { path: config.socket_path.clone(), error })?;
+    let tls_listener = TlsListener::bind(config.tls).await?;
     tracing::info!(socket_path = ?config.socket_path, "serving NBD");
     let drain_timeout = config.options.failure_timeout * 2;
     let shared = Arc::new(SharedCore::new(GatewayCore::new(config.options)));
     // Waking a spawned task needs no system call, unlike waking the future that the runtime blocks on.
     let mut driver = JoinSet::new();
     driver.spawn(drive_core(shared.clone(), network, counters));
-    let backend = VolumeBackend { shared: shared.clone(), is_attach_forced: config.is_attach_forced };
+    let backend = Arc::new(VolumeBackend { shared: shared.clone(), is_attach_forced: config.is_attach_forced });
     tokio::select! {
         () = shutdown => {}
-        never = listener.serve_connections(Arc::new(backend)) => match never {},
+        never = tls_listener.serve_connections(backend.clone()) => match never {},
+        never = listener.serve_connections(backend) => match never {},
         Some(result) = driver.join_next() => result?,
     }
     shared.update_state(|state| state.is_stopping = true);

@@ -19,6 +19,6 @@ mod wire;
 pub use backend::*;
 pub use connection::suspension::{ConnectionState, IdleConnection};
 pub use connection::{ConnectionError, SecuredHandshake, await_starttls, serve_connection, serve_secured_connection};
-pub use listener::{ListenError, Listener, format_export_uri};
+pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
 pub use server::Server;
 pub use wire::{MAX_PAYLOAD_BYTES, ProtocolError};

@@ -18,6 +18,8 @@ use crate::{Backend, Server};
 const MAX_SOCKET_PATH_BYTES: usize = 107;
 const LISTEN_BACKLOG: u32 = 1024;
 
+const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
 #[derive(Debug, thiserror::Error)]
 pub enum ListenError {
     #[error("socket_path={path:?} has {length} bytes, but the limit is {MAX_SOCKET_PATH_BYTES}; choose a shorter path")]
@@ -90,9 +92,15 @@ impl Drop for Listener {
 
 /// Returns the `nbd+unix` URI of an export.
 pub fn format_export_uri(socket_path: &Path, export_name: &str) -> String {
-    const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
     let export_name = percent_encode(export_name.as_bytes(), ESCAPED_BYTES);
     format!("nbd+unix:///{export_name}?socket={}", percent_encode(socket_path.as_os_str().as_bytes(), ESCAPED_BYTES))
+}
+
+/// Returns the `nbds` URI of an export, with libnbd's parameter for the client's certificates.
+pub fn format_tls_uri(address: &str, export_name: &str, certificate_directory: &Path) -> String {
+    let export_name = percent_encode(export_name.as_bytes(), ESCAPED_BYTES);
+    let directory = percent_encode(certificate_directory.as_os_str().as_bytes(), ESCAPED_BYTES);
+    format!("nbds://{address}/{export_name}?tls-certificates={directory}")
 }
 
 fn create_socket(path: &Path) -> io::Result<UnixListener> {

@@ -11,6 +11,7 @@ mod recovery;
 mod server;
 mod snapshot;
 mod status;
+mod uri;
 mod volume;
 
 use anyhow::Result;
@@ -18,6 +19,7 @@ use anyhow::Result;
 pub use self::client::{Client, ClientConfig};
 pub use self::server::ServerCommand;
 pub use self::status::format_rebuild;
+pub use self::uri::TlsGateway;
 pub use self::volume::verify_volume;
 use crate::output::Format;
 

@@ -1,13 +1,24 @@
 //! `tervol credentials`
 
-use std::path::PathBuf;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use tervol_transport::{CertificateAuthority, Identity, Role};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tervol_controller::api::RevocationEntry;
+use tervol_transport::{
+    CertificateAuthority, Credentials, Identity, IssueRequest, Role, find_authority_name, get_current_serial,
+};
+
+use crate::admin::Client;
+use crate::local::replace_file;
+use crate::output::{Format, format_table, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum CredentialsCommand {
-    /// Create the certificate authority of a new cluster
+    /// Create the certificate authority of a new cluster, or the successor of one
     CreateAuthority {
         /// The new file. No node needs it, and its holder can issue any credential
         #[arg(long, value_name = "FILE")]
@@ -17,28 +28,183 @@ pub enum CredentialsCommand {
     Issue {
         /// The node's or client's name, unique in the cluster
         name: String,
-        /// controller, server, gateway, admin or read-only
-        #[arg(long)]
+        #[arg(long, help = ROLE_HELP)]
         role: Role,
-        #[arg(long, value_name = "FILE")]
-        authority: PathBuf,
-        /// A DNS name or IP address under which HTTP clients such as curl reach a controller; repeatable
+        #[command(flatten)]
+        issuer: IssuerArguments,
+        /// A DNS name or IP address under which curl reaches a controller, or NBD clients reach a gateway; repeatable
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
+        /// Revoke all earlier credentials of this name and role when the new ones are first used
+        #[arg(long)]
+        replace: bool,
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
+    /// Give files a new key and certificate. The old ones are revoked when the new ones are first used
+    Rotate {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        issuer: IssuerArguments,
+    },
+    /// Set the authorities that files trust, to rotate the authority
+    Trust {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// Repeatable. One of them must have issued each file
+        #[arg(long = "authority", required = true, value_name = "FILE")]
+        authorities: Vec<PathBuf>,
+    },
+    /// Show the holder, expiry and authorities of files
+    Show {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Write ca-cert.pem, client-cert.pem and client-key.pem, as QEMU and libnbd expect them
+    Export {
+        file: PathBuf,
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: PathBuf,
+    },
+    /// Revoke all credentials of a name and role that were issued until now, and close their connections
+    Revoke {
+        name: String,
+        #[arg(long, help = ROLE_HELP)]
+        role: Role,
+        /// Revoke only those that are older than this file
+        #[arg(long, value_name = "FILE")]
+        older_than: Option<PathBuf>,
+    },
+    /// List the cluster's revocations
+    ListRevoked(Format),
+}
+
+const ROLE_HELP: &str = "controller, server, gateway, admin, read-only or nbd-client";
+
+#[derive(clap::Args)]
+pub struct IssuerArguments {
+    #[arg(long, value_name = "FILE")]
+    authority: PathBuf,
+    /// Time until the credentials expire, at most 100y
+    #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+}
+
+#[derive(Serialize)]
+struct CredentialsDescription {
+    file: PathBuf,
+    name: String,
+    role: Role,
+    hosts: Vec<String>,
+    serial: u64,
+    expires_at: String,
+    authority: String,
+    trusted_authorities: Vec<String>,
 }
 
 impl CredentialsCommand {
-    pub fn execute(self) -> Result<()> {
+    /// Only the commands that contact the cluster call `load_client`.
+    pub async fn execute(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
         match self {
-            Self::CreateAuthority { output } => CertificateAuthority::generate()?.save(&output)?,
-            Self::Issue { name, role, authority, hosts, output } => {
-                let authority = CertificateAuthority::load(&authority)?;
-                authority.issue_credentials(&Identity { name, role }, &hosts)?.save(&output)?;
+            Self::CreateAuthority { output } => Ok(CertificateAuthority::generate()?.save(&output)?),
+            Self::Issue { name, role, issuer, hosts, replace, output } => {
+                let (identity, validity) = (Identity { name, role }, issuer.valid_for);
+                let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
+                Ok(CertificateAuthority::load(&issuer.authority)?.execute_request(&request)?.save(&output)?)
             }
+            Self::Rotate { files, issuer } => {
+                let authority = CertificateAuthority::load(&issuer.authority)?;
+                rewrite_files(&files, |previous| {
+                    anyhow::ensure!(
+                        previous.list_authorities().contains(authority.get_certificate()),
+                        "it does not trust {:?}; run `tervol credentials trust` on all files first",
+                        issuer.authority
+                    );
+                    Ok(authority.rotate_credentials(previous, issuer.valid_for)?)
+                })
+            }
+            Self::Trust { files, authorities } => {
+                let authorities = authorities.iter().map(|path| CertificateAuthority::load_certificate(path));
+                let authorities = authorities.collect::<Result<Vec<_>, _>>()?;
+                rewrite_files(&files, |previous| Ok(previous.with_authorities(&authorities)?))
+            }
+            Self::Show { files, format } => show_files(files, format),
+            Self::Export { file, output_directory } => export_file(&file, &output_directory),
+            Self::Revoke { name, role, older_than } => {
+                let identity = Identity { name, role };
+                let min_serial = older_than.map_or(Ok(get_current_serial()), |path| read_serial(&path, &identity))?;
+                let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
+                load_client()?.api.revoke_credentials(&entry).await?;
+                print_line(format_args!(
+                    "Revoked the credentials of {identity} issued before {}",
+                    format_serial(min_serial)
+                ))
+            }
+            Self::ListRevoked(format) => format.print_value(&load_client()?.api.list_revocations().await?, |entries| {
+                let format_row = |entry: &RevocationEntry| {
+                    format!("{}\t{}\t{}", entry.name, entry.role, format_serial(entry.min_serial))
+                };
+                format_table("NAME\tROLE\tISSUED BEFORE", entries.iter().map(format_row))
+            }),
         }
-        Ok(())
     }
+}
+
+fn format_serial(serial: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_micros(serial))
+}
+
+fn read_serial(path: &Path, expected: &Identity) -> Result<u64> {
+    let certificate = Credentials::load(path)?.get_certificate();
+    anyhow::ensure!(certificate.identity == *expected, "{path:?} belongs to {}, not {expected}", certificate.identity);
+    Ok(certificate.serial)
+}
+
+/// Changes no file unless `convert` accepts all of them.
+fn rewrite_files(files: &[PathBuf], convert: impl Fn(&Credentials) -> Result<Credentials>) -> Result<()> {
+    let convert_file = |path: &PathBuf| {
+        convert(&Credentials::load(path)?).with_context(|| format!("cannot update {}", path.display()))
+    };
+    for (path, credentials) in files.iter().zip(files.iter().map(convert_file).collect::<Result<Vec<_>>>()?) {
+        credentials.replace_file(path)?;
+        print_line(format_args!("Updated {} of {}", path.display(), credentials.get_identity()))?;
+    }
+    Ok(())
+}
+
+fn show_files(files: Vec<PathBuf>, format: Format) -> Result<()> {
+    let describe_file = |file: PathBuf| {
+        let credentials = Credentials::load(&file)?;
+        let certificate = credentials.get_certificate();
+        Ok(CredentialsDescription {
+            file,
+            name: certificate.identity.name,
+            role: certificate.identity.role,
+            hosts: certificate.hosts,
+            serial: certificate.serial,
+            expires_at: humantime::format_rfc3339_seconds(certificate.expires_at).to_string(),
+            authority: certificate.authority,
+            trusted_authorities: credentials.list_authorities().iter().filter_map(find_authority_name).collect(),
+        })
+    };
+    format.print_value(&files.into_iter().map(describe_file).collect::<Result<Vec<_>>>()?, |descriptions| {
+        let format_row = |row: &CredentialsDescription| {
+            let CredentialsDescription { name, role, expires_at, authority, .. } = row;
+            let (file, trusted_count) = (row.file.display(), row.trusted_authorities.len());
+            format!("{file}\t{name}\t{role}\t{expires_at}\t{authority}\t{trusted_count}")
+        };
+        format_table("FILE\tNAME\tROLE\tEXPIRES\tISSUER\tTRUSTED AUTHORITIES", descriptions.iter().map(format_row))
+    })
+}
+
+pub fn export_file(path: &Path, output_directory: &Path) -> Result<()> {
+    let parts = Credentials::load(path)?.encode_parts();
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(output_directory);
+    result.with_context(|| format!("cannot create {}", output_directory.display()))?;
+    let files =
+        [("ca-cert.pem", parts.authorities), ("client-cert.pem", parts.certificate), ("client-key.pem", parts.key)];
+    files.iter().try_for_each(|(name, text)| replace_file(&output_directory.join(name), text))
 }

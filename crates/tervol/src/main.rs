@@ -12,8 +12,10 @@ mod replica;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
+
+use crate::config_file::resolve_config_path;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,7 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
-    /// The client's or the node's TOML configuration
+    /// The client's or the node's TOML configuration [default: /etc/tervol/client.toml, or the node type's]
     #[arg(long, global = true, env = "TERVOL_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(subcommand)]
@@ -41,7 +43,7 @@ enum Command {
     /// Read a stopped server's replicas
     #[command(subcommand)]
     Replica(replica::ReplicaCommand),
-    /// Create a certificate authority and issue credentials
+    /// Create a certificate authority; issue, rotate and revoke credentials
     #[command(subcommand)]
     Credentials(credentials::CredentialsCommand),
     /// Run a controller
@@ -56,17 +58,19 @@ enum Command {
 }
 
 async fn execute_command(Arguments { config, command }: Arguments) -> Result<()> {
-    let config_path = config.context("no configuration file: pass --config or set TERVOL_CONFIG");
+    let load_client = || admin::Client::load(&resolve_config_path::<admin::ClientConfig>(config.clone())?);
     match command {
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.execute().await,
-        Command::Admin(command) => command.execute(&admin::Client::load(&config_path?)?).await,
+        Command::Admin(command) => command.execute(&load_client()?).await,
         Command::Replica(command) => command.execute().await,
-        Command::Credentials(command) => command.execute(),
-        Command::Controller => node::run_controller(&config_path?).await,
-        Command::Server { command: None } => node::run_server(&config_path?).await,
-        Command::Server { command: Some(command) } => command.execute(&admin::Client::load(&config_path?)?).await,
-        Command::Gateway => node::run_gateway(&config_path?).await,
+        Command::Credentials(command) => command.execute(load_client).await,
+        Command::Controller => node::run_controller(&resolve_config_path::<node::ControllerConfig>(config)?).await,
+        Command::Server { command: None } => {
+            node::run_server(&resolve_config_path::<node::ServerConfig>(config)?).await
+        }
+        Command::Server { command: Some(command) } => command.execute(&load_client()?).await,
+        Command::Gateway => node::run_gateway(&resolve_config_path::<node::GatewayConfig>(config)?).await,
     }
 }
 

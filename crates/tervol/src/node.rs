@@ -97,9 +97,18 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let credentials = initialize_node(&directory.join(config.credentials), Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
+    let tls = config.tls_listen_address.as_deref().map(resolve_address).transpose()?.map(|listen_address| {
+        tervol_gateway::runtime::TlsConfig {
+            listen_address,
+            credentials: credentials.clone(),
+            clients: config.tls_clients,
+        }
+    });
     let runtime_config = tervol_gateway::runtime::RuntimeConfig {
         options: GatewayOptions { name, boot_id: BootId(rand::random()), failure_timeout },
         socket_path: directory.join(config.socket_path),
+        has_group_access: config.socket_group_access,
+        tls,
         is_attach_forced: config.force_attach,
     };
     let network = Network::start(NetworkOptions {
@@ -140,7 +149,7 @@ fn start_logging() -> WorkerGuard {
     guard
 }
 
-/// Raises the descriptor limit and loads the credentials.
+/// Raises the descriptor limit, loads the credentials and follows their file.
 fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Credentials> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
@@ -154,6 +163,8 @@ fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Crede
         "{} belongs to {identity}, not to a {expected_role}",
         credentials_path.display()
     );
+    credentials.check_certificate(&credentials.get_certificate())?;
+    credentials.watch_file(credentials_path.into())?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting {identity}");
     Ok(credentials)
 }

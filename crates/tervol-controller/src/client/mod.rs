@@ -35,6 +35,8 @@ pub enum ClientError {
     NoLeader { timeout: Duration, causes: Vec<String> },
     #[error("the list of controller addresses is empty")]
     NoAddress,
+    #[error("TLS failed with every controller; check the credentials: {}", causes.join("; "))]
+    Tls { causes: Vec<String> },
     #[error("cannot create the HTTP client: {0}")]
     Setup(#[from] reqwest::Error),
 }
@@ -76,7 +78,7 @@ impl ApiClient {
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
         let started_at = Instant::now();
         loop {
-            let mut causes = Vec::new();
+            let (mut causes, mut tls_error_count) = (Vec::new(), 0);
             let first_index = self.leader_index.load(Ordering::Relaxed);
             for index in (first_index..self.addresses.len()).chain(0..first_index) {
                 let address = &self.addresses[index];
@@ -90,8 +92,14 @@ impl ApiClient {
                         self.leader_index.store(index, Ordering::Relaxed);
                         return Ok(result?);
                     }
-                    Err(error) => causes.push(format!("{address}: {}", describe_root_cause(&error))),
+                    Err(error) => {
+                        tls_error_count += usize::from(is_tls_error(&error));
+                        causes.push(format!("{address}: {}", describe_root_cause(&error)));
+                    }
                 }
+            }
+            if tls_error_count == self.addresses.len() {
+                return Err(ClientError::Tls { causes });
             }
             if started_at.elapsed() >= self.leader_timeout {
                 return Err(ClientError::NoLeader { timeout: self.leader_timeout, causes });
@@ -116,6 +124,13 @@ fn format_server_path(name: &str, suffix: &str) -> Result<String, ApiError> {
     let is_valid = name.contains(|character: char| character != '.')
         && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
     is_valid.then(|| format!("servers/{name}{suffix}")).ok_or_else(|| ApiError::UnknownServer { name: name.into() })
+}
+
+fn is_tls_error(error: &(dyn Error + 'static)) -> bool {
+    // The `source` of an I/O error skips the error that it wraps.
+    let inner = error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref());
+    error.is::<tervol_transport::rustls::Error>()
+        || inner.map(|inner| inner as _).or(error.source()).is_some_and(is_tls_error)
 }
 
 fn describe_root_cause(mut error: &dyn Error) -> String {

@@ -82,6 +82,7 @@ pub(super) async fn drive_core(
                 first_index = index;
                 logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
             }
+            super::revocation::publish_revocations(&context.credentials, core.get_state());
             network.set_leader_term(core.is_leading().then_some(first_index));
             events.drain(..).for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);

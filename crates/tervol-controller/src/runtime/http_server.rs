@@ -1,16 +1,18 @@
-//! HTTP over mutual TLS. Each request carries the peer's [`Identity`] as an extension.
+//! HTTP over mutual TLS. Each request carries the peer's [`tervol_transport::Identity`] as an extension.
 
 use std::time::Duration;
 
 use axum::{Extension, Router};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tervol_transport::{Credentials, Identity};
+use tervol_transport::{CertificateInfo, Credentials};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request may still run after its connection has been closed for further ones.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONNECTION_COUNT: usize = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -23,7 +25,7 @@ pub(super) async fn serve_connections(listener: TcpListener, credentials: Creden
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
                 Ok((stream, address)) => {
-                    let connection = serve_connection(stream, acceptor.clone(), router.clone());
+                    let connection = serve_connection(stream, acceptor.clone(), credentials.clone(), router.clone());
                     connections.spawn(async move {
                         connection.await.unwrap_or_else(|error| tracing::debug!(%address, error, "API connection failed"));
                     });
@@ -40,11 +42,23 @@ pub(super) async fn serve_connections(listener: TcpListener, credentials: Creden
 async fn serve_connection(
     stream: TcpStream,
     acceptor: TlsAcceptor,
+    credentials: Credentials,
     router: Router,
 ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
     stream.set_nodelay(true)?;
+    let own_serial = credentials.get_certificate().serial;
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    let identity = Identity::from_peer(stream.get_ref().1).ok_or("the client certificate has no identity")?;
-    let service = TowerToHyperService::new(router.layer(Extension(identity)));
-    Ok(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service).await?)
+    let peer = CertificateInfo::from_peer(stream.get_ref().1).ok_or("the client certificate has no identity")?;
+    let service = TowerToHyperService::new(router.layer(Extension(peer.identity.clone())));
+    let mut connection =
+        std::pin::pin!(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        error = credentials.wait_for_refusal(&peer) => tracing::info!(%error, "closing an API connection"),
+        // The next handshake shows the leader the new certificate, so that it revokes the old one.
+        () = credentials.wait_for_rotation(own_serial) => {}
+        result = &mut connection => return Ok(result?),
+    }
+    connection.as_mut().graceful_shutdown();
+    Ok(tokio::time::timeout(DRAIN_TIMEOUT, connection).await??)
 }

@@ -8,6 +8,7 @@ mod http_server;
 mod log_store;
 mod raft_rpc;
 mod recovery;
+mod revocation;
 mod snapshot_file;
 mod state_machine;
 mod thread_pool;
@@ -129,6 +130,7 @@ impl SharedCore {
 
 struct Context {
     name: String,
+    credentials: Credentials,
     failure_timeout: Duration,
     shared: Arc<SharedCore>,
     peers: Arc<Peers>,
@@ -174,6 +176,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         .await?;
     let context = Arc::new(Context {
         name,
+        credentials: config.credentials.clone(),
         failure_timeout,
         shared: Arc::new(SharedCore::new(config.options)),
         peers: Arc::new(Peers::new(&config)?),
@@ -190,6 +193,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let result = tokio::select! {
         result = run_raft(&context, &config, &raft_pool, &database, network, metrics) => result,
         result = recovery::exchange_histories(&context, &database) => result,
+        never = revocation::revoke_replaced_credentials(&context) => match never {},
         () = shutdown => Ok(()),
     };
     if let Some(raft) = context.raft.get() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tervol_transport::{Identity, Role};
 
+use super::database::FORMAT_VERSION;
 use super::enrollment::{Barrier, Enrollment};
 use super::recovery::History;
 use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
@@ -32,6 +33,8 @@ use crate::api::ApiError;
 use crate::client::build_http_client;
 
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Entries and snapshots travel in their stored encoding, so the two formats share one version.
+const VERSION_HEADER: &str = "tervol-format-version";
 const RPC_TIMEOUTS: u32 = 3;
 const MAX_BODY_BYTES: usize = 1 << 30;
 
@@ -64,7 +67,7 @@ impl Peers {
     /// The path names the destination, so a wrong address cannot make one controller count as two.
     fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
         let (name, address) = &self.members[&member_id];
-        self.http.post(format!("https://{address}/raft/v1/{name}/{method}"))
+        self.http.post(format!("https://{address}/raft/v1/{name}/{method}")).header(VERSION_HEADER, FORMAT_VERSION)
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -158,16 +161,31 @@ pub(super) fn build_router(name: &str) -> Router<Arc<Context>> {
         .route("/history", post(handle_history))
         .route("/barrier", post(handle_barrier))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn(require_controller_role));
+        .layer(middleware::from_fn(admit_controller));
     Router::new().nest(&format!("/raft/v1/{name}"), routes)
 }
 
-async fn require_controller_role(
+async fn admit_controller(
     Extension(peer): Extension<Identity>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if peer.role == Role::Controller { Ok(next.run(request).await) } else { Err(ApiError::Forbidden) }
+    /// The peer retries many times per second.
+    static IS_MISMATCH_LOGGED: AtomicBool = AtomicBool::new(false);
+    if peer.role != Role::Controller {
+        return Err(ApiError::Forbidden);
+    }
+    let peer_version = request.headers().get(VERSION_HEADER).and_then(|value| value.to_str().ok()).unwrap_or("none");
+    if peer_version.parse() != Ok(FORMAT_VERSION) {
+        let reason = format!(
+            "peer_version={peer_version} of the controller format does not equal local_version={FORMAT_VERSION}"
+        );
+        if !IS_MISMATCH_LOGGED.swap(true, Ordering::Relaxed) {
+            tracing::error!(%peer, reason, "refusing a controller");
+        }
+        return Err(ApiError::MalformedRequest { reason });
+    }
+    Ok(next.run(request).await)
 }
 
 /// The caller treats every failure as an unreachable peer.

@@ -67,7 +67,13 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
     let socket_path = directory.path().join("nbd.sock");
     let options =
         GatewayOptions { name: "gateway".to_owned(), boot_id: BootId(1), failure_timeout: FAILURE_TIMEOUT * 5 };
-    let config = RuntimeConfig { options, socket_path: socket_path.clone(), is_attach_forced: false };
+    let config = RuntimeConfig {
+        options,
+        socket_path: socket_path.clone(),
+        has_group_access: false,
+        tls: None,
+        is_attach_forced: false,
+    };
     let (counter_sender, counters) = watch::channel(Counters::default());
     let (shutdown_sender, shutdown) = oneshot::channel();
     let gateway = tokio::spawn(run(config, network, counter_sender, async { shutdown.await.unwrap() }));

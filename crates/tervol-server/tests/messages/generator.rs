@@ -351,7 +351,7 @@ impl<'a> Generator<'a> {
             is_new,
             members: member_indexes.map(|index| Member { location: get_location(index), has_vote: true }).collect(),
             learners: self.learner_index.into_iter().map(create_learner).collect(),
-            attachment: None,
+            attachment: Some(Attachment { gateway_id: GatewayId(1), generation: AttachmentGeneration(1) }),
         };
         Message::ControlCommand(Box::new(ControlCommand::Assignments {
             cluster_id: Default::default(),

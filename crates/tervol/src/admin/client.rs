@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tervol_controller::client::ApiClient;
 use tervol_transport::Credentials;
 
-use crate::config_file::load_config;
+use super::TlsGateway;
+use crate::config_file::{Config, load_config};
 use crate::node::validate_controllers;
 
 #[derive(Serialize, Deserialize)]
@@ -20,19 +21,31 @@ pub struct ClientConfig {
     /// The NBD socket of each gateway on this machine, by name.
     #[serde(default)]
     pub gateways: BTreeMap<String, PathBuf>,
+    #[serde(default)]
+    pub tls_gateways: BTreeMap<String, TlsGateway>,
+}
+
+impl Config for ClientConfig {
+    const KIND: &str = "client";
 }
 
 pub struct Client {
     pub api: ApiClient,
     socket_paths: BTreeMap<String, PathBuf>,
+    pub(super) tls_gateways: BTreeMap<String, TlsGateway>,
 }
 
 impl Client {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config_path = std::path::absolute(config_path)?;
-        let (config, directory) = load_config::<ClientConfig>(&config_path)?;
+        let (mut config, directory) = load_config::<ClientConfig>(&config_path)?;
         let credentials = Credentials::load(&directory.join(config.credentials))?;
+        credentials.check_certificate(&credentials.get_certificate())?;
+        for gateway in config.tls_gateways.values_mut() {
+            gateway.certificate_directory = directory.join(&gateway.certificate_directory);
+        }
         Ok(Self {
+            tls_gateways: config.tls_gateways,
             api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?,
             socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
         })

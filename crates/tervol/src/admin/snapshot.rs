@@ -30,9 +30,8 @@ pub enum SnapshotCommand {
     Uri {
         volume: String,
         snapshot: String,
-        /// A gateway of the client configuration [default: the first]
-        #[arg(long, value_name = "NAME")]
-        gateway: Option<String>,
+        #[command(flatten)]
+        arguments: super::uri::UriArguments,
     },
 }
 
@@ -63,11 +62,11 @@ impl SnapshotCommand {
                 drop(spinner);
                 print_line(format_args!("Rolled {volume} back to {snapshot}"))
             }
-            Self::Uri { volume, snapshot, gateway } => {
+            Self::Uri { volume, snapshot, arguments } => {
                 if api.list_snapshots(&volume).await?.iter().all(|status| status.name != snapshot) {
                     return Err(ApiError::UnknownSnapshot { volume, name: snapshot }.into());
                 }
-                print_line(client.format_volume_uri(&format_snapshot_name(&volume, &snapshot), gateway.as_deref())?)
+                print_line(arguments.format_uri(client, &format_snapshot_name(&volume, &snapshot))?)
             }
         }
     }

@@ -37,9 +37,8 @@ pub enum VolumeCommand {
     /// Print the NBD URI; connecting to it attaches the volume
     Uri {
         name: String,
-        /// A gateway of the client configuration [default: the first]
-        #[arg(long, value_name = "NAME")]
-        gateway: Option<String>,
+        #[command(flatten)]
+        arguments: super::uri::UriArguments,
     },
     /// Show a volume's health, replicas and rebuilds
     Show {
@@ -100,8 +99,8 @@ impl VolumeCommand {
                 api.delete_volume(&name).await?;
                 print_line(format_args!("Deleted {name}"))
             }
-            Self::Uri { name, gateway } => {
-                print_line(client.format_volume_uri(&api.get_volume(&name).await?.name, gateway.as_deref())?)
+            Self::Uri { name, arguments } => {
+                print_line(arguments.format_uri(client, &api.get_volume(&name).await?.name)?)
             }
             Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),
             Self::SetPrimary { name, server } => {

@@ -11,6 +11,7 @@ use tervol_transport::Role;
 pub const NODE_PORT: u16 = 7100;
 pub const API_PORT: u16 = 7101;
 pub const METRICS_PORT: u16 = 7102;
+pub const NBD_PORT: u16 = 7103;
 pub const CONTROLLER_COUNT: u8 = 3;
 pub const MAX_GATEWAY_COUNT: u8 = 40;
 pub const MAX_SERVER_COUNT: u8 = 200;

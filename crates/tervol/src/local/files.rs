@@ -9,14 +9,15 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tervol_transport::{CertificateAuthority, Identity, Role};
 
-use super::addresses::{API_PORT, METRICS_PORT, NODE_PORT, create_private_directory, get_socket_directory};
+use super::addresses::{API_PORT, METRICS_PORT, NBD_PORT, NODE_PORT, create_private_directory, get_socket_directory};
 use super::state::{ClusterState, NodeState};
-use crate::admin::ClientConfig;
+use crate::admin::{ClientConfig, TlsGateway};
 use crate::node::{ControllerConfig, GatewayConfig, ServerConfig};
 
 /// Shorter than a controller's default, because a local node restarts in seconds and its volumes are small.
 const LOCAL_REPLACEMENT_DELAY: std::time::Duration = std::time::Duration::from_secs(60);
 
+const NBD_CLIENT_NAME: &str = "nbd-client";
 pub const CLIENT_CONFIG_FILE: &str = "client.toml";
 
 /// Creates what is missing. Existing node configurations, which may have been edited, are kept unless `is_stale`.
@@ -46,6 +47,16 @@ pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
             write_node_config(state, node, credentials)?;
         }
     }
+    let nbd_credentials = issue_credentials(NBD_CLIENT_NAME, Role::NbdClient, &[])?;
+    let certificate_directory = nbd_credentials.with_extension("");
+    crate::credentials::export_file(
+        &state.directory.join(nbd_credentials),
+        &state.directory.join(&certificate_directory),
+    )?;
+    let describe_gateway = |node: &NodeState| {
+        let (address, certificate_directory) = (node.format_address(NBD_PORT), certificate_directory.clone());
+        (node.name.clone(), TlsGateway { address, certificate_directory })
+    };
     for (file_name, role) in [(CLIENT_CONFIG_FILE, Role::Admin), ("client-read-only.toml", Role::ReadOnly)] {
         let config = ClientConfig {
             credentials: issue_credentials(&role.to_string(), role, &[])?,
@@ -54,6 +65,7 @@ pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
                 .iter_nodes(Role::Gateway)
                 .map(|node| (node.name.clone(), get_socket_path(state, node)))
                 .collect(),
+            tls_gateways: state.iter_nodes(Role::Gateway).map(describe_gateway).collect(),
         };
         write_config(&state.directory.join(file_name), &config)?;
     }
@@ -114,6 +126,9 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
             let config = GatewayConfig {
                 credentials,
                 socket_path: get_socket_path(state, node),
+                socket_group_access: false,
+                tls_listen_address: Some(node.format_address(NBD_PORT)),
+                tls_clients: [(NBD_CLIENT_NAME.into(), vec!["*".into()])].into(),
                 source_ip: Some(node.ip.into()),
                 metrics_address,
                 controllers,

@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::config_file::Config;
+
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const DEFAULT_POLL_DURATION: Duration = Duration::from_micros(500);
 pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(300);
@@ -65,6 +67,14 @@ pub struct ServerConfig {
 pub struct GatewayConfig {
     pub credentials: PathBuf,
     pub socket_path: PathBuf,
+    /// Whether members of the gateway's group may connect to the socket.
+    #[serde(default)]
+    pub socket_group_access: bool,
+    /// For NBD over TCP, which requires TLS.
+    pub tls_listen_address: Option<String>,
+    /// The volume patterns of each `nbd-client` that may use `tls_listen_address`.
+    #[serde(default)]
+    pub tls_clients: BTreeMap<String, Vec<String>>,
     pub source_ip: Option<std::net::IpAddr>,
     pub metrics_address: Option<String>,
     /// The `listen_address` of every controller.
@@ -79,4 +89,16 @@ pub struct GatewayConfig {
     /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
     #[serde(default)]
     pub force_attach: bool,
+}
+
+impl Config for ControllerConfig {
+    const KIND: &str = "controller";
+}
+
+impl Config for ServerConfig {
+    const KIND: &str = "server";
+}
+
+impl Config for GatewayConfig {
+    const KIND: &str = "gateway";
 }

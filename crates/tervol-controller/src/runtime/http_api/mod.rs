@@ -7,6 +7,7 @@ mod events;
 mod grants;
 mod openapi;
 mod rebuilds;
+mod revocations;
 mod servers;
 mod snapshots;
 mod updates;
@@ -57,6 +58,7 @@ fn collect_routes() -> Routes {
         .merge(grants::build_routes())
         .merge(openapi::build_routes())
         .merge(rebuilds::build_routes())
+        .merge(revocations::build_routes())
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
         .merge(updates::build_routes())
@@ -65,6 +67,7 @@ fn collect_routes() -> Routes {
 
 pub(super) fn build_router() -> Router<Arc<Context>> {
     Router::from(collect_routes())
+        .fallback((axum::http::StatusCode::NOT_FOUND, "no such route in API version v1, which is the only one"))
         .layer(middleware::map_response(convert_rejection))
         .layer(middleware::from_fn(authorization::authorize_request))
 }

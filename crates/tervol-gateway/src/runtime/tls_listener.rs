@@ -1,0 +1,157 @@
+//! NBD over TCP. A client must start TLS, present `nbd-client` credentials, and be listed with the volumes it may use.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tervol_nbd::{Backend, ExportError, await_starttls, serve_secured_connection};
+use tervol_protocol::matches_volume_pattern;
+use tervol_transport::{CertificateInfo, Credentials, Role};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use super::RuntimeError;
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTION_COUNT: usize = 1024;
+/// Bounds how long a peer without credentials occupies a connection.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A client whose machine has died releases its attachment after about 30 s.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(5)).with_retries(4);
+
+#[derive(Clone, Debug)]
+pub struct TlsConfig {
+    pub listen_address: SocketAddr,
+    pub credentials: Credentials,
+    /// The volume patterns of each client, by the name in its credentials. The gateway's own grants apply as well.
+    pub clients: BTreeMap<String, Vec<String>>,
+}
+
+/// Without a configuration, it listens on nothing.
+pub(super) struct TlsListener(Option<(TcpListener, Arc<TlsConfig>)>);
+
+impl TlsListener {
+    pub async fn bind(config: Option<TlsConfig>) -> Result<Self, RuntimeError> {
+        let Some(config) = config else { return Ok(Self(None)) };
+        let address = config.listen_address;
+        let socket = TcpListener::bind(address).await.map_err(|error| RuntimeError::ListenTls { address, error })?;
+        tracing::info!(%address, "serving NBD over TLS");
+        Ok(Self(Some((socket, Arc::new(config)))))
+    }
+
+    /// Dropping the future closes all connections.
+    pub async fn serve_connections(self, backend: Arc<impl Backend>) -> Infallible {
+        let Some((listener, config)) = self.0 else { return std::future::pending().await };
+        let acceptor = TlsAcceptor::from(Arc::new(config.credentials.build_server_config()));
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
+                    Ok((socket, address)) => {
+                        let connection = serve_socket(socket, acceptor.clone(), config.clone(), backend.clone());
+                        connections.spawn(async move {
+                            if let Err(error) = connection.await {
+                                tracing::warn!(%address, error, "closed an NBD connection");
+                            }
+                        });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an NBD connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                Some(_) = connections.join_next() => {}
+            }
+        }
+    }
+}
+
+type ConnectionResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+async fn serve_socket(
+    mut socket: TcpStream,
+    acceptor: TlsAcceptor,
+    config: Arc<TlsConfig>,
+    backend: Arc<impl Backend>,
+) -> ConnectionResult<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let authentication = async {
+        let Some(handshake) = await_starttls(&mut socket).await? else { return ConnectionResult::Ok(None) };
+        Ok(Some((handshake, acceptor.accept(socket).await?)))
+    };
+    let Some((handshake, mut stream)) = timeout(AUTHENTICATION_TIMEOUT, authentication).await?? else { return Ok(()) };
+    let peer = CertificateInfo::from_peer(stream.get_ref().1).ok_or("the client's certificate has no identity")?;
+    let patterns = config.clients.get(&peer.identity.name).filter(|_| peer.identity.role == Role::NbdClient);
+    if patterns.is_none() {
+        tracing::warn!(client = %peer.identity, "refusing all exports to a client that is not a configured nbd-client");
+    }
+    let backend = RestrictedBackend {
+        backend,
+        client: peer.identity.to_string(),
+        patterns: patterns.cloned().unwrap_or_default(),
+    };
+    tokio::select! {
+        biased;
+        error = config.credentials.wait_for_refusal(&peer) => return Err(error.into()),
+        result = serve_secured_connection(&mut stream, handshake, &backend) => result?,
+    }
+    // The client may have closed its end already.
+    let _ = timeout(CLOSE_TIMEOUT, stream.shutdown()).await;
+    Ok(())
+}
+
+/// The exports that one client may see.
+struct RestrictedBackend<B> {
+    backend: Arc<B>,
+    client: String,
+    patterns: Vec<String>,
+}
+
+impl<B> RestrictedBackend<B> {
+    /// The export of a snapshot, `volume@snapshot`, follows its volume.
+    fn check_export(&self, name: &str) -> Result<(), ExportError> {
+        let volume_name = name.split_once('@').map_or(name, |(volume_name, _)| volume_name);
+        if self.patterns.iter().any(|pattern| matches_volume_pattern(pattern, volume_name)) {
+            return Ok(());
+        }
+        Err(ExportError::Refused { reason: format!("{} may not use export {name:?} on this gateway", self.client) })
+    }
+}
+
+impl<B: Backend> Backend for RestrictedBackend<B> {
+    type Export = B::Export;
+
+    async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
+        if self.patterns.is_empty() {
+            return Err(ExportError::Refused { reason: format!("{} may not use this gateway", self.client) });
+        }
+        let mut names = self.backend.list_exports().await?;
+        names.retain(|name| self.check_export(name).is_ok());
+        Ok(names)
+    }
+
+    fn is_read_only(&self, name: &str) -> bool {
+        self.backend.is_read_only(name)
+    }
+
+    async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
+        self.check_export(name)?;
+        self.backend.describe_export(name).await
+    }
+
+    async fn open_export(&self, name: &str) -> Result<B::Export, ExportError> {
+        self.check_export(name)?;
+        self.backend.open_export(name).await
+    }
+}
