@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use tervol_protocol::{Node, Timestamp};
+use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, Operation, Timestamp};
 use tervol_storage::{DiskQueue, FileDisk, StoreError};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -17,6 +17,9 @@ use crate::{ServerCore, ServerOptions};
 /// The kernel releases a killed predecessor's lock only after its disk requests have completed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Without a limit, all requests of a guest move through the gateway, this thread and the disk as one batch, and only
+/// one of those works at a time.
+const MAX_BATCH_READ_COUNT: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
@@ -43,12 +46,15 @@ pub async fn run_server(
     let mut has_waited = true;
     loop {
         let now = Timestamp(origin.elapsed());
-        events.drain(..).for_each(|event| event.deliver_to(&mut core, now));
+        events.drain(..count_batch_events(&events)).for_each(|event| event.deliver_to(&mut core, now));
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.to_string()));
         }
-        // A backup's copy has the longer path, so it leaves before the local WAL write.
+        // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.
+        if !queue.has_queued_durable_write() {
+            disk.submit_requests(&queue);
+        }
         network.send_outputs(&mut core);
         disk.submit_requests(&queue);
 
@@ -67,7 +73,7 @@ pub async fn run_server(
             {
                 scrape.send_counters(&core.get_counters());
             }
-            let has_events = network.poll_events(context, &mut events).is_ready();
+            let has_events = !events.is_empty() || network.poll_events(context, &mut events).is_ready();
             let has_completions = disk.poll_completions(context, &queue).is_ready();
             if has_events || has_completions || deadline <= now || timer.as_mut().poll(context).is_ready() {
                 return Poll::Ready(());
@@ -77,6 +83,24 @@ pub async fn run_server(
         })
         .await;
     }
+}
+
+/// Returns how many of `events` the next iteration delivers. Writes have no limit, because they share a flush.
+fn count_batch_events(events: &[NetworkEvent]) -> usize {
+    let is_read = |event: &NetworkEvent| {
+        matches!(
+            event,
+            NetworkEvent::Message {
+                message: Message::GuestRequest(GuestRequest {
+                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. },
+                    ..
+                }),
+                ..
+            }
+        )
+    };
+    let mut read_indexes = (0..events.len()).filter(|index| is_read(&events[*index]));
+    read_indexes.nth(MAX_BATCH_READ_COUNT).unwrap_or(events.len())
 }
 
 async fn open_disk(data_directory: &Path) -> Result<FileDisk, StoreError> {

@@ -19,7 +19,7 @@ use crate::tls_stream::TlsStream;
 pub(crate) struct Connection {
     socket: OwnedReadHalf,
     opener: RecordOpener,
-    decoder: FrameDecoder,
+    pub decoder: FrameDecoder,
     /// What the handshake decrypted after the hello.
     early_plaintext: Vec<u8>,
     pub sender: Sender,

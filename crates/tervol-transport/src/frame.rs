@@ -40,6 +40,11 @@ pub(crate) struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    pub fn get_missing_bytes(&self) -> usize {
+        get_required_bytes(&self.incomplete_frame)
+            .map_or(0, |required_bytes| required_bytes - self.incomplete_frame.len())
+    }
+
     /// Appends the frames that `input` completes. Only a frame that spans inputs is buffered.
     pub fn decode(&mut self, mut input: &[u8], frames: &mut Vec<Frame>) -> Result<(), FrameError> {
         while !input.is_empty() {

@@ -79,6 +79,10 @@ impl Endpoint {
         // progress restarts this timeout, so a throttled link does not reach it.
         let timeout = MIN_ACKNOWLEDGMENT_TIMEOUT.max(self.failure_timeout);
         if lane == Lane::Foreground {
+            // BBR spreads each batch over timer interrupts. Any other choice of the administrator is kept.
+            if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+                let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+            }
             return socket.set_tcp_user_timeout(Some(timeout));
         }
         // Rebuilds pace themselves and read a chunk's delay as a queue in the network. BBR would hold chunks back by its

@@ -161,6 +161,11 @@ impl Link {
         })
     }
 
+    /// Returns how much of a partly received frame is still to come.
+    pub fn get_missing_frame_bytes(&self) -> usize {
+        self.connections.iter().map(|connection| connection.decoder.get_missing_bytes()).sum()
+    }
+
     pub fn has_unsent_frames(&self) -> bool {
         self.get_connection()
             .is_some_and(|connection| self.queue.get_size_bytes() > 0 || connection.sender.has_unsent_bytes())

@@ -30,6 +30,8 @@ use crate::{Credentials, Role};
 
 /// Limit per foreground connection, direction and batch.
 const FOREGROUND_BATCH_BYTES: usize = 512 << 10;
+/// A batch of small messages ends earlier, so that the next node can start on them.
+const FOREGROUND_READ_BYTES: usize = 128 << 10;
 /// Budget of all bulk connections together, per direction and batch.
 const BULK_BATCH_BYTES: usize = 256 << 10;
 /// Replaces `BULK_BATCH_BYTES` while foreground messages of the same batch wait for delivery.
@@ -271,11 +273,12 @@ impl Network {
         self.flush();
         for _ in 0..self.foreground.readers.len() {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
-            self.foreground_bytes += self.read_link(index, FOREGROUND_BATCH_BYTES, events);
+            let limit_bytes =
+                self.links[index].get_missing_frame_bytes().clamp(FOREGROUND_READ_BYTES, FOREGROUND_BATCH_BYTES);
+            self.foreground_bytes += self.read_link(index, limit_bytes, events);
         }
-        if self.foreground_bytes > 0 {
-            let is_polling = self.poller.as_ref().is_some_and(|poller| poller.record_transfer(self.foreground_bytes));
-            self.send_threads.sample_load(is_polling);
+        if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
+            poller.record_transfer(self.foreground_bytes);
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };

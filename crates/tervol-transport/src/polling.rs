@@ -85,15 +85,13 @@ impl Poller {
         Some(Self { shared, core_count, _task: task })
     }
 
-    /// Returns whether polling is enabled.
-    pub fn record_transfer(&self, byte_count: usize) -> bool {
+    pub fn record_transfer(&self, byte_count: usize) {
         let mut policy = self.shared.lock_policy();
         let has_spare_cores = || count_runnable_threads().is_some_and(|count| count <= self.core_count * 3 / 4);
         policy.record_transfer(Instant::now(), byte_count, has_spare_cores);
         if policy.is_enabled {
             self.shared.start_signal.notify_one();
         }
-        policy.is_enabled
     }
 }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use tokio::io::AsyncWrite;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -17,6 +18,8 @@ use crate::record::RecordSealer;
 
 /// A send thread serves its other connections after this many bytes.
 const THREAD_BATCH_BYTES: usize = 256 << 10;
+/// After a large write, the thread waits this long for the next frame of a stream instead of sleeping.
+const THREAD_POLL_DURATION: Duration = Duration::from_micros(300);
 
 #[derive(Default)]
 struct QueuedFrames {
@@ -93,10 +96,16 @@ impl FrameWriter {
     }
 
     async fn drain_queue(mut self: Box<Self>, queue: SendQueue) -> io::Result<Box<Self>> {
-        while poll_fn(|context| self.poll_write(context, &queue, THREAD_BATCH_BYTES)).await? > 0 {
+        let mut end_time = Instant::now();
+        loop {
+            match poll_fn(|context| self.poll_write(context, &queue, THREAD_BATCH_BYTES)).await? {
+                0 if Instant::now() >= end_time => return Ok(self),
+                0 => std::thread::yield_now(),
+                THREAD_BATCH_BYTES.. => end_time = Instant::now() + THREAD_POLL_DURATION,
+                _ => {}
+            }
             tokio::task::yield_now().await;
         }
-        Ok(self)
     }
 }
 

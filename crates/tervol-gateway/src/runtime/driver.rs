@@ -95,13 +95,18 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
     poll_fn(|context| {
         let state = &mut *shared.lock_state();
         loop {
-            let now = shared.get_time();
+            let (now, has_events) = (shared.get_time(), !events.is_empty());
             for event in events.drain(..) {
                 event.deliver_to(&mut state.core, now);
             }
             let deadline = shared.origin + state.core.advance(now).0;
             network.send_outputs(&mut state.core);
             state.route_events();
+            // The connections send these replies before the next batch is read, so that their guests work in parallel.
+            if has_events {
+                context.waker().wake_by_ref();
+                break;
+            }
             if network.poll_events(context, &mut events).is_ready() {
                 continue;
             }

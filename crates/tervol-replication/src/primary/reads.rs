@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Lsn, OperationError, OperationOutput, Timestamp};
+use tervol_protocol::{Lsn, MAX_STREAM_REQUESTS, OperationError, OperationOutput, Timestamp};
 
 use super::stream::Stream;
 use super::writes::get_touched_blocks;
 use crate::replica::LocalState;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
+
+const MIN_DEEP_READ_COUNT: usize = 32;
 
 /// Retries of a read that found a damaged block, while the block is repaired.
 #[derive(Clone, Copy)]
@@ -51,7 +53,8 @@ pub(super) struct ReadQueue {
     finished: VecDeque<(Read, Result<OperationOutput, OperationError>)>,
     read_count: u64,
     probe_sequence: u64,
-    is_probe_required: bool,
+    /// The reads that wait for a probe which is not yet sent.
+    unprobed_count: usize,
 }
 
 impl ReadQueue {
@@ -61,9 +64,15 @@ impl ReadQueue {
         self.finished.clear();
     }
 
-    /// Returns the sequence of the probe to send now. One probe covers all reads since the previous call.
+    /// Returns the sequence of the probe to send now. One probe covers all reads since the previous one.
     pub fn take_probe_sequence(&mut self) -> u64 {
-        self.probe_sequence += u64::from(std::mem::take(&mut self.is_probe_required));
+        // In a deep queue the newest reads wait for the disk anyway, so their probe waits until they are half of it.
+        let can_wait = self.started.len() >= MIN_DEEP_READ_COUNT
+            && self.unprobed_count < self.started.len() / 2
+            && self.finished.iter().all(|(read, _)| read.probe_sequence <= self.probe_sequence);
+        if self.unprobed_count > 0 && !can_wait {
+            (self.probe_sequence, self.unprobed_count) = (self.probe_sequence + 1, 0);
+        }
         self.probe_sequence
     }
 
@@ -76,7 +85,8 @@ impl ReadQueue {
 
     /// Makes the next read of this queue wait for the next probe of `owner`, whose probes are the ones sent.
     pub fn share_next_probe(&mut self, owner: &mut Self) {
-        (self.probe_sequence, owner.is_probe_required) = (owner.probe_sequence, true);
+        // The owner does not see when these reads finish, so their probe must not wait.
+        (self.probe_sequence, owner.unprobed_count) = (owner.probe_sequence, MAX_STREAM_REQUESTS);
     }
 
     pub fn has_retries(&self) -> bool {
@@ -93,7 +103,7 @@ impl ReadQueue {
         is_allocation_query: bool,
     ) {
         context.server.counters.guest_reads += 1;
-        self.is_probe_required = true;
+        self.unprobed_count += 1;
         let (log, blocks) = (&local.log, get_touched_blocks(offset, length));
         // Two backups can commit a write before the primary's own flush lets it apply.
         let mut unapplied = log.iter_records(log.get_applied_lsn(), log.get_commit_lsn());

@@ -7,6 +7,7 @@ mod file_name;
 mod memory_disk;
 mod operations;
 mod queue;
+mod ring;
 
 use std::any::Any;
 use std::io;

@@ -43,6 +43,25 @@ impl DiskQueue {
         self.0.borrow_mut().requests.pop_front()
     }
 
+    /// Counts the reads that no executor has polled yet.
+    pub(super) fn count_queued_reads(&self) -> usize {
+        self.0
+            .borrow()
+            .requests
+            .iter()
+            .filter(|request| matches!(request.operation, DiskOperation::Read { .. }))
+            .count()
+    }
+
+    /// Returns whether a write that somebody waits for, such as one to the WAL, is not yet polled.
+    pub fn has_queued_durable_write(&self) -> bool {
+        self.0
+            .borrow()
+            .requests
+            .iter()
+            .any(|request| matches!(request.operation, DiskOperation::Write { is_durable: true, .. }))
+    }
+
     /// Wakes the future that waits for the request, if it still exists.
     pub fn complete(&self, completion: DiskCompletion) {
         let mut state = self.0.borrow_mut();

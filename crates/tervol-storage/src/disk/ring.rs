@@ -1,0 +1,146 @@
+//! One io_uring, and the requests that are in flight on it.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use io_uring::{IoUring, opcode, squeue, types};
+use rustc_hash::FxHashMap;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::directory::{Directory, get_write_flags};
+use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, allocate_buffer};
+
+/// Exceeds the number of requests that the store keeps in flight.
+const ENTRY_COUNT: u32 = 1024;
+/// The kernel rounds it up to a scheduler tick.
+const KERNEL_THREAD_IDLE_MS: u32 = 1;
+
+pub(super) struct Ring {
+    ring: AsyncFd<IoUring>,
+    requests: FxHashMap<u64, RingRequest>,
+}
+
+/// Owns what the kernel uses until the completion.
+struct RingRequest {
+    operation: DiskOperation,
+    /// Empty until the kernel has filled its capacity.
+    read_buffer: Option<BytesMut>,
+    _file: Arc<File>,
+}
+
+impl Ring {
+    /// The calling thread performs the submissions.
+    pub fn open() -> io::Result<Self> {
+        // The event loop enters the kernel in every iteration, so a completion need not interrupt it. Needs Linux 5.19.
+        Self::register(
+            IoUring::builder().setup_coop_taskrun().build(ENTRY_COUNT).or_else(|_| IoUring::new(ENTRY_COUNT))?,
+        )
+    }
+
+    /// A kernel thread performs the submissions and completions. It polls for a moment after each.
+    pub fn open_with_kernel_thread() -> io::Result<Self> {
+        let ring = IoUring::builder().setup_sqpoll(KERNEL_THREAD_IDLE_MS).build(ENTRY_COUNT)?;
+        if !ring.params().is_feature_sqpoll_nonfixed() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        Self::register(ring)
+    }
+
+    fn register(ring: IoUring) -> io::Result<Self> {
+        // SAFETY: an `IoUring` owns its descriptor and never replaces it.
+        let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
+        Ok(Self { ring, requests: FxHashMap::default() })
+    }
+
+    /// Returns the request if the ring cannot take it.
+    pub fn push_request(&mut self, directory: &Directory, request: DiskRequest) -> Option<DiskRequest> {
+        let (DiskOperation::Read { file, offset, .. } | DiskOperation::Write { file, offset, .. }) = request.operation
+        else {
+            return Some(request);
+        };
+        let (Ok(file), true) = (directory.get_file(file), self.requests.len() < ENTRY_COUNT as usize) else {
+            return Some(request);
+        };
+        let descriptor = types::Fd(file.as_raw_fd());
+        let length = request.operation.get_transfer_bytes();
+        let mut read_buffer = None;
+        let entry = if let DiskOperation::Write { data, is_durable, .. } = &request.operation {
+            let flags = get_write_flags(*is_durable).bits().cast_signed();
+            opcode::Write::new(descriptor, data.as_ptr(), length as u32).offset(offset).rw_flags(flags).build()
+        } else {
+            let buffer = read_buffer.insert(allocate_buffer(length)).spare_capacity_mut();
+            opcode::Read::new(descriptor, buffer.as_mut_ptr().cast(), length as u32).offset(offset).build()
+        };
+        // io_uring tries a request in the submitting thread if its file can be polled, even if the file system (FUSE)
+        // then sleeps. A hung disk would stop the event loop.
+        let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
+        // SAFETY: `requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
+        if unsafe { self.ring.get_mut().submission().push(&entry.user_data(request.id)) }.is_err() {
+            // A kernel thread frees its entries only after a whole batch.
+            return Some(request);
+        }
+        self.requests.insert(request.id, RingRequest { operation: request.operation, read_buffer, _file: file });
+        None
+    }
+
+    pub fn submit_requests(&mut self) {
+        let ring = self.ring.get_mut();
+        if !ring.submission().is_empty()
+            && let Err(error) = ring.submit()
+        {
+            // The entries stay in the submission queue for the next call.
+            tracing::warn!(%error, "io_uring_enter failed");
+        }
+    }
+
+    /// Returns `Err` with a request that the blocking path must repeat. That finishes a short transfer or finds its
+    /// cause: end of file or no space.
+    pub fn take_completion(&mut self) -> Option<Result<DiskCompletion, DiskRequest>> {
+        let entry = self.ring.get_mut().completion().next()?;
+        let id = entry.user_data();
+        let RingRequest { operation, read_buffer, .. } = self.requests.remove(&id).expect("every entry has a request");
+        let result = match usize::try_from(entry.result()) {
+            Ok(length) if length == operation.get_transfer_bytes() => {
+                Ok(read_buffer.map_or(DiskOutput::Done, |mut buffer| {
+                    // SAFETY: the buffer has this capacity, and the kernel has written `length` bytes to it.
+                    unsafe { buffer.set_len(length) };
+                    DiskOutput::Data(buffer)
+                }))
+            }
+            Ok(_) => Err(io::ErrorKind::Interrupted.into()),
+            Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
+        };
+        Some(match result {
+            Err(error) if matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::WouldBlock) => {
+                Err(DiskRequest { id, operation })
+            }
+            result => Ok(DiskCompletion { id, result }),
+        })
+    }
+
+    /// Any later completion wakes `context`. The caller must then take the earlier ones.
+    pub fn register_waker(&self, context: &mut Context<'_>) {
+        while let Poll::Ready(Ok(mut guard)) = self.ring.poll_read_ready(context) {
+            guard.clear_ready();
+        }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        // The kernel still uses the buffers of the requests in flight.
+        let (ring, timeout) = (self.ring.get_mut(), types::Timespec::new().sec(5));
+        while !self.requests.is_empty() {
+            match ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&timeout)) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => break,
+                _ => ring.completion().for_each(|entry| drop(self.requests.remove(&entry.user_data()))),
+            }
+        }
+        self.requests.drain().for_each(std::mem::forget);
+    }
+}
