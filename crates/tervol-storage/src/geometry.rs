@@ -99,3 +99,38 @@ pub(crate) fn coalesce_pages(pages: impl IntoIterator<Item = u64>, max_gap: u64,
     }
     ranges
 }
+
+/// Counts the `items` whose index is below `end`. The indexes ascend. The search starts where even spacing puts the
+/// boundary, so it touches one or two cache lines of a full slice, where a binary search misses eight.
+pub(crate) fn count_indexes_before<T>(items: &[T], end: usize, get_index: impl Fn(&T) -> u8) -> usize {
+    let is_before = |item: &T| usize::from(get_index(item)) < end;
+    let (estimate, mut distance) = (items.len() * end.min(256) / 256, 0);
+    loop {
+        let (low, high) = (estimate.saturating_sub(distance), items.len().min(estimate + distance));
+        if items[..low].last().is_none_or(is_before) && !items.get(high).is_some_and(is_before) {
+            return low + items[low..high].partition_point(is_before);
+        }
+        distance = 4 * distance + 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_indexes_like_a_binary_search() {
+        for (item_count, spread) in [(0, 1), (1, 256), (7, 3), (100, 256), (256, 256), (3000, 40)] {
+            let mut items: Vec<_> = (0..item_count).map(|item| (255 - item * 167 % spread) as u8).collect();
+            items.sort_unstable();
+            for end in 0..300 {
+                let expected = items.partition_point(|item| usize::from(*item) < end);
+                assert_eq!(
+                    count_indexes_before(&items, end, |item| *item),
+                    expected,
+                    "item_count={item_count} end={end}"
+                );
+            }
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::geometry::Region;
+use crate::geometry::{Region, count_indexes_before};
 
 const REGIONS_PER_GROUP: Region = 256;
 
@@ -23,7 +23,8 @@ impl<T> Default for RegionMap<T> {
 }
 
 fn find_in_group<T>(group: &Group<T>, region: Region) -> Result<usize, usize> {
-    group.binary_search_by_key(&(region as u8), |(index, _)| *index)
+    let position = count_indexes_before(group, usize::from(region as u8), |(index, _)| *index);
+    if group.get(position).is_some_and(|(index, _)| *index == region as u8) { Ok(position) } else { Err(position) }
 }
 
 impl<T: Clone + Default> RegionMap<T> {
@@ -75,7 +76,9 @@ impl<T: Clone + Default> RegionMap<T> {
             if first_region >= regions.end {
                 break;
             }
-            let count_before = |end| group.partition_point(|(index, _)| first_region + Region::from(*index) < end);
+            let count_before = |end: Region| {
+                count_indexes_before(group, end.saturating_sub(first_region) as usize, |(index, _)| *index)
+            };
             match &group[count_before(regions.start)..count_before(regions.end)] {
                 [] => {}
                 entries if entries.len() == group.len() => groups.push((*group_index, group.clone())),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{DiskId, Lsn, ReplicaId};
 
 use crate::frame::FrameKey;
-use crate::geometry::{Address, END_ADDRESS, Region};
+use crate::geometry::{Address, END_ADDRESS, Region, count_indexes_before};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DataVersion {
@@ -63,7 +63,7 @@ impl VersionSet {
     }
 
     fn find_positions(&self, indexes: &Range<usize>) -> Range<usize> {
-        let count_before = |end| self.data_versions.partition_point(|version| usize::from(version.index) < end);
+        let count_before = |end| count_indexes_before(&self.data_versions, end, |version| version.index);
         count_before(indexes.start)..count_before(indexes.end)
     }
 
