@@ -66,7 +66,7 @@ pub struct VersionRun {
 /// Stamped blocks, as the base lane and repairs carry them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockVersions {
-    /// Ascending and disjoint.
+    /// Within one region. With snapshots, a block may be in several runs.
     pub runs: Vec<VersionRun>,
     /// The blocks of the runs with `has_data`, in order.
     pub payload: Payload,

@@ -19,6 +19,9 @@ pub enum Mutation {
     ReportSnapshotBeforeSave,
     SkipRollbackFencing,
     AttachDuringRollback,
+    CoalesceAcrossSnapshot,
+    SkipCloneOriginHold,
+    MergeRepairFromLaterState,
 }
 
 #[cfg(all(feature = "mutations", not(debug_assertions)))]

@@ -170,6 +170,8 @@ pub enum RepairMessage {
         volume_id: VolumeId,
         replica_id: ReplicaId,
         blocks: Range<u64>,
+        /// `versions` hold all live versions of the blocks before this one.
+        end_block: u64,
         current_lsn: Option<Lsn>,
         versions: BlockVersions,
     },

@@ -11,6 +11,8 @@ use crate::{
 const END_BLOCK: u64 = END_REGION * BLOCKS_PER_REGION;
 /// An unaligned write touches one block more than its length.
 const MAX_WRITE_BLOCK_COUNT: u64 = MAX_TRANSFER_BYTES / BLOCK_BYTES + 1;
+/// A block has at most one version per layer, and a catalog has fewer than two layers per snapshot and head.
+const MAX_RUN_COUNT: usize = BLOCKS_PER_REGION as usize * 2 * (crate::MAX_SNAPSHOT_COUNT + 1);
 /// No session transfers this much, and small multiples of it do not overflow.
 const MAX_BYTE_COUNT: u64 = 1 << 56;
 
@@ -61,13 +63,11 @@ impl Record {
 impl BlockVersions {
     /// A base chunk and a repair each cover at most one region.
     fn is_well_formed(&self) -> bool {
-        let mut end_block = 0;
-        let is_ascending = self.runs.iter().all(|run| {
-            let previous_end =
-                std::mem::replace(&mut end_block, run.first_block.saturating_add(run.block_count.into()));
-            previous_end <= run.first_block && run.block_count > 0
-        });
-        is_ascending && is_within_one_region(&(self.runs.first().map_or(0, |run| run.first_block)..end_block))
+        let start = self.runs.iter().map(|run| run.first_block).min().unwrap_or(0);
+        let end = self.runs.iter().map(|run| run.first_block.saturating_add(run.block_count.into())).max().unwrap_or(0);
+        self.runs.len() <= MAX_RUN_COUNT
+            && self.runs.iter().all(|run| run.block_count > 0)
+            && is_within_one_region(&(start..end))
     }
 }
 

@@ -52,6 +52,7 @@ pub enum Job {
         query: SnapshotQuery,
         blocks: Range<u64>,
     },
+    /// Reads a prefix of `blocks` with about one region of data, however many snapshots there are.
     ReadVersions {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
@@ -72,7 +73,10 @@ pub enum SnapshotQuery {
 pub enum JobOutput {
     Blocks(Payload),
     Allocation(Vec<AllocationRun>),
-    Versions(BlockVersions),
+    Versions {
+        versions: BlockVersions,
+        end_block: u64,
+    },
     Digest(Digest),
     Done,
     /// The job needed a block in this range that fails its checksum.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tervol_protocol::{
     BLOCKS_PER_REGION, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT, REGION_BYTES,
-    SnapshotId, Timestamp, get_region_blocks,
+    SnapshotId, Timestamp,
 };
 
 use crate::replica::LocalState;
@@ -18,6 +18,7 @@ const REQUEST_TIMEOUTS: u32 = 5;
 /// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.
 #[derive(Clone, Debug)]
 pub enum InspectionRead {
+    /// From this block to the end of its region.
     Region(u64),
     Block(u64),
     Snapshot(SnapshotId, Range<u64>),
@@ -80,9 +81,10 @@ impl Inspection {
         while self.read_count < MAX_READ_COUNT {
             let Some(read) = self.queued_reads.pop_front().or_else(|| self.take_region(context)) else { return };
             let job = match read.clone() {
-                InspectionRead::Region(region) => {
-                    Job::ReadVersions { blocks: get_region_blocks(region..region + 1), stamps: Lsn(0)..=Lsn(u64::MAX) }
-                }
+                InspectionRead::Region(block) => Job::ReadVersions {
+                    blocks: block..(block + 1).next_multiple_of(BLOCKS_PER_REGION),
+                    stamps: Lsn(0)..=Lsn(u64::MAX),
+                },
                 InspectionRead::Block(block) => Job::ReadBlocks(block..block + 1),
                 InspectionRead::Snapshot(snapshot_id, blocks) => {
                     Job::ReadSnapshot { snapshot_id, query: SnapshotQuery::Blocks, blocks }
@@ -97,7 +99,7 @@ impl Inspection {
         let region = context.io.find_allocated_region(self.next_region.take()?)?;
         self.next_region = Some(region + 1);
         self.region_count += 1;
-        Some(InspectionRead::Region(region))
+        Some(InspectionRead::Region(region * BLOCKS_PER_REGION))
     }
 
     pub fn handle_job_result(
@@ -111,6 +113,14 @@ impl Inspection {
             return;
         }
         self.read_count -= 1;
+        if let (
+            InspectionRead::Region(_),
+            JobOutput::Versions { end_block, .. } | JobOutput::Damaged(Range { end: end_block, .. }),
+        ) = (&read, &output)
+            && !end_block.is_multiple_of(BLOCKS_PER_REGION)
+        {
+            self.queued_reads.push_back(InspectionRead::Region(*end_block));
+        }
         match (read, output) {
             // After a crash, a block may be unreadable until the record that overwrites it is applied.
             (InspectionRead::Block(block), JobOutput::Damaged(_)) => {
@@ -127,7 +137,7 @@ impl Inspection {
                 self.queued_reads.extend(blocks.map(InspectionRead::Block));
             }
             // A block that is ahead of a damaged log has a stamp that the next records would reuse.
-            (InspectionRead::Region(_), JobOutput::Versions(versions)) => {
+            (InspectionRead::Region(_), JobOutput::Versions { versions, .. }) => {
                 let runs = versions.runs.iter().filter(|run| run.stamp > local.log.get_last_lsn());
                 self.damaged_blocks.extend(runs.flat_map(|run| (run.first_block..).take(run.block_count as usize)));
             }

@@ -1,9 +1,10 @@
 //! Replaces blocks that fail their checksums with a peer's copies.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use tervol_protocol::{Lane, Lsn, Message, NodeId, RepairMessage, ServerId, Timestamp};
+use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::{BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ServerId, Timestamp};
 
 use crate::rebuild::versions;
 use crate::replica::LocalState;
@@ -18,10 +19,20 @@ struct Repair {
     blocks: Range<u64>,
     /// The applied LSN when the damage was found. A peer behind it may hold an older version than the lost one.
     minimum_lsn: Lsn,
-    /// Blocks that the log has changed since. No reply may touch them: if their stamps are lost too, the merge rule
-    /// cannot protect them.
-    overwritten_blocks: BTreeSet<u64>,
+    /// The last record that has changed each block since. An older reply may not touch that block: if its stamps are
+    /// lost too, the merge rule cannot protect it.
+    overwrite_lsns: BTreeMap<u64, Lsn>,
+    /// Waits until this replica has applied as much as the peer had. The peer may have dropped versions that a write, a
+    /// deletion or a rollback has not yet made dead here, and a block with lost stamps must get all its versions at once.
+    reply: Option<CurrentReply>,
     request_time: Option<Timestamp>,
+}
+
+/// All live versions of the blocks before `end_block`, as of `lsn`.
+struct CurrentReply {
+    lsn: Lsn,
+    end_block: u64,
+    versions: BlockVersions,
 }
 
 #[derive(Default)]
@@ -35,8 +46,8 @@ impl Repairer {
     pub fn start_repair(&mut self, local: &LocalState, blocks: Range<u64>) {
         if self.repairs.iter().all(|repair| repair.blocks != blocks) {
             self.repairs.drain(..(self.repairs.len() + 1).saturating_sub(MAX_PENDING_REPAIRS));
-            let (minimum_lsn, overwritten_blocks) = (local.log.get_applied_lsn(), BTreeSet::new());
-            self.repairs.push_back(Repair { blocks, minimum_lsn, overwritten_blocks, request_time: None });
+            let (minimum_lsn, overwrite_lsns) = (local.log.get_applied_lsn(), BTreeMap::new());
+            self.repairs.push_back(Repair { blocks, minimum_lsn, overwrite_lsns, reply: None, request_time: None });
         }
     }
 
@@ -50,17 +61,40 @@ impl Repairer {
 
     /// Must see every record before it is applied.
     pub fn track_overwrites(&mut self, local: &LocalState) {
-        for Repair { blocks, overwritten_blocks, .. } in &mut self.repairs {
-            for record in local.log.iter_unapplied().filter(|record| record.overlaps_blocks(blocks)) {
-                overwritten_blocks.extend(blocks.clone().filter(|&block| record.overlaps_blocks(&(block..block + 1))));
+        for Repair { blocks, overwrite_lsns, .. } in &mut self.repairs {
+            let records =
+                local.log.iter_unapplied().filter(|record| !matches!(record.body, RecordBody::Rollback { .. }));
+            for record in records.filter(|record| record.overlaps_blocks(blocks)) {
+                let changed_blocks = blocks.clone().filter(|&block| record.overlaps_blocks(&(block..block + 1)));
+                overwrite_lsns.extend(changed_blocks.map(|block| (block, record.position.lsn)));
             }
         }
+    }
+
+    /// Merges the replies that are no longer ahead of this replica.
+    fn merge_replies(&mut self, local: &LocalState, context: &mut Context) {
+        let applied_lsn = local.log.get_applied_lsn();
+        let is_due = |reply: &mut CurrentReply| {
+            reply.lsn <= applied_lsn || mutation::is_enabled(Mutation::MergeRepairFromLaterState)
+        };
+        self.repairs.retain_mut(|repair| {
+            let Some(CurrentReply { lsn, end_block, versions }) = repair.reply.take_if(is_due) else { return true };
+            let is_current =
+                |block| repair.overwrite_lsns.get(&block).is_none_or(|overwrite_lsn| *overwrite_lsn <= lsn);
+            let blocks = repair.blocks.start..end_block;
+            let tag = JobTag::RepairWrite { complete_blocks: blocks.clone().all(is_current).then_some(blocks) };
+            let versions = versions::filter_blocks(&versions, |block, stamp| stamp <= applied_lsn && is_current(block));
+            context.io.start_job(tag, Job::MergeVersions(versions));
+            (repair.blocks.start, repair.request_time) = (end_block, None);
+            !repair.blocks.is_empty()
+        });
     }
 
     pub fn advance(&mut self, local: &LocalState, context: &mut Context) {
         if !local.can_vote() {
             self.repairs.clear();
         }
+        self.merge_replies(local, context);
         let now = context.server.now;
         for repair in &mut self.repairs {
             if repair.request_time.is_some_and(|time| now - time < context.server.failure_timeout / 5) {
@@ -96,21 +130,23 @@ impl Repairer {
             }
             RepairMessage::Reply { replica_id, .. }
                 if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
-            RepairMessage::Reply { blocks, current_lsn, versions, .. } => {
-                let index = self.repairs.iter().position(|repair| repair.blocks == blocks);
-                let Some(index) = index.filter(|_| is_readable && versions::is_valid(&versions)) else { return };
-                let repair = &self.repairs[index];
-                // A later version arrives through the log; merging it now would put the disk ahead of it.
-                let is_usable = |block, stamp| stamp <= applied_lsn && !repair.overwritten_blocks.contains(&block);
-                let is_complete =
-                    repair.overwritten_blocks.is_empty() && versions.runs.iter().all(|run| run.stamp <= applied_lsn);
-                let versions = versions::filter_blocks(&versions, is_usable);
-                if current_lsn >= Some(repair.minimum_lsn) {
-                    self.repairs.remove(index);
-                    let tag = JobTag::RepairWrite { complete_blocks: is_complete.then_some(blocks) };
-                    context.io.start_job(tag, Job::MergeVersions(versions));
-                } else {
-                    context.io.start_job(JobTag::RepairWrite { complete_blocks: None }, Job::RestoreVersions(versions));
+            RepairMessage::Reply { blocks, end_block, current_lsn, versions, .. } => {
+                let is_usable =
+                    is_readable && blocks.start < end_block && end_block <= blocks.end && versions::is_valid(&versions);
+                let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
+                    return;
+                };
+                let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
+                if current_lsn.is_none_or(|lsn| lsn > applied_lsn) {
+                    // A later version arrives through the log; merging it now would put the disk ahead of it.
+                    let is_usable = |block, stamp| stamp <= applied_lsn && !repair.overwrite_lsns.contains_key(&block);
+                    let job = Job::RestoreVersions(versions::filter_blocks(&versions, is_usable));
+                    context.io.start_job(JobTag::RepairWrite { complete_blocks: None }, job);
+                }
+                if let Some(lsn) = current_lsn.filter(|lsn| repair.reply.as_ref().is_none_or(|reply| *lsn < reply.lsn))
+                {
+                    repair.reply = Some(CurrentReply { lsn, end_block, versions });
+                    self.merge_replies(local, context);
                 }
             }
         }
@@ -118,11 +154,12 @@ impl Repairer {
 
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, output) {
-            (JobTag::RepairRead { requester, blocks, current_lsn }, JobOutput::Versions(versions)) => {
+            (JobTag::RepairRead { requester, blocks, current_lsn }, JobOutput::Versions { versions, end_block }) => {
                 let reply = RepairMessage::Reply {
                     volume_id: local.header.volume_id,
                     replica_id: local.replica_id,
                     blocks,
+                    end_block,
                     current_lsn,
                     versions,
                 };

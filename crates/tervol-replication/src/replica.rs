@@ -128,9 +128,9 @@ impl Replica {
         self.local.can_vote() && !self.local.log.is_recovering()
     }
 
-    /// Returns the snapshot if the replica is known to hold all its blocks.
+    /// Returns the snapshot if the replica is complete and has applied it.
     pub fn find_intact_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
-        self.local.log.get_applied_state().catalog.find_snapshot(id).filter(|_| self.is_readable())
+        self.local.log.get_applied_state().catalog.find_snapshot(id).filter(|_| self.local.can_vote())
     }
 
     pub fn get_primary_report(&self, server: &ServerState) -> Option<VolumeReport> {

@@ -92,7 +92,9 @@ impl Assignments {
         let is_ready = |_: &VolumeId, config: &mut VolumeConfig| {
             config.origin.is_some_and(|origin| {
                 let source = set.replicas.get(&origin.volume_id);
-                source.is_some_and(|source| source.find_intact_snapshot(origin.snapshot_id).is_some())
+                source.is_some_and(|source| {
+                    source.is_readable() && source.find_intact_snapshot(origin.snapshot_id).is_some()
+                })
             })
         };
         for (_, config) in self.waiting_clones.extract_if(.., is_ready).collect::<Vec<_>>() {

@@ -19,7 +19,8 @@ pub(crate) fn clone_stored_replica(
     let source = set.replicas.get(&origin.volume_id)?;
     let lsn = source.find_intact_snapshot(origin.snapshot_id)?.lsn;
     let coverage = match config.find_member(replica_id) {
-        Some(_) => config.is_new.then(Coverage::new_complete)?,
+        // The blocks of a recovering source may be ahead of its log, which only a proof would reveal.
+        Some(_) => (config.is_new && source.is_readable()).then(Coverage::new_complete)?,
         None => Coverage { watermarks: vec![Watermark { end_region: END_REGION, lsn }], ..Coverage::default() },
     };
     let (store, header) = (&set.effects.store, header.clone());

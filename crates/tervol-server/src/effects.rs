@@ -105,7 +105,8 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 self.spawn_job(tag, store.read_allocation(id, blocks), JobOutput::Allocation)
             }
             Job::ReadVersions { blocks, stamps } => {
-                self.spawn_job(tag, store.read_versions(id, blocks, stamps), JobOutput::Versions)
+                let read = store.read_version_prefix(id, blocks, stamps, tervol_protocol::BLOCKS_PER_REGION as usize);
+                self.spawn_job(tag, read, |(versions, end_block)| JobOutput::Versions { versions, end_block })
             }
             Job::ReadSnapshot { snapshot_id, query, blocks } => match (query, Some(snapshot_id)) {
                 (SnapshotQuery::Blocks, target) => {

@@ -13,6 +13,9 @@ use crate::tasks::TaskSet;
 /// Short reads keep the scrub out of the guests' latency.
 const BLOCKS_PER_READ: u64 = 64;
 
+/// The versions of a prefix of the blocks, and its end.
+type ReadResult = Result<(BlockVersions, u64), ReadError>;
+
 pub(crate) struct Scrubber {
     options: ScrubOptions,
     /// The volumes that the current pass has yet to finish; the last one is in progress.
@@ -20,7 +23,7 @@ pub(crate) struct Scrubber {
     next_block: u64,
     next_read_time: Timestamp,
     next_pass_time: Timestamp,
-    read: TaskSet<(ReplicaKey, u64, Result<BlockVersions, ReadError>)>,
+    read: TaskSet<(ReplicaKey, u64, ReadResult)>,
     is_reading: bool,
 }
 
@@ -68,7 +71,9 @@ impl Scrubber {
                 let key = ReplicaKey { volume_id, replica_id: replica.get_id() };
                 let first_block = self.next_block.max(region * BLOCKS_PER_REGION);
                 let end_block = (first_block + 1).next_multiple_of(BLOCKS_PER_READ);
-                let read = store.read_versions(key.replica_id, first_block..end_block, Lsn(0)..=Lsn(u64::MAX));
+                let stamps = Lsn(0)..=Lsn(u64::MAX);
+                let read =
+                    store.read_version_prefix(key.replica_id, first_block..end_block, stamps, BLOCKS_PER_READ as usize);
                 self.read.spawn(async move { (key, end_block, read.await) });
                 self.is_reading = true;
                 return;
@@ -78,17 +83,14 @@ impl Scrubber {
         }
     }
 
-    fn finish_read(
-        &mut self,
-        set: &mut ReplicaSet,
-        key: ReplicaKey,
-        end_block: u64,
-        result: Result<BlockVersions, ReadError>,
-    ) {
+    fn finish_read(&mut self, set: &mut ReplicaSet, key: ReplicaKey, end_block: u64, result: ReadResult) {
         (self.is_reading, self.next_block) = (false, end_block);
         let mut byte_count = BLOCK_BYTES;
         match result {
-            Ok(versions) => byte_count += versions.payload.data.len() as u64,
+            Ok((versions, prefix_end)) => {
+                byte_count += versions.payload.data.len() as u64;
+                self.next_block = prefix_end;
+            }
             Err(ReadError::Damaged { blocks }) => {
                 tracing::warn!(volume_id = %key.volume_id, ?blocks, "scrub found blocks that fail their checksums");
                 self.next_block = blocks.end;

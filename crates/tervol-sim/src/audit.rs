@@ -1,10 +1,13 @@
 //! Recovers a copy of a disk, to see what its server would hold after a restart.
 
-use tervol_protocol::{BLOCK_SIZE, BootId, DiskId, Lsn, Position, ReplicaId, get_region_blocks};
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tervol_protocol::{BLOCK_SIZE, BootId, DiskId, Lsn, Position, ReplicaId, SnapshotId, get_region_blocks};
 use tervol_storage::{DiskQueue, FileName, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
-use crate::ledger::{Image, Ledger};
+use crate::ledger::{Image, Ledger, get_image_bytes};
 
 pub(crate) struct Audit {
     disk: MemoryDisk,
@@ -60,8 +63,9 @@ impl Audit {
         self.disk.run_until(&self.queue, self.store.locate_block(replica_id, block))
     }
 
-    fn read_image(&mut self, replica_id: ReplicaId) -> Result<Image, Difference> {
-        let (mut image, mut next_region) = (Image::new(), 0);
+    /// Returns the data of every live version, by block and stamp.
+    fn read_versions(&mut self, replica_id: ReplicaId) -> Result<BTreeMap<(u64, Lsn), Bytes>, Difference> {
+        let (mut stored, mut next_region) = (BTreeMap::new(), 0);
         while let Some(region) = self.store.find_allocated_region(replica_id, next_region) {
             next_region = region + 1;
             let read =
@@ -70,30 +74,74 @@ impl Audit {
             let mut versions = versions.map_err(|error| Difference::Detected(error.to_string()))?;
             for run in versions.runs.iter().filter(|run| run.has_data) {
                 for block in (run.first_block..).take(run.block_count as usize) {
-                    image.insert(block, (run.stamp, versions.payload.data.split_to(BLOCK_SIZE)));
+                    stored.insert((block, run.stamp), versions.payload.data.split_to(BLOCK_SIZE));
                 }
             }
         }
-        Ok(image)
+        Ok(stored)
+    }
+
+    /// Reads `blocks` as a guest would.
+    fn compare_reads(
+        &mut self,
+        replica_id: ReplicaId,
+        snapshot_id: Option<SnapshotId>,
+        blocks: &[u64],
+        expected: &Image,
+    ) -> Result<(), Difference> {
+        for run in blocks.chunk_by(|left, right| left + 1 == *right) {
+            let blocks = run[0]..run[0] + run.len() as u64;
+            let read = self.store.read_blocks_at(replica_id, snapshot_id, blocks.clone());
+            let payload =
+                self.disk.run_until(&self.queue, read).map_err(|error| Difference::Detected(error.to_string()))?;
+            if payload.data != get_image_bytes(expected, blocks.clone()) {
+                return Err(Difference::Silent(format!("blocks={blocks:?} of snapshot_id={snapshot_id:?} read wrong")));
+            }
+        }
+        Ok(())
     }
 
     /// Applies the replica's whole log and compares every byte and stamp with `ledger`. Returns the end of the log.
     pub fn compare_replica(&mut self, replica_id: ReplicaId, ledger: &Ledger) -> Result<Position, Difference> {
         let last = self.find_last_position(replica_id)?;
         self.store.apply_through(replica_id, last.lsn);
-        let image = self.read_image(replica_id)?;
-        let replica = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id);
-        let expected = ledger.compute_image(last, replica.map_or(&[], |replica| &replica.unapplied));
-        let expected = expected.map_err(|position| Difference::Silent(format!("no record exists at {position:?}")))?;
-        match image.keys().chain(expected.keys()).find(|block| image.get(block) != expected.get(block)) {
-            None => Ok(last),
-            Some(block) => {
-                let [stamp, expected_stamp] =
-                    [&image, &expected].map(|image| image.get(block).map(|version| version.0));
-                Err(Difference::Silent(format!(
-                    "block={block} stamp={stamp:?} expected_stamp={expected_stamp:?} at {last:?}"
-                )))
+        let stored = self.read_versions(replica_id)?;
+        let replica = self
+            .recovery
+            .replicas
+            .iter()
+            .find(|replica| replica.replica_id == replica_id)
+            .expect("the replica has a log");
+        let model = ledger.compute_model(last, &replica.unapplied);
+        let model = model.map_err(|position| Difference::Silent(format!("no record exists at {position:?}")))?;
+        let mut state = replica.state.clone();
+        replica.unapplied.iter().for_each(|record| state.apply_record(record));
+        let snapshots: Vec<_> = state.catalog.iter_snapshots().map(|snapshot| (snapshot.id, snapshot.lsn)).collect();
+        if !snapshots.iter().copied().eq(model.snapshots.iter().map(|(id, image)| (*id, image.lsn))) {
+            return Err(Difference::Silent(format!("unexpected snapshots={snapshots:?} at {last:?}")));
+        }
+        let views = model.snapshots.iter().map(|(id, image)| (Some(*id), &*image.blocks)).chain([(None, &model.head)]);
+        for (snapshot_id, image) in views.clone() {
+            if let Some((block, (stamp, _))) =
+                image.iter().find(|(block, (stamp, data))| stored.get(&(**block, *stamp)) != Some(data))
+            {
+                return Err(Difference::Silent(format!(
+                    "block={block} expected_stamp={stamp} of snapshot_id={snapshot_id:?} is missing or wrong at {last:?}"
+                )));
             }
         }
+        // Without snapshots, exactly the head's versions are live. With them, each view must choose the right ones.
+        if snapshots.is_empty() {
+            let extra =
+                stored.keys().find(|(block, stamp)| model.head.get(block).is_none_or(|version| version.0 != *stamp));
+            return extra.map_or(Ok(last), |extra| {
+                Err(Difference::Silent(format!("unexpected version={extra:?} at {last:?}")))
+            });
+        }
+        let blocks = Vec::from_iter(stored.keys().map(|(block, _)| *block).collect::<BTreeSet<_>>());
+        for (snapshot_id, image) in views {
+            self.compare_reads(replica_id, snapshot_id, &blocks, image)?;
+        }
+        Ok(last)
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tervol_gateway::{IoError, IoOutput};
-use tervol_protocol::AttachmentGeneration;
+use tervol_protocol::{AttachmentGeneration, BLOCK_BYTES};
 
-use crate::content::{WriteId, decode_content, find_cell, get_cell_offset};
+use crate::content::{CELLS_PER_BLOCK, WriteId, decode_content, find_cell, get_block_cells, get_cell_offset};
+use crate::ledger::Image;
 use crate::linearizability::{Access, AccessKind, find_violation};
 use crate::{Client, Violation};
 
@@ -35,6 +37,8 @@ pub(crate) enum OperationKind {
 
 pub(crate) struct GuestOperation {
     pub client: Client,
+    /// The attachment of the client.
+    generation: AttachmentGeneration,
     pub kind: OperationKind,
     pub cells: Range<u64>,
     pub invocation_time: Duration,
@@ -47,14 +51,38 @@ pub(crate) struct GuestOperation {
 #[derive(Clone, Copy)]
 pub(crate) struct Response {
     pub result: Result<(), IoError>,
-    /// The attachment of the operation's client.
-    generation: AttachmentGeneration,
+
     tick: u64,
+}
+
+/// The content from which a volume starts anew: that of a clone's origin, or of the target of a rollback.
+struct Restart {
+    blocks: Arc<Image>,
+    /// When the rollback ended. No request of an earlier attachment may start later and succeed.
+    end_tick: Option<u64>,
+}
+
+/// The creation of a snapshot, which is a read of the whole volume.
+struct Capture {
+    volume: usize,
+    generation: AttachmentGeneration,
+    ticks: (u64, u64),
+    blocks: Arc<Image>,
+}
+
+fn find_value(image: &Image, cell: u64) -> WriteId {
+    let block = cell / CELLS_PER_BLOCK;
+    let Some((_, data)) = image.get(&block) else { return WriteId::ZERO };
+    let content = &data[(get_cell_offset(cell) % BLOCK_BYTES) as usize..];
+    decode_content(content, cell..cell + 1).expect("only guests write records")[0]
 }
 
 #[derive(Default)]
 pub(crate) struct History {
     operations: Vec<GuestOperation>,
+    /// By volume, and by the least generation that sees the content.
+    restarts: BTreeMap<(usize, AttachmentGeneration), Restart>,
+    captures: Vec<Capture>,
     tick: u64,
 }
 
@@ -67,31 +95,72 @@ impl History {
         (1..).map(OperationId).zip(&self.operations)
     }
 
+    pub fn allocate_tick(&mut self) -> u64 {
+        self.tick += 1;
+        self.tick
+    }
+
+    pub fn record_origin(&mut self, volume: usize, blocks: Arc<Image>) {
+        self.record_rollback_start(volume, AttachmentGeneration(0), blocks);
+    }
+
+    pub fn record_rollback_start(&mut self, volume: usize, generation: AttachmentGeneration, blocks: Arc<Image>) {
+        self.restarts.insert((volume, generation), Restart { blocks, end_tick: None });
+    }
+
+    pub fn record_rollback_end(&mut self, volume: usize, generation: AttachmentGeneration) {
+        let end_tick = Some(self.allocate_tick());
+        self.restarts.entry((volume, generation)).and_modify(|restart| restart.end_tick = end_tick);
+    }
+
+    pub fn record_snapshot(
+        &mut self,
+        volume: usize,
+        generation: AttachmentGeneration,
+        start_tick: u64,
+        blocks: Arc<Image>,
+    ) {
+        let ticks = (start_tick, self.allocate_tick());
+        self.captures.push(Capture { volume, generation, ticks, blocks });
+    }
+
+    fn iter_restarts(&self, volume: usize) -> impl Iterator<Item = (AttachmentGeneration, &Restart)> {
+        let restarts = self.restarts.iter().filter(move |(key, _)| key.0 == volume);
+        restarts.map(|(key, restart)| (key.1, restart))
+    }
+
+    /// Iterates over the blocks that a clone or a rollback has brought into the volume.
+    pub fn iter_inherited_blocks(&self, volume: usize) -> impl Iterator<Item = u64> {
+        self.iter_restarts(volume).flat_map(|(_, restart)| restart.blocks.keys().copied())
+    }
+
     pub fn record_invocation(
         &mut self,
         now: Duration,
-        client: Client,
+        (client, generation): (Client, AttachmentGeneration),
         kind: OperationKind,
         cells: Range<u64>,
     ) -> OperationId {
         self.tick += 1;
         let (invocation_time, invocation_tick, observations) = (now, self.tick, Vec::new());
-        let operation =
-            GuestOperation { client, kind, cells, invocation_time, invocation_tick, response: None, observations };
+        let operation = GuestOperation {
+            client,
+            generation,
+            kind,
+            cells,
+            invocation_time,
+            invocation_tick,
+            response: None,
+            observations,
+        };
         self.operations.push(operation);
         OperationId(self.operations.len() as u64)
     }
 
-    pub fn record_response(
-        &mut self,
-        id: OperationId,
-        generation: AttachmentGeneration,
-        result: Result<IoOutput, IoError>,
-    ) -> Result<(), Violation> {
+    pub fn record_response(&mut self, id: OperationId, result: Result<IoOutput, IoError>) -> Result<(), Violation> {
         self.tick += 1;
         let operation = &mut self.operations[id.0 as usize - 1];
-        let response =
-            Response { result: result.as_ref().map(drop).map_err(|error| *error), generation, tick: self.tick };
+        let response = Response { result: result.as_ref().map(drop).map_err(|error| *error), tick: self.tick };
         assert!(operation.response.replace(response).is_none(), "{id} completed twice");
         match result {
             Ok(IoOutput::Data(segments)) => {
@@ -117,14 +186,47 @@ impl History {
         Ok(())
     }
 
+    fn describe_operation(&self, id: Option<OperationId>) -> String {
+        let Some(id) = id else { return "a snapshot or the initial content".into() };
+        let GuestOperation { kind, invocation_time, .. } = self.get_operation(id);
+        format!("{id} {kind:?} at {invocation_time:?}")
+    }
+
     /// Checks that `volume` is linearizable per cell, and that no attachment has any effect after a later one served.
     pub fn check_volume(&self, volume: usize) -> Result<(), Violation> {
-        let iter_operations = || self.iter_operations().filter(|(_, operation)| operation.client.volume == volume);
-        let mut first_success_ticks: BTreeMap<AttachmentGeneration, u64> = BTreeMap::new();
-        let mut registers: BTreeMap<u64, (Vec<OperationId>, Vec<Access>)> = BTreeMap::new();
+        let (mut first_generation, mut initial_blocks) = (AttachmentGeneration(0), &Image::new());
+        for (generation, restart) in self.iter_restarts(volume) {
+            self.check_generations(volume, first_generation..generation, initial_blocks, restart.end_tick)?;
+            (first_generation, initial_blocks) = (generation, &restart.blocks);
+        }
+        self.check_generations(volume, first_generation..AttachmentGeneration(u64::MAX), initial_blocks, None)
+    }
+
+    /// Checks the attachments and snapshots between two restarts, the second of which ended at `end_tick`.
+    fn check_generations(
+        &self,
+        volume: usize,
+        generations: Range<AttachmentGeneration>,
+        initial_blocks: &Image,
+        end_tick: Option<u64>,
+    ) -> Result<(), Violation> {
+        let iter_captures = || {
+            self.captures.iter().filter(|capture| capture.volume == volume && generations.contains(&capture.generation))
+        };
+        let iter_operations = || {
+            self.iter_operations().filter(|(_, operation)| {
+                operation.client.volume == volume && generations.contains(&operation.generation)
+            })
+        };
+        let mut first_success_ticks: BTreeMap<AttachmentGeneration, u64> =
+            end_tick.map(|tick| (generations.end, tick)).into_iter().collect();
+        let mut registers: BTreeMap<u64, (Vec<Option<OperationId>>, Vec<Access>)> = BTreeMap::new();
         for (_, operation) in iter_operations() {
-            if let Some(Response { result: Ok(()), generation, tick }) = operation.response {
-                first_success_ticks.entry(generation).and_modify(|first| *first = tick.min(*first)).or_insert(tick);
+            if let Some(Response { result: Ok(()), tick }) = operation.response {
+                first_success_ticks
+                    .entry(operation.generation)
+                    .and_modify(|first| *first = tick.min(*first))
+                    .or_insert(tick);
             }
             let written = (operation.kind == OperationKind::Write).then(|| operation.cells.clone());
             let observed = operation.observations.iter().filter(|(_, value)| *value != WriteId::ZERO);
@@ -133,10 +235,25 @@ impl History {
             }
         }
 
+        for image in iter_captures().map(|capture| &*capture.blocks).chain([initial_blocks]) {
+            for cell in image.keys().flat_map(|block| get_block_cells(*block..block + 1)) {
+                registers.entry(cell).or_default();
+            }
+        }
+        for (cell, (ids, accesses)) in &mut registers {
+            let initial_write =
+                Some((AccessKind::Write, initial_blocks, (0, 0))).filter(|_| !initial_blocks.is_empty());
+            let reads = iter_captures().map(|capture| (AccessKind::Read, &*capture.blocks, capture.ticks));
+            for (kind, image, (invocation_tick, response_tick)) in initial_write.into_iter().chain(reads) {
+                ids.push(None);
+                accesses.push(Access { kind, value: find_value(image, *cell), invocation_tick, response_tick });
+            }
+        }
+
         for (id, operation) in iter_operations() {
             let invocation_tick = operation.invocation_tick;
-            let fence_tick = operation.response.and_then(|response| {
-                let later = first_success_ticks.range(AttachmentGeneration(response.generation.0 + 1)..);
+            let fence_tick = operation.response.and_then(|_| {
+                let later = first_success_ticks.range(AttachmentGeneration(operation.generation.0 + 1)..);
                 later.map(|(_, tick)| *tick).min()
             });
             let fence_tick = fence_tick.unwrap_or(u64::MAX);
@@ -151,7 +268,7 @@ impl History {
             let response_tick = success_tick.map_or(fence_tick, |tick| tick.min(fence_tick));
             let mut add_access = |cells: &Range<u64>, kind, value| {
                 for (ids, accesses) in registers.range_mut(cells.clone()).map(|(_, register)| register) {
-                    ids.push(id);
+                    ids.push(Some(id));
                     accesses.push(Access { kind, value, invocation_tick, response_tick });
                 }
             };
@@ -177,14 +294,12 @@ impl History {
             {
                 let mut history = String::new();
                 for (id, access) in ids.iter().zip(accesses).skip(index.saturating_sub(10)).take(16) {
-                    let GuestOperation { kind, invocation_time, .. } = self.get_operation(*id);
-                    writeln!(history, "  {id} {kind:?} at {invocation_time:?}: {access:?}")
-                        .expect("a string has no limit");
+                    writeln!(history, "  {}: {access:?}", self.describe_operation(*id)).expect("a string has no limit");
                 }
                 return Err(Violation::NotLinearizable {
                     volume,
                     offset: get_cell_offset(*cell),
-                    operation: ids[index],
+                    operation: self.describe_operation(ids[index]),
                     history,
                 });
             }

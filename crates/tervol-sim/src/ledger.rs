@@ -3,14 +3,33 @@
 //! It shares no logic with the storage engine or the rebuild, and uses no digest or checksum.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody};
+use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody, SnapshotId};
 
 /// The blocks that hold data, with the LSN that wrote each.
 pub(crate) type Image = BTreeMap<u64, (Lsn, Bytes)>;
+
+pub(crate) fn get_image_bytes(image: &Image, blocks: Range<u64>) -> Vec<u8> {
+    let get_block = |block| image.get(&block).map_or(&[0; BLOCK_SIZE][..], |(_, data)| data);
+    blocks.map(get_block).collect::<Vec<_>>().concat()
+}
+
+/// A full copy, where the store shares versions.
+#[derive(Clone, Default)]
+pub(crate) struct SnapshotImage {
+    pub lsn: Lsn,
+    pub blocks: Arc<Image>,
+}
+
+#[derive(Default)]
+pub(crate) struct Model {
+    pub head: Image,
+    pub snapshots: BTreeMap<SnapshotId, SnapshotImage>,
+}
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -19,13 +38,27 @@ pub(crate) struct Ledger {
     predecessors: BTreeMap<Epoch, Position>,
     /// The acknowledged write with the highest LSN.
     pub last_saved: Position,
+    /// What the log starts from: empty, unless the volume is a clone.
+    pub origin: SnapshotImage,
+    /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.
+    snapshot_lsns: BTreeMap<Epoch, Lsn>,
 }
 
 impl Ledger {
     /// Returns false if a different record has the same position.
     pub fn insert_record(&mut self, record: &Arc<Record>) -> bool {
+        if let RecordBody::CreateSnapshot { .. } | RecordBody::DeleteSnapshot { .. } | RecordBody::Rollback { .. } =
+            record.body
+        {
+            let lsn = self.snapshot_lsns.entry(record.position.epoch).or_default();
+            *lsn = record.position.lsn.max(*lsn);
+        }
         record.body == RecordBody::Omitted
             || self.records.entry(record.position).or_insert_with(|| record.clone()) == record
+    }
+
+    pub fn find_last_snapshot_record(&self, epoch: Epoch) -> Option<Position> {
+        self.snapshot_lsns.get(&epoch).map(|&lsn| Position { epoch, lsn })
     }
 
     pub fn record_election(&mut self, epoch: Epoch, predecessor: Position) {
@@ -51,9 +84,9 @@ impl Ledger {
 
     /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
     /// `tail` may add records that a checkpoint saved before they reached the WAL.
-    pub fn compute_image(&self, last: Position, tail: &[Arc<Record>]) -> Result<Image, Position> {
-        let mut image = Image::new();
-        for lsn in (1..=last.lsn.0).map(Lsn) {
+    pub fn compute_model(&self, last: Position, tail: &[Arc<Record>]) -> Result<Model, Position> {
+        let (mut image, mut snapshots) = (Image::clone(&self.origin.blocks), BTreeMap::new());
+        for lsn in (self.origin.lsn.0 + 1..=last.lsn.0).map(Lsn) {
             let position = self.find_position(last, lsn);
             let record = self.records.get(&position).or_else(|| tail.iter().find(|record| record.position == position));
             match &record.ok_or(position)?.body {
@@ -64,9 +97,16 @@ impl Ledger {
                 RecordBody::Trim { blocks } => {
                     blocks.iter().for_each(|range| image.extract_if(range.clone(), |_, _| true).for_each(drop));
                 }
+                RecordBody::CreateSnapshot { id } => {
+                    snapshots.entry(*id).or_insert_with(|| SnapshotImage { lsn, blocks: Arc::new(image.clone()) });
+                }
+                RecordBody::DeleteSnapshot { id } => drop(snapshots.remove(id)),
+                RecordBody::Rollback { id } if let Some(snapshot) = snapshots.get(id) => {
+                    image = Image::clone(&snapshot.blocks)
+                }
                 _ => {}
             }
         }
-        Ok(image)
+        Ok(Model { head: image, snapshots })
     }
 }

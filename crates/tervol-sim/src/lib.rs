@@ -18,7 +18,7 @@ mod run;
 mod scheduler;
 mod violation;
 
-pub use cluster::{Client, CrashKind, RuleAction, RuleId, Simulation};
+pub use cluster::{Client, CrashKind, RuleAction, RuleId, Simulation, SnapshotQuery};
 pub use config::{MessageFaults, SimulationConfig, WorkloadConfig};
 pub use content::WriteId;
 pub use disk::DiskSnapshot;

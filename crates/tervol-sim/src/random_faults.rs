@@ -5,6 +5,7 @@
 
 mod catalog;
 mod injection;
+mod snapshots;
 
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ enum Action {
     StopStaleLeader,
     Activate(usize),
     DeleteVolume(String),
+    UseSnapshots,
+    Submit(AdminRequest),
 }
 
 pub(crate) struct FaultInjector<'a> {
@@ -46,6 +49,8 @@ pub(crate) struct FaultInjector<'a> {
     actions: Scheduler<Action>,
     faults: Vec<(Fault, u32)>,
     aimed_steps: Vec<MessageKind>,
+    /// Their requests are repeated, which would create them again after a deletion.
+    repeated_clones: Vec<usize>,
     snapshots: Vec<(usize, DiskSnapshot)>,
     /// The one server whose disk may lack data.
     damaged_server: Option<usize>,
@@ -68,6 +73,7 @@ impl<'a> FaultInjector<'a> {
             actions: Scheduler::new(),
             faults,
             aimed_steps: Vec::new(),
+            repeated_clones: Vec::new(),
             snapshots: Vec::new(),
             damaged_server: None,
             failure_timeout,
@@ -91,6 +97,15 @@ impl<'a> FaultInjector<'a> {
             let lead_time = self.simulation.get_config().workload.burst_interval * self.random.random_range(1..16);
             self.schedule_action(delay.saturating_sub(lead_time), Action::Burst);
             self.schedule_action(delay, action);
+        }
+        // Operations come in groups, so that they meet each other and the writes between them.
+        for _ in 0..choose(&mut self.random, &[0, 2, 6, 12]) {
+            let mut delay = duration * self.random.random_range(0..900) / 1000;
+            for _ in 0..self.random.random_range(1..5) {
+                self.schedule_action(delay, Action::Burst);
+                delay += sample_duration(&mut self.random, self.failure_timeout / 1000, self.failure_timeout / 4);
+                self.schedule_action(delay, Action::UseSnapshots);
+            }
         }
         for index in 0..4 {
             self.schedule_action(duration * index / 6, Action::Snapshot);
@@ -133,7 +148,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn sample_volume(&mut self) -> usize {
-        self.random.random_range(0..self.simulation.get_config().volume_count)
+        choose(&mut self.random, &self.simulation.list_usable_volumes())
     }
 
     fn sample_gateway(&mut self) -> usize {
@@ -191,6 +206,8 @@ impl<'a> FaultInjector<'a> {
             Action::ResumeDisk(server) => self.simulation.resume_disk(server),
             Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
             Action::DeleteVolume(name) => _ = self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }),
+            Action::UseSnapshots => self.use_snapshots(),
+            Action::Submit(request) => _ = self.simulation.submit_admin_request(request),
             Action::Activate(server) => _ = self.simulation.request_server_mode(server, ServerMode::Active),
             Action::StopStaleLeader => self.simulation.stop_stale_leader(),
         }

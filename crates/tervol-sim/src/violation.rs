@@ -10,7 +10,7 @@ use crate::OperationId;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
     #[error("not linearizable: volume={volume} offset={offset}: no order explains {operation}\n{history}")]
-    NotLinearizable { volume: usize, offset: u64, operation: OperationId, history: String },
+    NotLinearizable { volume: usize, offset: u64, operation: String, history: String },
     #[error("corrupt read: {operation} returned bytes at offset={offset} that no guest wrote there")]
     CorruptRead { operation: OperationId, offset: u64 },
     #[error("fencing failed: {operation} succeeded, but was submitted after a later attachment had served I/O")]
@@ -25,6 +25,10 @@ pub enum Violation {
     PositionReused { volume_id: VolumeId, position: Position },
     #[error("replica differs {occasion}: replica_id={replica_id}: {difference}")]
     ReplicaDiffers { occasion: &'static str, replica_id: ReplicaId, difference: String },
+    #[error("snapshot differs: volume={volume}: {difference}")]
+    SnapshotDiffers { volume: usize, difference: String },
+    #[error("request repeated: two snapshot operations started with token={token}")]
+    RequestRepeated { token: u64 },
     #[error("false verification result: volume_id={volume_id}: {outcome} without injected damage")]
     FalseDifference { volume_id: VolumeId, outcome: String },
     #[error("log bound exceeded: server={server} retained_bytes={retained_bytes} limit_bytes={limit_bytes}")]

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BLOCK_BYTES, BaseImage, BaseLimits, BaseProgress, BlockVersions, END_REGION, FollowerMessage, Lane, Lsn,
-    PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
+    BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, END_REGION, FollowerMessage,
+    Lane, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
 use super::versions;
@@ -30,12 +30,21 @@ struct SentChunk {
     send_time: Timestamp,
 }
 
+/// The result of one read. A region needs several if snapshots keep more than one version of its blocks.
+struct Buffer {
+    region: u64,
+    /// `None` while the read is in flight.
+    unsent: Option<BlockVersions>,
+    /// Where the region's next read must start, until it has started.
+    continuation_block: Option<u64>,
+}
+
 pub(crate) struct BaseLane {
     pub endpoint: Endpoint,
     image: BaseImage,
     next_region: u64,
-    /// Ascending regions with their unsent versions; `None` while the read is in flight.
-    buffers: VecDeque<(u64, Option<BlockVersions>)>,
+    /// In block order.
+    buffers: VecDeque<Buffer>,
     /// The regions that were sent, at least in part, and have not matched yet.
     unverified_regions: VecDeque<u64>,
     /// By sequence.
@@ -80,7 +89,9 @@ impl BaseLane {
     pub fn get_progress(&self, server: &ServerState) -> BaseProgress {
         let unwritten_region = self.unwritten_chunks.first_key_value().map(|(_, chunk)| chunk.region);
         BaseProgress {
-            copied_region: unwritten_region.or(self.buffers.front().map(|buffer| buffer.0)).unwrap_or(self.next_region),
+            copied_region: unwritten_region
+                .or(self.buffers.front().map(|buffer| buffer.region))
+                .unwrap_or(self.next_region),
             sent_region_count: self.sent_region_count,
             written_bytes: self.written_bytes,
             window_bytes: self.window.get_window_bytes(server.settings.is_pacing_enabled),
@@ -105,7 +116,9 @@ impl BaseLane {
         }
         self.unverified_regions
             .drain(..self.unverified_regions.partition_point(|&region| region < limits.verified_region));
+        self.continue_reads(context);
         let is_waiting = self.send_chunks(context, limits);
+        self.continue_reads(context);
         if applied_lsn >= self.image.base_lsn {
             self.start_reads(context);
         }
@@ -113,7 +126,7 @@ impl BaseLane {
     }
 
     fn send_chunks(&mut self, context: &mut Context, limits: BaseLimits) -> bool {
-        while let Some((region, Some(unsent))) = self.buffers.front() {
+        while let Some(Buffer { region, unsent: Some(unsent), continuation_block: None }) = self.buffers.front() {
             if self.unverified_regions.back() != Some(region) {
                 if self.unverified_regions.len() as u64 >= limits.max_unverified_count {
                     return false;
@@ -121,12 +134,14 @@ impl BaseLane {
                 self.unverified_regions.push_back(*region);
             }
             if unsent.runs.is_empty() {
+                let region = *region;
                 self.buffers.pop_front();
-                self.sent_region_count += 1;
+                self.sent_region_count += u64::from(self.buffers.front().is_none_or(|next| next.region != region));
                 continue;
             }
             // However busy the log lane is, both lanes together carry at most five times the volume.
-            let scheduled_bytes = (self.image.region_count + 9 * self.sent_region_count) * REGION_BYTES / 2;
+            let passed_bytes = (self.sent_region_count * REGION_BYTES).max(self.sent_bytes);
+            let scheduled_bytes = (self.image.region_count * REGION_BYTES + 9 * passed_bytes) / 2;
             let is_overdue =
                 limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
             let server = &mut *context.server;
@@ -163,25 +178,44 @@ impl BaseLane {
             };
 
             self.next_region = region + 1;
-            // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
-            let watermark = find_watermark(&self.image.watermarks, region).lsn;
-            let stamps = if watermark.0 == 0 { watermark } else { watermark.next() }..=self.image.base_lsn;
-            let job = Job::ReadVersions { blocks: get_region_blocks(region..region + 1), stamps };
-            context.io.start_job(JobTag::BaseRead { session: self.endpoint.session, region }, job);
-            self.buffers.push_back((region, None));
+            let buffer = self.start_read(context, region * BLOCKS_PER_REGION);
+            self.buffers.push_back(buffer);
         }
     }
 
+    /// Only the first buffers are continued, which bounds their total number.
+    fn continue_reads(&mut self, context: &mut Context) {
+        for index in 0..self.buffers.len().min(MAX_BUFFERED_REGIONS / 2) {
+            if let Some(first_block) = self.buffers[index].continuation_block.take() {
+                let buffer = self.start_read(context, first_block);
+                self.buffers.insert(index + 1, buffer);
+            }
+        }
+    }
+
+    fn start_read(&self, context: &mut Context, first_block: u64) -> Buffer {
+        let region = first_block / BLOCKS_PER_REGION;
+        // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
+        let watermark = find_watermark(&self.image.watermarks, region).lsn;
+        let stamps = if watermark.0 == 0 { watermark } else { watermark.next() }..=self.image.base_lsn;
+        let job = Job::ReadVersions { blocks: first_block..get_region_blocks(region..region + 1).end, stamps };
+        context.io.start_job(JobTag::BaseRead { session: self.endpoint.session, region }, job);
+        Buffer { region, unsent: None, continuation_block: None }
+    }
+
     pub fn handle_read_result(&mut self, region: u64, output: JobOutput) {
-        match (self.buffers.iter_mut().find(|buffer| buffer.0 == region && buffer.1.is_none()), output) {
-            (Some(buffer), JobOutput::Versions(versions)) => buffer.1 = Some(versions),
+        match (self.buffers.iter_mut().find(|buffer| buffer.region == region && buffer.unsent.is_none()), output) {
+            (Some(buffer), JobOutput::Versions { versions, end_block }) => {
+                buffer.unsent = Some(versions);
+                buffer.continuation_block = Some(end_block).filter(|block| block / BLOCKS_PER_REGION == region);
+            }
             (buffer, _) => self.is_damaged |= buffer.is_some(),
         }
     }
 
     fn send_chunk(&mut self, context: &mut Context, max_bytes: u64) {
         let server = &mut *context.server;
-        let Some((region, Some(unsent))) = self.buffers.front_mut() else { return };
+        let Some(Buffer { region, unsent: Some(unsent), .. }) = self.buffers.front_mut() else { return };
         let versions = versions::split_front(unsent, (max_bytes / BLOCK_BYTES) as usize);
         let byte_count = versions::get_size_bytes(&versions);
         self.next_send_time =

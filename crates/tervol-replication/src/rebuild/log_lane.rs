@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     BLOCK_BYTES, DigestScope, Lsn, MAX_TRANSFER_BYTES, Record, RecordBody, Timestamp, get_region_blocks,
 };
@@ -20,7 +21,7 @@ const MAX_DELAY_TIMEOUTS: u32 = 4;
 #[derive(Default)]
 pub(crate) struct Coalescer {
     scanned_lsn: Lsn,
-    /// LSN and block count of the last write to each first block, unless a digest record has covered it since.
+    /// LSN and block count of the last write to each first block, unless a digest or a snapshot has covered it since.
     last_writes: BTreeMap<u64, (Lsn, u64)>,
     write_order: VecDeque<(u64, Lsn)>,
     overwritten_lsns: BTreeSet<Lsn>,
@@ -58,6 +59,9 @@ impl Coalescer {
                     self.last_writes.extract_if(first_block..blocks.end, |_, _| true).for_each(drop);
                 }
                 RecordBody::Digest { scope: DigestScope::Barrier, .. } => self.last_writes.clear(),
+                RecordBody::CreateSnapshot { .. } if !mutation::is_enabled(Mutation::CoalesceAcrossSnapshot) => {
+                    self.last_writes.clear()
+                }
                 _ => {}
             }
         }

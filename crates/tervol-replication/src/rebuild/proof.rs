@@ -40,6 +40,8 @@ pub(crate) struct Prover {
     next_region: u64,
     comparisons: VecDeque<Comparison>,
     has_sequenced_barrier: bool,
+    /// The most versions that a block may have had in any comparison.
+    max_version_count: u32,
     /// When the first comparison last was not yet answerable.
     wait_start_time: Timestamp,
     pub total_region_count: u64,
@@ -57,6 +59,7 @@ impl Prover {
             next_region: 0,
             comparisons: VecDeque::new(),
             has_sequenced_barrier: false,
+            max_version_count: 1,
             wait_start_time: context.server.now,
             total_region_count: context.io.count_allocated_regions(),
             verified_region_count: 0,
@@ -77,7 +80,12 @@ impl Prover {
         max_pending: usize,
     ) {
         // Small volumes use small groups, so that little is copied again after an interruption.
-        let group_size = (self.total_region_count / 256).clamp(1, MAX_REGIONS_PER_DIGEST);
+        // Each snapshot may add a version of every block.
+        let version_count = 1 + local.log.get_applied_state().catalog.iter_snapshots().count() as u32;
+        self.max_version_count = self.max_version_count.max(version_count);
+        let group_size = (self.total_region_count / 256)
+            .min(MAX_REGIONS_PER_DIGEST * 8 / u64::from(version_count))
+            .clamp(1, MAX_REGIONS_PER_DIGEST);
         // A digest that waits for the disk holds back the writeback of its regions.
         let is_computing = |comparison: &&Comparison| comparison.answers.is_empty();
         while self.next_region < end_region
@@ -176,6 +184,7 @@ impl Prover {
         };
         // The barrier reads one metadata page per region.
         let scan_duration = Duration::from_millis(if first.regions.is_none() { self.total_region_count } else { 0 });
-        server.get_elapsed(self.wait_start_time) > 10 * server.failure_timeout + scan_duration
+        server.get_elapsed(self.wait_start_time)
+            > (10 * server.failure_timeout + scan_duration) * self.max_version_count.div_ceil(32)
     }
 }

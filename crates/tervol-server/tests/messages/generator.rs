@@ -286,6 +286,7 @@ impl<'a> Generator<'a> {
                     false => RepairMessage::Reply {
                         volume_id,
                         replica_id: ReplicaId(self.choose_below(5)),
+                        end_block: blocks.end,
                         blocks,
                         current_lsn,
                         versions: self.generate_versions(),

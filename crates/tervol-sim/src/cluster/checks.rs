@@ -30,6 +30,7 @@ pub(super) struct Checker {
     /// The last config version at which a primary proposed to be the only member.
     pub sole_member_proposals: BTreeMap<VolumeId, ConfigVersion>,
     pub is_no_space_allowed: bool,
+    pub snapshots: super::snapshots::SnapshotChecker,
     /// A disk was replaced or corrupted at some time.
     has_seen_damage: bool,
     max_write_bytes: u64,
@@ -38,10 +39,10 @@ pub(super) struct Checker {
 impl Simulation {
     /// Checks the guests' history so far.
     pub fn check_history(&self) -> Result<(), Violation> {
-        (0..self.config.volume_count).try_for_each(|volume| self.history.check_volume(volume))
+        (0..self.count_guests()).try_for_each(|volume| self.history.check_volume(volume))
     }
 
-    fn get_ledger(&mut self, volume_id: VolumeId) -> &mut Ledger {
+    pub(super) fn get_ledger(&mut self, volume_id: VolumeId) -> &mut Ledger {
         self.checker.ledgers.entry(volume_id).or_default()
     }
 
@@ -94,6 +95,11 @@ impl Simulation {
                     let version = self.checker.sole_member_proposals.entry(proposal.volume_id).or_default();
                     *version = proposal.config_version.max(*version);
                 }
+                ControlRequest::SnapshotReport(report) => {
+                    if let Err(violation) = self.check_snapshot_report(report) {
+                        self.report_violation(violation);
+                    }
+                }
                 ControlRequest::VerifyReport(report) => {
                     self.check_verification(report.volume_id, report.outcome.as_ref())
                 }
@@ -120,8 +126,11 @@ impl Simulation {
 
     /// The write at `position` must be flushed on two members of the committed in-sync set. The acknowledgment of a
     /// superseded primary may be so late that the set has since shrunk to one member, which must then hold it.
-    fn check_acknowledgment(&mut self, volume_id: VolumeId, position: Position) -> Result<(), Violation> {
-        let config = self.get_cluster_state().get_volumes()[&volume_id].config.clone();
+    pub(super) fn check_acknowledgment(&mut self, volume_id: VolumeId, position: Position) -> Result<(), Violation> {
+        let Some(config) = self.get_cluster_state().get_volumes().get(&volume_id).map(|record| record.config.clone())
+        else {
+            return Ok(());
+        };
         let is_superseded = position.epoch < config.epoch;
         let is_audited = self.random.random_bool(self.config.audit_probability);
         self.count_state(if is_superseded { "writes_saved_by_superseded_primaries" } else { "saved_writes" });
@@ -172,11 +181,14 @@ impl Simulation {
         let volume_id = change.volume_id;
         let Some(config) = self.get_cluster_state().get_volumes().get(&volume_id).map(|record| record.config.clone())
         else {
-            return;
+            return self.record_volume_deletion(command, volume_id);
         };
         trace!(self, "CONFIG {}", self.describe_config(&config));
         self.checker.volume_ids.extend(config.iter_locations().map(|location| (location.replica_id, volume_id)));
         self.checker.ledgers.entry(volume_id).or_default();
+        if let Err(violation) = self.check_snapshot_change(command, change.previous_config.as_ref(), &config) {
+            self.report_violation(violation);
+        }
         let Some(previous) = change.previous_config else { return };
         if config.members.len() == 1 && previous.members.len() > 1 {
             self.count_state("single_member_sets");

@@ -49,7 +49,11 @@ impl Simulation {
 
     /// The committed config.
     pub fn get_volume_config(&self, volume: usize) -> &VolumeConfig {
-        &self.get_cluster_state().find_volume(&get_volume_name(volume)).expect("the volume exists").config
+        self.find_volume_config(volume).expect("the volume exists")
+    }
+
+    pub fn find_volume_config(&self, volume: usize) -> Option<&VolumeConfig> {
+        self.get_cluster_state().find_volume(&get_volume_name(volume)).map(|record| &record.config)
     }
 
     pub fn find_server(&self, location: &ReplicaLocation) -> usize {
@@ -109,6 +113,13 @@ impl Simulation {
             self.run_for(self.config.failure_timeout)?;
         }
         Ok(())
+    }
+
+    pub fn request_forced_detach(&mut self, volume: usize) -> bool {
+        self.submit_admin_request(AdminRequest::UpdateVolume {
+            name: get_volume_name(volume),
+            update: tervol_controller::VolumeUpdate::Detach { is_forced: true },
+        })
     }
 
     pub fn request_verification(&mut self, volume: usize) -> bool {

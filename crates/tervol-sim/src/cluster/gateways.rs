@@ -37,6 +37,7 @@ pub(super) struct Gateway {
     clients: BTreeMap<ClientId, ClientState>,
     pending_operations: BTreeSet<OperationId>,
     generations: BTreeMap<ClientId, AttachmentGeneration>,
+    pub readers: super::snapshot_reads::Readers,
 }
 
 impl Simulation {
@@ -55,6 +56,7 @@ impl Simulation {
         let Some(core) = self.gateways[gateway].core.take() else { return };
         self.statistics.add_counters("gateway", &core.get_counters());
         self.gateways[gateway].clients.clear();
+        self.gateways[gateway].readers.clear();
         for operation in self.gateways[gateway].pending_operations.clone() {
             self.count_state("operations_lost_with_gateway");
             self.complete_operation(operation, Err(IoError::NotAttached));
@@ -163,7 +165,8 @@ impl Simulation {
     }
 
     pub(super) fn submit_operation(&mut self, client: Client, kind: OperationKind, cells: Range<u64>) -> OperationId {
-        let operation = self.history.record_invocation(self.now, client, kind, cells.clone());
+        let operation =
+            self.history.record_invocation(self.now, (client, self.get_generation(client)), kind, cells.clone());
         let bytes = get_cell_bytes(&cells);
         let (offset, length) = (bytes.start, bytes.end - bytes.start);
         trace!(
@@ -191,10 +194,9 @@ impl Simulation {
 
     fn complete_operation(&mut self, operation: OperationId, result: Result<IoOutput, IoError>) {
         let client = self.history.get_operation(operation).client;
-        let generation = self.get_generation(client);
         self.gateways[client.gateway].pending_operations.remove(&operation);
         let error = result.as_ref().err().copied();
-        if let Err(violation) = self.history.record_response(operation, generation, result) {
+        if let Err(violation) = self.history.record_response(operation, result) {
             self.report_violation(violation);
         }
         trace!(self, "GUEST {operation} completes: error={error:?} values={:?}", self.get_read_values(operation));
@@ -210,11 +212,14 @@ impl Simulation {
         let (is_allowed, name) = match error {
             IoError::Fenced => {
                 let own = (self.node_ids[&Address::Gateway(client.gateway)], self.get_generation(client));
-                let holder = self.get_volume_config(client.volume).attachment;
+                let holder = self.find_volume_config(client.volume).and_then(|config| config.attachment);
                 let is_current =
                     holder.is_some_and(|holder| own == (NodeId::Gateway(holder.gateway_id), holder.generation));
                 self.gateways[client.gateway].clients.remove(&client.id);
                 (!is_current, "fenced_operations")
+            }
+            IoError::VolumeDeleted => {
+                (self.find_volume_config(client.volume).is_none(), "operations_on_deleted_volumes")
             }
             IoError::NoSpace => {
                 let is_write = matches!(kind, OperationKind::Write | OperationKind::WriteZeros);
@@ -238,6 +243,16 @@ impl Simulation {
         let (deadline, outputs) = advance_node(self.gateways[gateway].core.as_mut()?, now, &self.node_ids, inputs);
         while let Some(event) = self.gateways[gateway].core.as_mut()?.poll_event() {
             match event {
+                GuestEvent::Attached { client_id, result }
+                    if self.gateways[gateway].readers.contains_key(&client_id) =>
+                {
+                    self.handle_reader_opened(gateway, client_id, result.map(|summary| summary.size_bytes));
+                }
+                GuestEvent::Completed { client_id, tag, result }
+                    if self.gateways[gateway].readers.contains_key(&client_id) =>
+                {
+                    self.handle_reader_result(gateway, client_id, tag, result);
+                }
                 GuestEvent::Attached { client_id, result } => {
                     trace!(self, "GUEST gateway-{gateway} attach result: {result:?}");
                     let state = if result.is_ok() { ClientState::Attached } else { ClientState::Closed };

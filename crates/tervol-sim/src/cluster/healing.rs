@@ -34,6 +34,7 @@ impl Simulation {
         };
         let find_report = || self.inspect_location(config.find_primary_location()?)?.primary_report;
         config.learners.is_empty()
+            && config.snapshot_operation.is_none()
             && config.members.len() == REPLICA_COUNT
             && config.members.iter().all(|member| member.has_vote && is_member_healthy(&member.location))
             && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
@@ -46,7 +47,8 @@ impl Simulation {
     }
 
     pub(super) fn is_unavailable(&self, volume: usize) -> bool {
-        self.checker.unavailable_volume_ids.contains(&self.get_volume_config(volume).volume_id)
+        self.find_volume_config(volume)
+            .is_some_and(|config| self.checker.unavailable_volume_ids.contains(&config.volume_id))
     }
 
     fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
@@ -226,6 +228,7 @@ impl Simulation {
         self.stop_workload();
         let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
         self.poll_until(timeouts, "all guest requests complete", |simulation| !simulation.has_pending_operations())?;
+        self.poll_until(timeouts, "all snapshot reads complete", |simulation| !simulation.has_pending_readers())?;
         self.checker.is_no_space_allowed = false;
         self.read_back_volumes()?;
         self.check_history()?;
@@ -246,12 +249,15 @@ impl Simulation {
 
     /// Reads every block that was ever written, and writes once more.
     fn read_back_volumes(&mut self) -> Result<(), Violation> {
-        for volume in (0..self.config.volume_count).filter(|volume| !self.is_unavailable(*volume)).collect::<Vec<_>>() {
+        for volume in
+            self.list_usable_volumes().into_iter().filter(|volume| !self.is_unavailable(*volume)).collect::<Vec<_>>()
+        {
             let writes = self.history.iter_operations().map(|(_, operation)| operation);
             let writes =
                 writes.filter(|operation| operation.client.volume == volume && operation.kind == OperationKind::Write);
             let blocks: BTreeSet<u64> = writes
                 .flat_map(|write| write.cells.start / CELLS_PER_BLOCK..write.cells.end.div_ceil(CELLS_PER_BLOCK))
+                .chain(self.history.iter_inherited_blocks(volume))
                 .collect();
             let client = self.attach_exclusively(0, volume)?;
             let mut submit_read =
@@ -261,6 +267,7 @@ impl Simulation {
                 self.wait_for_success(self.config.failure_timeout * HEALING_TIMEOUTS, read)?;
             }
             self.write_bytes(client, 0..512)?;
+            self.read_back_snapshots(volume)?;
         }
         Ok(())
     }
@@ -296,6 +303,15 @@ impl Simulation {
         };
         self.servers.iter().enumerate().filter(|(_, server)| server.core.is_some()).all(|(index, server)| {
             let locations = self.iter_configs().filter_map(|config| self.find_member_location(config, index));
+            // A clone keeps the files of its ancestors.
+            let find_source = |volume_id: &VolumeId| checker.snapshots.source_ids.get(volume_id).copied();
+            let configs = self.get_cluster_state().get_volumes().values().map(|record| &record.config);
+            let local_configs =
+                configs.filter(|config| config.iter_locations().any(|location| self.find_server(location) == index));
+            let ancestors: Vec<_> = local_configs
+                .flat_map(|config| std::iter::successors(find_source(&config.volume_id), find_source))
+                .collect();
+            let is_shared = |replica_id| checker.volume_ids.get(&replica_id).is_some_and(|id| ancestors.contains(id));
             let assigned: Vec<_> = locations.map(|location| location.replica_id).collect();
             server
                 .disk
@@ -303,7 +319,7 @@ impl Simulation {
                 .list_files()
                 .into_iter()
                 .filter_map(|file| file.get_replica_id())
-                .all(|id| assigned.contains(&id) || is_exempt(id))
+                .all(|id| assigned.contains(&id) || is_exempt(id) || is_shared(id))
         })
     }
 

@@ -15,6 +15,8 @@ mod gateways;
 mod healing;
 mod messages;
 mod servers;
+mod snapshot_reads;
+mod snapshots;
 mod workload;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -36,6 +38,7 @@ use self::messages::{MessagePredicate, Rule};
 pub use self::messages::{RuleAction, RuleId};
 pub use self::servers::CrashKind;
 use self::servers::Server;
+pub use self::snapshot_reads::SnapshotQuery;
 use self::workload::Workload;
 use crate::history::History;
 use crate::network::Network;
@@ -103,6 +106,10 @@ pub struct Simulation {
 
 pub(crate) fn get_volume_name(volume: usize) -> String {
     format!("volume-{volume}")
+}
+
+fn parse_volume_name(name: &str) -> Option<usize> {
+    name.strip_prefix("volume-")?.parse().ok()
 }
 
 impl Simulation {

@@ -220,6 +220,17 @@ impl Simulation {
         location.is_some_and(|(file, offset)| content.flip_bit(file, offset + 100, 3))
     }
 
+    /// Flips a bit in every page of a replica's block table. Returns false if it has none yet.
+    pub fn corrupt_table(&mut self, server: usize, volume: usize) -> bool {
+        let Some(replica_id) = self.find_replica_id(server, volume) else { return false };
+        trace!(self, "FAULT corrupt the table of server-{server}");
+        let (state, file) = (&mut self.servers[server], FileName::Table { replica_id });
+        state.is_corrupted = true;
+        let offsets = state.disk.content.list_pages(file);
+        offsets.iter().for_each(|offset| _ = state.disk.content.flip_bit(file, offset + 20, 3));
+        !offsets.is_empty()
+    }
+
     /// Flips a bit in a random file, except in the last WAL batches, where damage is an undetectable rollback.
     pub fn corrupt_random_page(&mut self, server: usize) {
         let disk = &mut self.servers[server].disk;

@@ -31,6 +31,10 @@ struct Guest {
     clients: Vec<Client>,
     remaining_burst: usize,
     step_time: Duration,
+    /// The guest does not attach before this time.
+    resume_time: Duration,
+    /// The volume may be deleted at any time.
+    is_retired: bool,
 }
 
 impl Workload {
@@ -58,6 +62,42 @@ impl Simulation {
     pub fn start_workload(&mut self) {
         self.workload.is_running = true;
         self.start_burst(2 * self.config.workload.block_count);
+    }
+
+    /// Returns the number of a future volume. Its guest starts once it has a primary.
+    pub(super) fn add_guest(&mut self) -> usize {
+        self.workload.guests.push(Guest::default());
+        self.workload.guests.len() - 1
+    }
+
+    /// Volumes are numbered below this count, whether they exist or not.
+    pub(crate) fn count_guests(&self) -> usize {
+        self.workload.guests.len()
+    }
+
+    pub(crate) fn is_volume_usable(&self, volume: usize) -> bool {
+        !self.workload.guests[volume].is_retired && self.find_volume_config(volume).is_some_and(|config| !config.is_new)
+    }
+
+    pub(crate) fn list_usable_volumes(&self) -> Vec<usize> {
+        (0..self.count_guests()).filter(|volume| self.is_volume_usable(*volume)).collect()
+    }
+
+    pub(crate) fn suspend_guest(&mut self, volume: usize, duration: Duration) {
+        self.disconnect_guest(volume);
+        self.workload.guests[volume].resume_time = self.now + duration;
+        self.schedule_step(volume, duration);
+    }
+
+    /// Ends the guest for good, so that its volume can be deleted.
+    pub fn retire_guest(&mut self, volume: usize) {
+        self.disconnect_guest(volume);
+        self.workload.guests[volume].is_retired = true;
+    }
+
+    /// Returns a block that guests use.
+    pub(crate) fn sample_block(&self, random: &mut SmallRng) -> u64 {
+        choose(random, &self.workload.blocks)
     }
 
     /// Pending requests continue.
@@ -94,7 +134,10 @@ impl Simulation {
     }
 
     pub(super) fn step_workload(&mut self, volume: usize) {
-        if !self.workload.is_running || self.workload.guests[volume].step_time != self.now {
+        if !self.workload.is_running
+            || self.workload.guests[volume].step_time != self.now
+            || !self.is_volume_usable(volume)
+        {
             return;
         }
         let mut clients = std::mem::take(&mut self.workload.guests[volume].clients);
@@ -107,7 +150,7 @@ impl Simulation {
         let usable_clients: Vec<_> = clients.iter().filter(is_usable).copied().collect();
         let is_disconnected = clients.is_empty();
         self.workload.guests[volume].clients = clients;
-        if is_disconnected {
+        if is_disconnected && self.now >= self.workload.guests[volume].resume_time {
             let (gateway, is_forced) = (self.random.random_range(0..self.gateways.len()), self.random.random());
             self.migrate_guest(volume, gateway, is_forced);
         }
@@ -122,7 +165,7 @@ impl Simulation {
                 self.submit_operation(client, kind, cells);
                 self.workload.guests[volume].remaining_burst -= usize::from(is_burst);
                 self.workload.burst_request_count += usize::from(is_burst);
-                if is_burst { burst_interval * 2 } else { idle_interval * self.config.volume_count as u32 }
+                if is_burst { burst_interval * 2 } else { idle_interval * self.workload.guests.len() as u32 }
             }
             // Polls often enough to keep a queue busy, and rarely enough to make an outage cheap.
             None if is_burst => (burst_interval * 8).max(idle_interval / 50),

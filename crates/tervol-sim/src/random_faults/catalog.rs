@@ -37,10 +37,11 @@ pub(super) enum Fault {
     Drain,
     ModeChange,
     Rebalance,
+    SnapshotUse,
 }
 
 /// Each fault with its weight when it is enabled.
-pub(super) const FAULTS: [(Fault, u32); 31] = [
+pub(super) const FAULTS: [(Fault, u32); 32] = [
     (Fault::Crash, 12),
     (Fault::PowerLoss, 12),
     (Fault::ClusterPowerLoss, 2),
@@ -72,10 +73,11 @@ pub(super) const FAULTS: [(Fault, u32); 31] = [
     (Fault::Drain, 12),
     (Fault::ModeChange, 4),
     (Fault::Rebalance, 2),
+    (Fault::SnapshotUse, 30),
 ];
 
 /// The steps at which faults are aimed, and whose messages are delayed.
-pub(super) const STEPS: [MessageKind; 24] = {
+pub(super) const STEPS: [MessageKind; 26] = {
     use MessageKind::*;
     [
         GuestOpen,
@@ -101,6 +103,8 @@ pub(super) const STEPS: [MessageKind; 24] = {
         PromotionProposal,
         EvictionProposal,
         HandoverReady,
+        SnapshotReport,
+        SnapshotRead,
         Config,
     ]
 };

@@ -8,7 +8,7 @@ use tervol_controller::api::{CreateVolumeRequest, ServerMode};
 
 use super::catalog::{Fault, STALL_PREDICATES, STEPS};
 use super::{Action, FaultInjector};
-use crate::cluster::get_volume_name;
+
 use crate::config::choose;
 use crate::scheduler::sample_duration;
 use crate::{Address, CrashKind, LinkFault, MessageFaults, RuleAction, Violation};
@@ -103,12 +103,7 @@ impl FaultInjector<'_> {
                 let gateway = self.sample_gateway();
                 self.simulation.migrate_guest(volume, gateway, self.random.random_bool(0.8));
             }
-            Fault::ForcedDetach => {
-                _ = self.simulation.submit_admin_request(AdminRequest::UpdateVolume {
-                    name: get_volume_name(volume),
-                    update: tervol_controller::VolumeUpdate::Detach { is_forced: true },
-                })
-            }
+            Fault::ForcedDetach => _ = self.simulation.request_forced_detach(volume),
             Fault::VolumeCreation => {
                 let (name, size_bytes) =
                     (format!("unused-{}", self.random.random_range(0..2)), self.simulation.get_config().volume_bytes);
@@ -116,6 +111,7 @@ impl FaultInjector<'_> {
                 self.simulation.submit_admin_request(AdminRequest::CreateVolume(request));
                 self.schedule_action(duration * 2, Action::DeleteVolume(name));
             }
+            Fault::SnapshotUse => self.use_snapshots(),
             Fault::Reattachment => self.simulation.disconnect_guest(volume),
         }
         self.simulation.count_state(&format!("fault.{fault:?}"));

@@ -27,6 +27,7 @@ mod mutations;
 mod old_disks;
 mod proof;
 mod regressions;
+mod snapshots;
 mod stale_sessions;
 mod support;
 mod writes;

@@ -4,7 +4,7 @@ use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
 use crate::support::{Outcome, list_seeds};
-use crate::{elections, fencing, old_disks, proof, stale_sessions, writes};
+use crate::{elections, fencing, old_disks, proof, snapshots, stale_sessions, writes};
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
 /// after `besides` are enabled in both runs.
@@ -23,7 +23,7 @@ macro_rules! define_mutation_tests {
     ($($test:ident: $mutation:ident { $($(besides $other:ident:)? ($scenario:path, $violation:pat);)+ })*) => {
         const _: fn(Mutation) = |mutation| match mutation {
             $(Mutation::$mutation => {})*
-Mutation::ReportSnapshotBeforeSave | Mutation::SkipRollbackFencing | Mutation::AttachDuringRollback => {}
+
         };
         $(
             #[test]
@@ -78,6 +78,26 @@ define_mutation_tests! {
     }
     remove_old_disk_check: SkipOldDiskCheck {
         (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });
+    }
+    remove_coalescing_barrier: CoalesceAcrossSnapshot {
+        (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "in its proof", .. });
+        besides SkipDigestComparison:
+        (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_save_before_snapshot_report: ReportSnapshotBeforeSave {
+        (snapshots::report_snapshot_only_when_saved, NotDurable { .. } | SnapshotDiffers { .. });
+    }
+    remove_rollback_fencing: SkipRollbackFencing {
+        (snapshots::drop_queued_write_at_rollback, NotLinearizable { .. });
+    }
+    remove_attachment_delay: AttachDuringRollback {
+        (snapshots::delay_attachment_until_rollback_ends, NotLinearizable { .. });
+    }
+    remove_clone_origin_hold: SkipCloneOriginHold {
+        (snapshots::keep_origin_until_clone_has_primary, Timeout { .. });
+    }
+    remove_repair_delay: MergeRepairFromLaterState {
+        (snapshots::hold_repair_until_log_catches_up, ReplicaDiffers { .. });
     }
     remove_digest_comparison: SkipDigestComparison {
         (proof::refuse_learner_with_flipped_bit, ReplicaDiffers { occasion: "at its promotion", .. });
