@@ -19,6 +19,19 @@ use crate::{ClientId, IoError, IoRequest};
 /// their connection. Unlike a common pool, a share cannot be held by a stalled volume.
 const MAX_SERVER_BYTES: u64 = 256 << 20;
 
+/// After this many ping intervals without a request, only one in `IDLE_PING_STRIDE` has a ping, as long as the primary
+/// answers. That spares its server most of the cost of an idle volume, and delays no request.
+const IDLE_TICK_COUNT: u64 = 15;
+const IDLE_PING_STRIDE: u64 = 10;
+
+/// What another process needs to continue an attachment.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct SavedAttachment {
+    config: VolumeConfig,
+    stream_id: StreamId,
+    last_saved: Position,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ServerLoad {
     /// The attached volumes that the server leads.
@@ -68,6 +81,8 @@ pub(crate) struct AttachedVolume {
     last_server_progress: Timestamp,
     /// Until then, a reset may be the primary's reaction to a pause of this process.
     pause_grace_end: Timestamp,
+    idle_tick_count: u64,
+    is_ping_answered: bool,
     is_primary_suspected: bool,
     is_config_suspected: bool,
 }
@@ -99,11 +114,23 @@ impl AttachedVolume {
             last_heard: now,
             last_server_progress: now,
             pause_grace_end: now,
+            idle_tick_count: 0,
+            is_ping_answered: false,
             is_primary_suspected: false,
             is_config_suspected: false,
         };
         volume.limiter.set_limits(volume.config.limits);
         volume.switch_primary(now, outputs);
+        volume
+    }
+
+    pub fn save_state(&self) -> SavedAttachment {
+        SavedAttachment { config: self.config.clone(), stream_id: self.stream_id, last_saved: self.last_saved }
+    }
+
+    pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
+        let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
+        (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
         volume
     }
 
@@ -169,6 +196,7 @@ impl AttachedVolume {
             self.role = Role::TakingOver;
             self.request_takeover(outputs);
         }
+        self.idle_tick_count = 0;
         self.queue.push_request(client_id, tag, request, range, outputs);
     }
 
@@ -229,12 +257,14 @@ impl AttachedVolume {
         }
         self.stream_id.epoch = self.config.epoch;
         self.stream_id.sequence += 1;
+        self.idle_tick_count = 0;
         self.stream_state = StreamState::Opening;
         self.queue.requeue_in_flight(outputs);
     }
 
     fn record_liveness(&mut self, now: Timestamp) {
         self.last_heard = now;
+        self.is_ping_answered = true;
         self.is_primary_suspected = false;
         self.is_config_suspected = false;
     }
@@ -338,6 +368,16 @@ impl AttachedVolume {
         if now < self.next_tick {
             return;
         }
+        let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
+        self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };
+        if self.idle_tick_count > IDLE_TICK_COUNT
+            && !self.idle_tick_count.is_multiple_of(IDLE_PING_STRIDE)
+            && self.is_ping_answered
+        {
+            (self.last_heard, self.next_tick) = (now, now + self.timeouts.ping_interval);
+            return;
+        }
+        self.is_ping_answered = false;
         let (body, delay) = match self.stream_state {
             StreamState::Opening => (
                 if self.is_holder() {

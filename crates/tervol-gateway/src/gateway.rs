@@ -1,5 +1,7 @@
 //! The gateway's state machine: clients, attachments and requests to the controller.
 
+pub(crate) mod saved_state;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 

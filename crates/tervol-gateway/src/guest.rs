@@ -77,7 +77,7 @@ pub struct Extent {
 }
 
 /// After an error, any part of a write or trim may or may not have taken effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum IoError {
     #[error("offset={offset} length={length} is outside the volume")]
     InvalidRange { offset: u64, length: u64 },

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing, Timestamp, VolumeSummary,
-    format_snapshot_name,
+    ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing, SnapshotSummary, Timestamp,
+    VolumeSummary, format_snapshot_name,
 };
 
 use crate::gateway::Outputs;
+use crate::gateway::saved_state::SavedClient;
 use crate::reader::SnapshotReader;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest};
@@ -48,6 +49,28 @@ impl ReaderSet {
         let deadline = now + self.timeouts.control_timeout;
         let state = ReaderState::Opening { snapshot_name: names.1.to_owned(), deadline };
         self.clients.insert(client_id, ReaderClient { volume_name: names.0.to_owned(), state, next_query_time: now });
+    }
+
+    pub fn save_client(&self, client_id: ClientId) -> Option<SavedClient> {
+        Some(match &self.clients.get(&client_id)?.state {
+            ReaderState::Open(reader) => {
+                SavedClient::Reader(Box::new((reader.listing.clone(), reader.snapshot.clone())))
+            }
+            ReaderState::Failed(error) => SavedClient::Volume(Err(*error)),
+            ReaderState::Opening { .. } => return None,
+        })
+    }
+
+    pub fn restore_client(
+        &mut self,
+        now: Timestamp,
+        client_id: ClientId,
+        listing: SnapshotListing,
+        snapshot: SnapshotSummary,
+    ) {
+        let volume_name = listing.config.name.clone();
+        let state = ReaderState::Open(Box::new(SnapshotReader::new(client_id, self.timeouts, listing, snapshot)));
+        self.clients.insert(client_id, ReaderClient { volume_name, state, next_query_time: now });
     }
 
     pub fn contains_client(&self, client_id: ClientId) -> bool {

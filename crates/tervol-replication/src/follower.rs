@@ -6,6 +6,7 @@ use tervol_protocol::{
     Position, PrimaryMessage, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
 };
 
+use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
 use crate::rebuild::learner::Learner;
 use crate::replica::LocalState;
@@ -31,7 +32,7 @@ pub(crate) struct Follower {
     upstream: Option<Upstream>,
     learner: Option<Learner>,
     pub delegated_lane: Option<DelegatedLane>,
-    receive_time: Timestamp,
+    liveness: Liveness,
     is_primary_disconnected: bool,
     has_seen_primary: bool,
     released_lsn: Lsn,
@@ -52,7 +53,7 @@ impl Follower {
             upstream: None,
             learner: None,
             delegated_lane: None,
-            receive_time: now,
+            liveness: Liveness::new(now),
             is_primary_disconnected: false,
             has_seen_primary: false,
             released_lsn: Lsn(0),
@@ -71,7 +72,7 @@ impl Follower {
 
     pub fn apply_config(&mut self, local: &LocalState, context: &mut Context) {
         if local.config.primary.is_some() && !std::mem::replace(&mut self.has_seen_primary, true) {
-            self.receive_time = context.server.now;
+            self.liveness = Liveness::new(context.server.now);
         }
         if local.config.find_learner(local.replica_id).is_none() {
             self.learner = None;
@@ -110,7 +111,7 @@ impl Follower {
             }
             PrimaryMessage::MatchLog { history, last_lsn } if session.epoch > current_session.epoch => {
                 if !match_log(local, context, session, &history, last_lsn) {
-                    self.receive_time = context.server.now;
+                    self.liveness = Liveness::new(context.server.now);
                     return upstream.send(local, context, FollowerMessage::RebuildRequired);
                 }
                 self.is_reply_requested = true;
@@ -140,7 +141,7 @@ impl Follower {
             },
         }
         self.upstream = Some(upstream);
-        self.receive_time = context.server.now;
+        self.liveness.record_receipt(context.server.now);
         self.is_primary_disconnected = false;
     }
 
@@ -150,6 +151,9 @@ impl Follower {
             context.server.counters.rollbacks_detected += 1;
             self.learner = None;
             return local.mark_suspect(context);
+        }
+        if !append.records.is_empty() || append.probe_sequence > self.probe_sequence {
+            self.liveness.record_activity(context.server.now);
         }
         self.is_reply_requested |= append.is_reply_requested || append.probe_sequence > self.probe_sequence;
         self.probe_sequence = self.probe_sequence.max(append.probe_sequence);
@@ -269,7 +273,9 @@ impl Follower {
             Some(primary)
                 if primary.replica_id == replica_id
                     || self.is_primary_disconnected
-                    || context.server.is_peer_silent(primary.server_id, self.receive_time) =>
+                    || context
+                        .server
+                        .is_peer_silent(primary.server_id, self.liveness.get_primary_silence_start(context.server)) =>
             {
                 ControlRequest::SuspectPrimary { volume_id, epoch }
             }

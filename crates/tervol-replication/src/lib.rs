@@ -9,6 +9,7 @@ mod follower;
 mod inspection;
 mod log;
 mod primary;
+mod quiescence;
 mod rebuild;
 mod repair;
 mod replica;

@@ -39,7 +39,9 @@ pub(super) fn choose_server(
     let mut best = None;
     let mut sample_count = 0;
     // Server IDs are hashes, so consecutive ones are a random sample.
-    let first_id = ServerId(mix_bits(request.seed.wrapping_add(mix_bits(request.occupied_servers.len() as u64))));
+    // The shift makes the mix nonlinear. Otherwise a volume's samples lie at fixed distances, and a server has few peers.
+    let mixed_seed = mix_bits(request.seed.wrapping_add(mix_bits(request.occupied_servers.len() as u64)));
+    let first_id = ServerId(mix_bits(mixed_seed ^ (mixed_seed >> 32)));
     for (server_id, record) in state.get_servers().range(first_id..).chain(state.get_servers().range(..first_id)) {
         let server = servers.get_observation(*server_id);
         if request.occupied_servers.contains(server_id) {

@@ -22,6 +22,8 @@ const MAX_HANDOVERS_PER_SERVER: usize = 4;
 const TARGET_COUNT: usize = 32;
 /// No replica moves between servers whose shares differ by less than this fraction of the mean.
 const TOLERANCE: f64 = 0.1;
+/// A round holds the core, so it examines at most this many replicas.
+const MAX_EXAMINED_COUNT: usize = 20_000;
 const HANDOVER_TIMEOUTS: u32 = 10;
 
 /// A server's load once the running moves have ended.
@@ -111,10 +113,20 @@ impl Leader {
             TOLERANCE * loads.values().map(|load| load.compute_share(0)).sum::<f64>() / loads.len() as f64;
         let mut server_ids: Vec<_> = loads.keys().copied().collect();
         server_ids.sort_by(|left, right| loads[left].compute_share(0).total_cmp(&loads[right].compute_share(0)));
-        let mut started_count = 0;
+        let (mut started_count, mut examined_count) = (0, 0);
+        let mut free_ids: Vec<_> =
+            server_ids.iter().copied().filter(|id| loads[id].move_count < MAX_MOVES_PER_SERVER).collect();
         for &source_id in server_ids.iter().rev() {
-            let is_free = |server_id: &&ServerId| loads[*server_id].move_count < MAX_MOVES_PER_SERVER;
-            let target_ids: Vec<_> = server_ids.iter().filter(is_free).take(TARGET_COUNT).copied().collect();
+            let max_target_share = loads[&source_id].compute_share(0) - min_difference;
+            let is_lighter = |server_id: &ServerId| loads[server_id].compute_share(0) < max_target_share;
+            let target_ids: Vec<_> = free_ids.iter().copied().take(TARGET_COUNT).filter(is_lighter).collect();
+            // A round without a move ends the rebalancing, so only one with moves may stop early.
+            if examined_count >= MAX_EXAMINED_COUNT && started_count > 0 {
+                break;
+            }
+            if target_ids.is_empty() {
+                continue;
+            }
             // In ID order, all sources would move the same volumes, and new servers would only have each other as peers.
             let mut volume_ids: Vec<_> = state.get_servers()[&source_id].load.volumes.iter().collect();
             volume_ids.sort_by_key(|volume_id| mix_bits(mix_bits(volume_id.0) ^ source_id.0));
@@ -124,6 +136,7 @@ impl Leader {
                 if loads[&source_id].move_count >= MAX_MOVES_PER_SERVER {
                     break;
                 }
+                examined_count += 1;
                 let target_id = target_ids.iter().copied().find(|target_id| {
                     let target = &loads[target_id];
                     target.move_count < MAX_MOVES_PER_SERVER
@@ -150,6 +163,9 @@ impl Leader {
                     let load = loads.get_mut(&changed_id).expect("both servers have a load");
                     load.provisioned_bytes = load.provisioned_bytes.saturating_add_signed(added_bytes);
                     load.move_count += 1;
+                }
+                if loads[&server_id].move_count >= MAX_MOVES_PER_SERVER {
+                    free_ids.retain(|free_id| *free_id != server_id);
                 }
                 started_count += 1;
             }

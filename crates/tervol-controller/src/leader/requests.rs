@@ -77,7 +77,9 @@ impl Leader {
             is_coalescing_enabled: limits.is_coalescing_enabled,
             is_backup_source_enabled: limits.is_backup_source_enabled,
         };
-        self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
+        if self.servers.poll_settings_update(now, server_id, settings) {
+            self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
+        }
     }
 
     fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tervol_protocol::{BootId, Heartbeat, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
+use tervol_protocol::{BootId, Heartbeat, RebuildSettings, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
 
 use crate::api::ServerMode;
 use crate::{ClusterState, Command};
@@ -16,6 +16,8 @@ const WAL_BATCH_TIMEOUTS: u32 = 5;
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
 const MASS_OUTAGE_FRACTION: f64 = 0.1;
 const MASS_OUTAGE_SERVER_COUNT: usize = 8;
+/// Unchanged settings are repeated this rarely, because a reply costs the leader more than the heartbeat.
+const SETTINGS_TIMEOUTS: u32 = 10;
 /// How long placement avoids a server that was found slow.
 const SLOWNESS_TIMEOUTS: u32 = 600;
 
@@ -52,6 +54,7 @@ pub(super) struct ServerObservation {
     pub free_bytes: u64,
     pub wal_position: u64,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
+    sent_settings: Option<(RebuildSettings, Timestamp)>,
     reserved_counts: [u64; 4],
 }
 
@@ -84,6 +87,7 @@ impl ServerObservation {
 
     fn mark_unreachable(&mut self, since: Timestamp) {
         self.is_unreachable = true;
+        self.sent_settings = None;
         self.lost_since.get_or_insert(since);
     }
 }
@@ -156,6 +160,7 @@ impl ServerTable {
         server.free_bytes = registration.free_bytes;
         server.wal_position = registration.wal_position;
         server.reports.clear();
+        server.sent_settings = None;
     }
 
     /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.
@@ -170,6 +175,17 @@ impl ServerTable {
         server.used_bytes = heartbeat.used_bytes;
         server.reports = heartbeat.volumes.into_iter().map(|report| (report.volume_id, report)).collect();
         previous_availability != (server.is_online(), server.is_disk_full)
+    }
+
+    /// Returns whether `settings` are to be sent to the server now.
+    pub fn poll_settings_update(&mut self, now: Timestamp, server_id: ServerId, settings: RebuildSettings) -> bool {
+        let (server, interval) =
+            (self.observations.entry(server_id).or_default(), self.failure_timeout * SETTINGS_TIMEOUTS);
+        let is_due = server.sent_settings.is_none_or(|(sent, time)| sent != settings || now - time >= interval);
+        if is_due {
+            server.sent_settings = Some((settings, now));
+        }
+        is_due
     }
 
     pub fn mark_slow(&mut self, now: Timestamp, server_id: ServerId) {

@@ -9,6 +9,7 @@ use tervol_protocol::{
 };
 
 use crate::log::Log;
+use crate::quiescence::Liveness;
 use crate::{Context, ServerState};
 
 /// An append grows past this by at most one record. Small appends keep acknowledgments, and so pacing, smooth.
@@ -82,7 +83,7 @@ pub(crate) struct Link {
     sent_commit_lsn: Lsn,
     sent_probe_sequence: u64,
     round: u64,
-    receive_time: Timestamp,
+    pub liveness: Liveness,
     /// When the follower last acknowledged a record or had none in flight.
     progress_time: Timestamp,
 }
@@ -115,7 +116,7 @@ impl Link {
             sent_commit_lsn: Lsn(0),
             sent_probe_sequence: 0,
             round: 0,
-            receive_time: now,
+            liveness: Liveness::new(now),
             progress_time: now,
         }
     }
@@ -123,7 +124,7 @@ impl Link {
     /// Continues after `lsn`, which the log must retain.
     pub fn restart(&mut self, server: &ServerState, state: LinkState, lsn: Lsn) {
         (self.state, self.acknowledged_lsn) = (state, lsn);
-        (self.receive_time, self.progress_time) = (server.now, server.now);
+        (self.liveness, self.progress_time) = (Liveness::new(server.now), server.now);
         self.rewind(lsn);
     }
 
@@ -140,11 +141,11 @@ impl Link {
     }
 
     pub fn record_receipt(&mut self, now: Timestamp) {
-        self.receive_time = now;
+        self.liveness.record_receipt(now);
     }
 
     pub fn is_silent(&self, server: &ServerState) -> bool {
-        server.is_peer_silent(self.endpoint.server_id, self.receive_time)
+        server.is_peer_silent(self.endpoint.server_id, self.liveness.get_backup_silence_start(server))
     }
 
     /// Returns whether the follower is silent, or answers without making anything durable.
@@ -237,6 +238,14 @@ impl Link {
         if self.sent_appends.is_empty() {
             self.progress_time = now;
         }
+        let is_idle = self.lane == Lane::Foreground
+            && self.acknowledged_lsn == log.get_last_lsn()
+            && self.confirmed_probe_sequence >= self.announcement.probe_sequence
+            && !self.is_disk_full;
+        if !is_idle {
+            self.liveness.end_quiescence(context.server);
+        }
+        self.announcement.is_heartbeat &= !self.liveness.is_heartbeat_skipped(context.server);
         let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
         self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;

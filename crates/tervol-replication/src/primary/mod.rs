@@ -128,6 +128,7 @@ impl Primary {
         self.membership.apply_config(config);
         self.peers.retain_mut(|peer| {
             let (replica_id, session) = (peer.link.endpoint.replica_id, peer.link.endpoint.session);
+            peer.link.liveness.end_quiescence(context.server);
             if let Some(member) = config.find_member(replica_id) {
                 (peer.rebuild, peer.has_vote, peer.link.lane) = (None, member.has_vote, Lane::Foreground);
                 if !member.has_vote {
@@ -227,6 +228,7 @@ impl Primary {
     /// A backup may be back within the timeout. A learner has lost its session or the messages in flight.
     pub fn handle_disconnect(&mut self, context: &mut Context, server_id: ServerId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.link.endpoint.server_id == server_id) {
+            peer.link.liveness.end_quiescence(context.server);
             if let Some(rebuild) = peer.rebuild.as_mut().filter(|rebuild| rebuild.get_proof().is_none()) {
                 rebuild.end_session(context, &mut peer.link, SessionEndReason::Interrupted);
             }

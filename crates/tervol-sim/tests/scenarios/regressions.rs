@@ -147,6 +147,9 @@ fn repeated_mismatch_report_counts_once(seed: u64) -> Outcome {
         start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
     simulation.isolate_node(Address::Server(c));
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    // In a session that began earlier, the writes would arrive on the log lane, and the proof could find them in memory.
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(simulation.get_volume_config(0).learners.iter().all(|learner| learner.session_id.is_none()));
     simulation.write_blocks(client, INITIAL_BLOCKS)?;
     simulation.fail_next_reads(c, u32::MAX);
     simulation.reconnect_node(Address::Server(c));
