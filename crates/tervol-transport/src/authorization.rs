@@ -3,7 +3,7 @@
 use tervol_protocol::{ControlRequest, Message, NodeId, ServerId};
 
 pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
-    use ControlRequest::{Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SuspectPrimary};
+    use ControlRequest::{Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SuspectPrimary, TakeOver};
     match (source, message) {
         (NodeId::Controller, Message::ControlCommand(_)) => true,
         (NodeId::Gateway(_), Message::GuestRequest(_) | Message::ReaderRequest(_)) => true,
@@ -15,6 +15,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
                     | ListVolumes { .. }
                     | Attach { .. }
                     | Detach { .. }
+                    | TakeOver { .. }
                     | GetVolume { .. }
             )
         }
@@ -22,7 +23,10 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
         (NodeId::Server(_), Message::Repair(_) | Message::ReaderReply(_)) => true,
         (NodeId::Server(server_id), Message::ControlRequest(request)) => match &**request {
             Register(registration) => ServerId::from_name(&registration.name) == server_id,
-            request => !matches!(request, ListSnapshots { .. } | ListVolumes { .. } | Attach { .. } | Detach { .. }),
+            request => !matches!(
+                request,
+                ListSnapshots { .. } | ListVolumes { .. } | Attach { .. } | Detach { .. } | TakeOver { .. }
+            ),
         },
         _ => false,
     }

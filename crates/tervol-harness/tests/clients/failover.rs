@@ -30,7 +30,11 @@ impl Deref for ClientCluster {
 
 impl ClientCluster {
     pub fn start(size_bytes: u64) -> Result<Self> {
-        let cluster = FaultCluster::start(&FaultOptions::default())?;
+        Self::start_with_options(size_bytes, &FaultOptions::default())
+    }
+
+    pub fn start_with_options(size_bytes: u64, options: &FaultOptions) -> Result<Self> {
+        let cluster = FaultCluster::start(options)?;
         let uri = cluster.create_volume(VOLUME, size_bytes)?.uri;
         Ok(Self { cluster, uri })
     }

@@ -24,24 +24,25 @@ const WORKLOAD: &str = "step=0; \
         echo >>/tmp/steps; \
     done";
 
-#[test]
-fn keep_file_system_through_failover_rebuild_and_gateway_crash() -> Result<()> {
-    let cluster = ClientCluster::start(128 << 20)?;
+pub fn create_file_system(cluster: &ClientCluster) -> Result<()> {
     let image_path = cluster.get_scratch_directory().join("empty.img");
     run_command(Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).arg(&image_path).arg("128M"))?;
-    run_command(Command::new("nbdcopy").arg(&image_path).arg(&cluster.uri))?;
-    let mut guest = LinuxGuest::boot(&cluster.uri, &[])?;
+    run_command(Command::new("nbdcopy").arg(&image_path).arg(&cluster.uri)).map(drop)
+}
+
+pub fn start_workload(guest: &mut LinuxGuest) -> Result<()> {
     guest.run_command("mount /dev/vda /mnt; touch /tmp/steps; head -c 8388608 /dev/urandom >/mnt/old")?;
     guest.run_command("md5sum /mnt/old >/tmp/old.md5; sync")?;
     guest.run_command(&format!("echo '{WORKLOAD}' >/tmp/workload"))?;
-    guest.run_command("(set +e; sh -e /tmp/workload >/tmp/log 2>&1; echo $? >/tmp/exit) &")?;
+    guest.run_command("(set +e; sh -e /tmp/workload >/tmp/log 2>&1; echo $? >/tmp/exit) &").map(drop)
+}
 
-    let mut count_steps =
-        || Ok(guest.run_command("cat /tmp/log; test ! -e /tmp/exit; wc -l </tmp/steps")?.trim().parse()?);
-    cluster.replace_primary(&mut count_steps)?;
-    cluster.restart_node("gateway-1")?;
-    wait_for_progress(&mut count_steps)?;
+pub fn count_steps(guest: &mut LinuxGuest) -> Result<u64> {
+    Ok(guest.run_command("cat /tmp/log; test ! -e /tmp/exit; wc -l </tmp/steps")?.trim().parse()?)
+}
 
+/// Stops the workload, checks its files and the kernel's log, and powers the guest off.
+pub fn check_workload(mut guest: LinuxGuest) -> Result<()> {
     guest.run_command(
         "touch /tmp/stop; until [ -s /tmp/exit ]; do sleep 0.1; done; cat /tmp/log; grep -x 0 /tmp/exit",
     )?;
@@ -49,6 +50,18 @@ fn keep_file_system_through_failover_rebuild_and_gateway_crash() -> Result<()> {
     guest.run_command("cat /tmp/*.md5 | md5sum -c; umount /mnt")?;
     let kernel_log = guest.run_command("dmesg")?;
     ensure!(!kernel_log.contains("I/O error") && !kernel_log.contains("EXT4-fs error"), "kernel_log={kernel_log}");
-    guest.power_off()?;
+    guest.power_off()
+}
+
+#[test]
+fn keep_file_system_through_failover_rebuild_and_gateway_crash() -> Result<()> {
+    let cluster = ClientCluster::start(128 << 20)?;
+    create_file_system(&cluster)?;
+    let mut guest = LinuxGuest::boot(&cluster.uri, &[])?;
+    start_workload(&mut guest)?;
+    cluster.replace_primary(&mut || count_steps(&mut guest))?;
+    cluster.restart_node("gateway-1")?;
+    wait_for_progress(&mut || count_steps(&mut guest))?;
+    check_workload(guest)?;
     cluster.finish(|path| run_command(Command::new("e2fsck").arg("-fn").arg(path)).map(drop))
 }

@@ -2,5 +2,6 @@
 
 mod failover;
 mod linux_guest;
+mod migration;
 mod nbd_tools;
 mod postgres;

@@ -3,6 +3,7 @@
 //! Every test ends with `Scenario::finish`: no wrong read, no guest error, a volume that heals unaided, and replicas
 //! that are identical and correct when exported from their stopped servers.
 
+mod attachments;
 mod clock;
 mod controllers;
 mod corruption;
@@ -12,6 +13,7 @@ mod disk_full;
 mod fencing;
 mod images;
 mod late_messages;
+mod limits;
 mod messages;
 mod nbd_edges;
 mod old_disks;
@@ -20,6 +22,8 @@ mod partitions;
 mod power_loss;
 mod rebuild_interruptions;
 mod rebuild_races;
+mod recovery;
+mod resize;
 mod scenario;
 mod sparse;
 mod stalls;

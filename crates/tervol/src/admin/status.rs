@@ -33,21 +33,27 @@ pub fn format_status(status: &ClusterStatus) -> String {
 pub fn format_volume_table(volumes: &[VolumeStatus]) -> String {
     let format_row = |volume: &VolumeStatus| {
         let (size, primary) = (format_bytes(volume.size_bytes), volume.primary.as_deref().unwrap_or("-"));
-        format!("{}\t{size}\t{}\t{primary}\t{}", volume.name, volume.health, format_replicas(volume))
+        let used = volume.used_bytes.map_or("-".into(), format_bytes);
+        format!("{}\t{size}\t{used}\t{}\t{primary}\t{}", volume.name, volume.health, format_replicas(volume))
     };
-    format_table("NAME\tSIZE\tHEALTH\tPRIMARY\tREPLICAS", volumes.iter().map(format_row))
+    format_table("NAME\tSIZE\tUSED\tHEALTH\tPRIMARY\tREPLICAS", volumes.iter().map(format_row))
 }
 
 pub fn format_volume(volume: &VolumeStatus) -> String {
     let mut lines = vec![
         format!("Name:\t{}", volume.name),
         format!("Size:\t{}", format_bytes(volume.size_bytes)),
+        format!("Used:\t{}", volume.used_bytes.map_or("unknown".into(), format_bytes)),
+        super::limits::format_limits(&volume.limits),
         format!("Health:\t{}", volume.health),
         format!("Epoch:\t{}", volume.epoch),
         format!("Primary:\t{}", volume.primary.as_deref().unwrap_or("election in progress")),
         format!("Replicas:\t{}", format_replicas(volume)),
         format!("Attached:\t{}", if volume.attachment.is_some() { "yes" } else { "no" }),
     ];
+    lines.extend(volume.reserved_gateway.iter().map(|gateway| format!("Reserved for:\t{gateway}")));
+    lines.extend(volume.handoff_gateway.iter().map(|gateway| format!("Handoff to:\t{gateway}")));
+    lines.extend(volume.pending_size_bytes.map(|size_bytes| format!("Resizing to:\t{}", format_bytes(size_bytes))));
     lines.extend(volume.rebuilds.iter().map(|rebuild| format!("Rebuild:\t{}", format_rebuild(rebuild))));
     lines.extend(volume.placement_error.iter().map(|error| format!("Placement:\t{error}")));
     lines.join("\n")
