@@ -9,6 +9,7 @@ mod controller;
 mod leader;
 pub mod runtime;
 mod state;
+pub mod web;
 
 pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};

@@ -301,7 +301,7 @@ impl LocalCluster {
     /// Returns the server of the volume's primary, or of one in-sync backup.
     pub fn find_server(&self, volume_name: &str, role: Role) -> Result<String> {
         let status = self.get_volume_status(volume_name)?;
-        status.find_server(role).with_context(|| format!("no replica has role={role:?} in {status:?}"))
+        role.find_server(&status).with_context(|| format!("no replica has role={role:?} in {status:?}"))
     }
 
     /// Returns the servers that hold no replica of the volume.

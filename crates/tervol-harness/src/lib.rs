@@ -23,6 +23,7 @@ pub mod acceptance;
 pub mod bench;
 pub mod checker;
 pub mod cluster;
+pub mod command_times;
 pub mod compare;
 pub mod export;
 pub mod faults;

@@ -8,6 +8,7 @@ use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
+use tervol_harness::command_times::{self, CommandTimesArguments};
 use tervol_harness::compare::{self, CompareArguments};
 use tervol_harness::scale_out::{self, ScaleOutCommand};
 use tervol_harness::size_limits::{self, SizeExperiment};
@@ -32,6 +33,8 @@ enum Arguments {
     /// Measure throughput, latency and recovery of a cluster on separate machines
     #[command(subcommand)]
     ScaleOut(ScaleOutCommand),
+    /// Time each command of `tervol` with few and with many volumes
+    CommandTimes(CommandTimesArguments),
     /// Run fio workloads on Tervol, Ceph RBD, the raw disk and a null NBD server in turn
     Compare(CompareArguments),
     /// Check failover, rebuild, export and crash recovery with fio, qemu-img, nbdcopy and nbdinfo
@@ -49,6 +52,7 @@ fn main() -> Result<()> {
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::SizeLimits(experiment) => size_limits::run_experiment(&experiment),
         Arguments::ScaleOut(command) => scale_out::run_command_line(&command),
+        Arguments::CommandTimes(arguments) => command_times::run_benchmark(&arguments),
         Arguments::Compare(arguments) => compare::run_comparison(arguments),
         Arguments::Acceptance(arguments) => acceptance::run_items(&arguments),
         Arguments::Soak(arguments) => soak::run_campaign(&arguments),

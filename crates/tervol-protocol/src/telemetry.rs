@@ -60,6 +60,10 @@ impl GuestLatency {
         }
     }
 
+    pub fn count_samples(&self) -> u64 {
+        self.read_latency.count_samples().saturating_add(self.write_latency.count_samples())
+    }
+
     pub fn add_samples(&mut self, other: &Self) {
         self.read_latency = self.read_latency.combine_with(&other.read_latency, u64::wrapping_add);
         self.write_latency = self.write_latency.combine_with(&other.write_latency, u64::wrapping_add);

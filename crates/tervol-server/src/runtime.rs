@@ -71,7 +71,7 @@ pub async fn run_server(
             while core.get_store().is_some()
                 && let Poll::Ready(scrape) = metrics.poll_scrape(context)
             {
-                scrape.send_counters(&core.get_counters());
+                scrape.send_metrics(&core.get_counters(), &core.get_gauges());
             }
             let has_events = !events.is_empty() || network.poll_events(context, &mut events).is_ready();
             let has_completions = disk.poll_completions(context, &queue).is_ready();

@@ -1,24 +1,27 @@
 //! The Prometheus `/metrics` endpoint. It is plain HTTP, so it exposes only numbers.
 
-use std::fmt::Write;
+use std::fmt::{self, Write};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
+use std::time::SystemTime;
 
 use axum::http::{StatusCode, header};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tervol_protocol::{LATENCY_BOUNDS_MICROSECONDS, LatencyHistogram};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::NetworkError;
+use crate::{Credentials, NetworkError};
 
 const SCRAPE_QUEUE_CAPACITY: usize = 16;
 
 /// Forwards HTTP requests to the task that owns the counters, which therefore need no synchronization.
 pub struct MetricsEndpoint {
     scrapes: mpsc::Receiver<Scrape>,
+    credentials: Option<Credentials>,
     /// Aborts the HTTP server on drop.
     _server_task: JoinSet<std::io::Result<()>>,
 }
@@ -26,6 +29,7 @@ pub struct MetricsEndpoint {
 /// One pending request.
 pub struct Scrape {
     prefix: &'static str,
+    credentials_expiry: Option<SystemTime>,
     response: oneshot::Sender<String>,
 }
 
@@ -38,14 +42,21 @@ impl MetricsEndpoint {
             let listener = TcpListener::bind(address).await.map_err(|error| NetworkError::Listen { address, error })?;
             let handler = async move || {
                 let (response, text) = oneshot::channel();
-                sender.try_send(Scrape { prefix, response }).map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+                sender
+                    .try_send(Scrape { prefix, credentials_expiry: None, response })
+                    .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
                 let text = text.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
                 Ok::<_, StatusCode>(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
             };
             let router = axum::Router::new().route("/metrics", axum::routing::get(handler));
             server_task.spawn(axum::serve(listener, router).into_future());
         }
-        Ok(Self { scrapes, _server_task: server_task })
+        Ok(Self { scrapes, credentials: None, _server_task: server_task })
+    }
+
+    /// Also exports when `credentials` expire.
+    pub fn with_credentials(self, credentials: Credentials) -> Self {
+        Self { credentials: Some(credentials), ..self }
     }
 
     /// Cancel-safe.
@@ -55,32 +66,72 @@ impl MetricsEndpoint {
 
     pub fn poll_scrape(&mut self, context: &mut Context) -> Poll<Scrape> {
         match self.scrapes.poll_recv(context) {
-            Poll::Ready(Some(scrape)) => Poll::Ready(scrape),
+            Poll::Ready(Some(scrape)) => {
+                let credentials_expiry =
+                    self.credentials.as_ref().map(|credentials| credentials.get_certificate().expires_at);
+                Poll::Ready(Scrape { credentials_expiry, ..scrape })
+            }
             _ => Poll::Pending,
         }
     }
 }
 
 impl Scrape {
-    /// Reports each numeric or Boolean field of `counters`, with the names of nested fields joined by `_`.
-    pub fn send_counters(self, counters: &impl Serialize) {
+    /// Exports each field of two structs: a number or Boolean as one sample, a [`LatencyHistogram`] as a histogram, and
+    /// a map of numbers with its keys in the label `kind`. A counter whose name starts with `peak_` is a gauge.
+    pub fn send_metrics(self, counters: &impl Serialize, gauges: &impl Serialize) {
         let mut text = String::new();
-        format_value(&mut text, self.prefix, &serde_json::to_value(counters).unwrap_or_default());
+        let groups = [(serde_json::to_value(gauges), false), (serde_json::to_value(counters), true)];
+        write_process_metrics(&mut text, self.credentials_expiry).expect("a String accepts all writes");
+        for (fields, is_counter) in groups {
+            for (field, value) in fields.iter().filter_map(Value::as_object).flatten() {
+                let is_counter = is_counter && !field.starts_with("peak_");
+                write_metric(&mut text, self.prefix, field, value, is_counter).expect("a String accepts all writes");
+            }
+        }
         // The client may have disconnected.
         let _ = self.response.send(text);
     }
 }
 
-fn format_value(text: &mut String, name: &str, value: &Value) {
-    match value {
-        Value::Object(fields) => {
-            fields.iter().for_each(|(field, value)| format_value(text, &format!("{name}_{field}"), value));
-        }
-        Value::Bool(flag) => format_value(text, name, &u8::from(*flag).into()),
-        Value::Number(number) => {
-            let kind = if name.ends_with("_total") { "counter" } else { "untyped" };
-            writeln!(text, "# TYPE {name} {kind}\n{name} {number}").expect("a String accepts all writes");
-        }
-        _ => {}
+fn write_header(text: &mut String, name: &str, description: &str, metric_type: &str) -> fmt::Result {
+    writeln!(text, "# HELP {name} {}\n# TYPE {name} {metric_type}", description.replace('_', " "))
+}
+
+fn write_process_metrics(text: &mut String, credentials_expiry: Option<SystemTime>) -> fmt::Result {
+    if let Some(expiry) = credentials_expiry.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()) {
+        write_metric(text, "tervol", "credentials_expiry_timestamp_seconds", &expiry.as_secs().into(), false)?;
     }
+    write_header(text, "tervol_build_info", "the version of this node", "gauge")?;
+    writeln!(text, "tervol_build_info{{version=\"{}\"}} 1", env!("CARGO_PKG_VERSION"))
+}
+
+fn write_metric(text: &mut String, prefix: &str, field: &str, value: &Value, is_counter: bool) -> fmt::Result {
+    if let Ok(histogram) = LatencyHistogram::deserialize(value) {
+        let name = format!("{prefix}_{field}_seconds");
+        write_header(text, &name, field, "histogram")?;
+        return write_histogram(text, &name, &histogram);
+    }
+    let samples = match value {
+        Value::Number(_) => vec![(String::new(), value.clone())],
+        Value::Bool(flag) => vec![(String::new(), u8::from(*flag).into())],
+        Value::Object(counts) => {
+            counts.iter().map(|(kind, count)| (format!("{{kind={kind:?}}}"), count.clone())).collect()
+        }
+        _ => return Ok(()),
+    };
+    let (suffix, metric_type) = if is_counter { ("_total", "counter") } else { ("", "gauge") };
+    let name = format!("{prefix}_{field}{suffix}");
+    write_header(text, &name, field, metric_type)?;
+    samples.iter().try_for_each(|(labels, number)| writeln!(text, "{name}{labels} {number}"))
+}
+
+fn write_histogram(text: &mut String, name: &str, histogram: &LatencyHistogram) -> fmt::Result {
+    let mut cumulative_count = 0_u64;
+    for (count, bound) in histogram.bucket_counts.iter().zip(LATENCY_BOUNDS_MICROSECONDS) {
+        cumulative_count = cumulative_count.saturating_add(*count);
+        writeln!(text, "{name}_bucket{{le=\"{}\"}} {cumulative_count}", bound as f64 / 1e6)?;
+    }
+    let (count, sum_seconds) = (histogram.count_samples(), histogram.sum_microseconds as f64 / 1e6);
+    writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum_seconds}\n{name}_count {count}")
 }

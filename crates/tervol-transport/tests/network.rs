@@ -231,11 +231,12 @@ async fn serve_only_numbers_as_metrics() {
     let mut endpoint = MetricsEndpoint::start(Some(address), "node").await.unwrap();
     let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
     client.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-    let counters = serde_json::json!({"disk": {"flushes_total": 3}, "name": "db"});
-    endpoint.receive_scrape().await.send_counters(&counters);
+    let counters = serde_json::json!({"disk_flushes": 3, "name": "db"});
+    endpoint.receive_scrape().await.send_metrics(&counters, &());
     let mut response = String::new();
     client.read_to_string(&mut response).await.unwrap();
-    let expected = "\r\n\r\n# TYPE node_disk_flushes_total counter\nnode_disk_flushes_total 3\n";
+    let expected = "\n# TYPE node_disk_flushes_total counter\nnode_disk_flushes_total 3\n";
+    assert!(!response.contains("node_name"), "{response}");
     assert!(response.ends_with(expected), "{response}");
 }
 

@@ -13,6 +13,7 @@ mod snapshot;
 mod status;
 mod uri;
 mod volume;
+mod web;
 
 use anyhow::Result;
 
@@ -38,6 +39,8 @@ pub enum AdminCommand {
     Snapshot(snapshot::SnapshotCommand),
     /// Show recent elections, evictions, rebuild sessions and promotions
     Events(events::EventsCommand),
+    /// Serve the read-only web page to a browser on this machine
+    Web(web::WebCommand),
     /// Even out replicas and primaries over the active servers, and return when done
     Rebalance,
     /// Control rebuilds
@@ -53,6 +56,7 @@ impl AdminCommand {
             Self::Snapshot(command) => command.execute(client).await,
             Self::Grant(command) => command.execute(client).await,
             Self::Events(command) => command.execute(client).await,
+            Self::Web(command) => command.execute(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.execute(client).await,
         }

@@ -1,10 +1,12 @@
 //! The `tervol` binary: the three node types, the local cluster and the administration commands.
 
 mod admin;
+mod command_tree;
 mod config_file;
 mod credentials;
 mod demo;
 mod local;
+mod logging;
 mod node;
 mod output;
 mod replica;
@@ -46,6 +48,8 @@ enum Command {
     /// Create a certificate authority; issue, rotate and revoke credentials
     #[command(subcommand)]
     Credentials(credentials::CredentialsCommand),
+    /// Print the completion script for a shell
+    Completions { shell: clap_complete::Shell },
     /// Run a controller
     Controller,
     /// Run a storage server, or manage the cluster's servers
@@ -60,6 +64,7 @@ enum Command {
 async fn execute_command(Arguments { config, command }: Arguments) -> Result<()> {
     let load_client = || admin::Client::load(&resolve_config_path::<admin::ClientConfig>(config.clone())?);
     match command {
+        Command::Completions { shell } => command_tree::print_completions(shell),
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.execute().await,
         Command::Admin(command) => command.execute(&load_client()?).await,

@@ -2,7 +2,6 @@
 
 mod config;
 
-use std::io::IsTerminal;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -18,21 +17,20 @@ use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::StoreOptions;
 use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Role};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::EnvFilter;
 
 pub use self::config::*;
 use crate::config_file::load_config;
+use crate::logging::start_logging;
 
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
-const LOG_QUEUE_CAPACITY: usize = 16_384;
+
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ControllerConfig>(config_path)?;
-    let _log_guard = start_logging();
+    let _log_guard = start_logging()?;
     let credentials = initialize_node(&directory.join(config.credentials), Role::Controller)?;
     let runtime_config = tervol_controller::runtime::RuntimeConfig {
         options: ControllerOptions {
@@ -53,7 +51,7 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
 pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
     let (store, limits) = resolve_storage_settings(&config)?;
-    let _log_guard = start_logging();
+    let _log_guard = start_logging()?;
     let credentials = initialize_node(&directory.join(config.credentials), Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let listen_address = resolve_address(&config.listen_address)?;
@@ -76,7 +74,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         scrub: Default::default(),
     };
     let network = Network::start(NetworkOptions {
-        credentials,
+        credentials: credentials.clone(),
         listen_address: Some(listen_address),
         source_ip: None,
         controller_addresses: validate_controllers(config.controllers)?,
@@ -85,7 +83,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     network.enable_send_threads(config.send_threads);
-    let metrics = start_metrics(config.metrics_address, "tervol_server").await?;
+    let metrics = start_metrics(config.metrics_address, "tervol_server").await?.with_credentials(credentials);
     let data_directory = directory.join(config.data_directory);
     let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
     Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
@@ -93,7 +91,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
 
 pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<GatewayConfig>(config_path)?;
-    let _log_guard = start_logging();
+    let _log_guard = start_logging()?;
     let credentials = initialize_node(&directory.join(config.credentials), Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
@@ -112,7 +110,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         is_attach_forced: config.force_attach,
     };
     let network = Network::start(NetworkOptions {
-        credentials,
+        credentials: credentials.clone(),
         listen_address: None,
         source_ip: config.source_ip,
         controller_addresses: validate_controllers(config.controllers)?,
@@ -121,11 +119,11 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     network.enable_send_threads(config.send_threads);
-    let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?;
+    let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?.with_credentials(credentials);
     let (counter_sender, counters) = tokio::sync::watch::channel(Default::default());
     tokio::task::spawn_local(async move {
         loop {
-            metrics.receive_scrape().await.send_counters(&*counters.borrow());
+            metrics.receive_scrape().await.send_metrics(&*counters.borrow(), &());
         }
     });
     Ok(tervol_gateway::runtime::run(runtime_config, network, counter_sender, watch_termination()?).await?)
@@ -136,17 +134,6 @@ pub fn watch_termination() -> Result<impl Future<Output = ()>> {
     let kinds = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
     let mut signals = kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>()?;
     Ok(async move { _ = futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await })
-}
-
-/// Writes the log from another thread and drops lines when its queue is full, so a stalled stderr cannot stall the
-/// node. Dropping the result flushes the queue.
-fn start_logging() -> WorkerGuard {
-    let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(LOG_QUEUE_CAPACITY);
-    let (writer, guard) = queue.finish(std::io::stderr());
-    let filter = EnvFilter::try_from_env("TERVOL_LOG").unwrap_or_else(|_| "warn,tervol=info,openraft=error".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(std::io::stderr().is_terminal());
-    logger.with_writer(writer).init();
-    guard
 }
 
 /// Raises the descriptor limit, loads the credentials and follows their file.

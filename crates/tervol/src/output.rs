@@ -19,14 +19,24 @@ pub struct Format {
 
 impl Format {
     pub fn print_value<T: Serialize>(self, value: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
-        print_line(if self.json { serde_json::to_string_pretty(value)? } else { format_text(value) })
+        if self.json {
+            print_verbatim(&(serde_json::to_string_pretty(value)? + "\n"))
+        } else {
+            print_line(format_text(value))
+        }
     }
 }
 
-/// Aligns tab-separated columns. A closed pipe, as in `tervol events | head`, is not an error.
+/// Aligns tab-separated columns.
 pub fn print_line(text: impl Display) -> Result<()> {
-    let mut writer = TabWriter::new(io::stdout().lock());
-    match writeln!(writer, "{text}").and_then(|()| writer.flush()) {
+    let mut writer = TabWriter::new(Vec::new());
+    writeln!(writer, "{text}")?;
+    print_verbatim(&String::from_utf8(writer.into_inner()?)?)
+}
+
+/// A closed pipe, as in `tervol events | head`, is not an error.
+pub fn print_verbatim(text: &str) -> Result<()> {
+    match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => Ok(result?),
     }

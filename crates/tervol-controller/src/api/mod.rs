@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod description;
 mod error;
 mod event;
 mod rebuild;
@@ -14,6 +15,7 @@ mod volume;
 
 pub use self::access::*;
 pub use self::cluster::*;
+pub use self::description::format_seconds;
 pub use self::error::*;
 pub use self::event::*;
 pub use self::rebuild::*;

@@ -96,3 +96,20 @@ pub struct CreateVolumeRequest {
 pub struct SetPrimaryRequest {
     pub server: String,
 }
+
+impl VolumeStatus {
+    pub fn list_in_sync_servers(&self) -> Vec<String> {
+        let replicas = self.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync);
+        replicas.map(|replica| replica.server.clone()).collect()
+    }
+
+    pub fn is_in_sync_on(&self, server: &str) -> bool {
+        self.replicas.iter().any(|replica| replica.server == server && replica.state == ReplicaState::InSync)
+    }
+
+    /// Whether the volume has three in-sync replicas on servers other than `failed_server`.
+    pub fn is_healthy_without(&self, failed_server: &str) -> bool {
+        let servers = self.list_in_sync_servers();
+        self.health == Health::Healthy && servers.iter().filter(|server| *server != failed_server).count() >= 3
+    }
+}

@@ -24,6 +24,11 @@ impl ApiClient {
         }
     }
 
+    /// Returns the web page as HTML.
+    pub async fn get_page(&self, query: &crate::web::PageQuery) -> Result<String, ClientError> {
+        self.send_to_leader(Method::GET, "page", |request| request.query(query), reqwest::Response::text).await
+    }
+
     pub async fn get_rebuild_limits(&self) -> Result<RebuildLimits, ClientError> {
         self.send_request(Method::GET, "rebuild-limits", |request| request).await
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{Credentials, Role};
 
@@ -75,6 +75,16 @@ impl ApiClient {
         path: &str,
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, ClientError> {
+        self.send_to_leader(method, path, add_parameters, Response::json).await
+    }
+
+    async fn send_to_leader<T, Body: Future<Output = reqwest::Result<T>>>(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_body: fn(Response) -> Body,
+    ) -> Result<T, ClientError> {
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
         let started_at = Instant::now();
         loop {
@@ -84,7 +94,7 @@ impl ApiClient {
                 let address = &self.addresses[index];
                 let request =
                     self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
-                match execute_request(add_parameters(request)).await {
+                match execute_request(add_parameters(request), read_body).await {
                     Ok(Err(error @ (ApiError::NotLeader | ApiError::Overloaded))) => {
                         causes.push(format!("{address}: {error}"))
                     }
@@ -109,9 +119,12 @@ impl ApiClient {
     }
 }
 
-async fn execute_request<T: DeserializeOwned>(request: RequestBuilder) -> reqwest::Result<Result<T, ApiError>> {
+async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
+    request: RequestBuilder,
+    read_body: fn(Response) -> Body,
+) -> reqwest::Result<Result<T, ApiError>> {
     let response = request.send().await?;
-    Ok(if response.status().is_success() { Ok(response.json().await?) } else { Err(response.json().await?) })
+    Ok(if response.status().is_success() { Ok(read_body(response).await?) } else { Err(response.json().await?) })
 }
 
 /// A valid name needs no escaping.

@@ -99,7 +99,7 @@ impl<'a> StatusReader<'a> {
         Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error })
     }
 
-    fn describe_server(&self, server_id: ServerId, record: &ServerRecord) -> ServerStatus {
+    pub(super) fn describe_server(&self, server_id: ServerId, record: &ServerRecord) -> ServerStatus {
         let server = self.leader.servers.get_observation(server_id);
         ServerStatus {
             name: record.registration.name.clone(),

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use tervol_protocol::{REPLICA_COUNT, Session};
+use tervol_protocol::{REPLICA_COUNT, ServerId, Session};
 
 use super::StatusReader;
 use super::progress::SessionProgress;
 use super::status::is_listed;
 use crate::VolumeRecord;
-use crate::api::{OfflineServer, RepairSummary};
+use crate::api::{ApiError, OfflineServer, RepairSummary, ServerMode, ServerStatus, VolumeStatus};
 
 const MAX_OFFLINE_SERVER_COUNT: usize = 200;
 
@@ -75,6 +75,30 @@ impl<'a> StatusReader<'a> {
                 bytes_per_second: *transfer_rate,
             })
         })
+    }
+
+    /// Counts the offline servers that hold replicas and are not in maintenance.
+    pub fn count_failed_servers(&self) -> usize {
+        (self.state.get_servers().values().zip(self.leader.servers.iter_observations()))
+            .filter(|(record, server)| {
+                !server.is_online() && record.mode != ServerMode::Maintenance && !record.load.volumes.is_empty()
+            })
+            .count()
+    }
+
+    /// Sorted by name.
+    pub fn list_all_servers(&self) -> Vec<ServerStatus> {
+        let records = self.state.get_servers().iter().filter(|(_, record)| is_listed(record));
+        let mut servers: Vec<_> = records.map(|(server_id, record)| self.describe_server(*server_id, record)).collect();
+        servers.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        servers
+    }
+
+    /// Returns the oldest `limit` volumes that have a replica on the server.
+    pub fn list_server_volumes(&self, name: &str, limit: usize) -> Result<Vec<VolumeStatus>, ApiError> {
+        let server = self.state.get_servers().get(&ServerId::from_name(name));
+        let volume_ids = &server.ok_or_else(|| ApiError::UnknownServer { name: name.into() })?.load.volumes;
+        Ok(volume_ids.iter().take(limit).map(|id| self.describe_volume(&self.state.get_volumes()[id])).collect())
     }
 
     pub(super) fn list_offline_servers(&self) -> Vec<OfflineServer> {

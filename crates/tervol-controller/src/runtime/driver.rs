@@ -1,18 +1,18 @@
 //! The loop that connects the core to the node network and to Raft.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
-use serde::Serialize;
-use tervol_protocol::{ClusterId, Node, Timestamp};
+
+use tervol_protocol::{ClusterId, Node};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 
+use super::monitoring::answer_scrape;
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
-use crate::api::{ApiError, EventKind};
+use crate::api::ApiError;
 use crate::{Command, ControllerCore};
 
 /// Commands that arrive while this many entries are uncommitted wait in the core and form a larger batch.
@@ -21,25 +21,6 @@ const MAX_BATCH_LENGTH: usize = 1024;
 /// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
 const QUORUM_LOSS_TIMEOUTS: u32 = 2;
 const COMMIT_TIMEOUTS: u32 = 5;
-
-#[derive(Serialize)]
-struct Counters<'a> {
-    is_leader: bool,
-    revision: u64,
-    server_count: usize,
-    volume_count: usize,
-    events: &'a BTreeMap<EventKind, u64>,
-    #[serde(flatten)]
-    leader: Option<LeaderCounters>,
-}
-
-#[derive(Serialize)]
-struct LeaderCounters {
-    online_server_count: usize,
-    degraded_volume_count: usize,
-    unavailable_volume_count: usize,
-    rebuild_count: usize,
-}
 
 pub(super) async fn drive_core(
     context: &Context,
@@ -116,10 +97,7 @@ pub(super) async fn drive_core(
                     return Err(RuntimeError::Raft("its task has exited".into()));
                 }
             }
-            scrape = metrics.receive_scrape() => {
-                let (locked, now) = shared.lock();
-                scrape.send_counters(&collect_counters(&locked.core, now));
-            }
+            scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
         }
     }
 }
@@ -127,9 +105,7 @@ pub(super) async fn drive_core(
 /// Serves the metrics while Raft is not running yet.
 pub(super) async fn answer_scrapes(context: &Context, metrics: &mut MetricsEndpoint) -> std::convert::Infallible {
     loop {
-        let scrape = metrics.receive_scrape().await;
-        let (locked, now) = context.shared.lock();
-        scrape.send_counters(&collect_counters(&locked.core, now));
+        answer_scrape(context, metrics.receive_scrape().await);
     }
 }
 
@@ -159,24 +135,7 @@ fn build_batch(commands: &[Command]) -> Batch {
 fn log_new_events(core: &ControllerCore, logged_sequence: &mut u64) {
     let events = core.get_state().get_events();
     for event in events.range(events.partition_point(|event| event.sequence <= *logged_sequence)..) {
-        tracing::info!(kind = ?event.kind, volume = event.volume, server = event.server, "{}", event.detail);
+        tracing::info!(sequence = event.sequence, kind = %event.kind, volume = event.volume, server = event.server, "{}", event.detail);
         *logged_sequence = event.sequence;
-    }
-}
-
-fn collect_counters(core: &ControllerCore, now: Timestamp) -> Counters<'_> {
-    let state = core.get_state();
-    Counters {
-        is_leader: core.is_leading(),
-        revision: state.get_revision().0,
-        server_count: state.get_servers().len(),
-        volume_count: state.get_volumes().len(),
-        events: state.get_event_counts(),
-        leader: core.read_status(now).ok().map(|reader| reader.get_cluster_status()).map(|status| LeaderCounters {
-            online_server_count: status.online_server_count,
-            degraded_volume_count: status.degraded_volume_count,
-            unavailable_volume_count: status.unavailable_volume_count,
-            rebuild_count: status.rebuild_count,
-        }),
     }
 }

@@ -6,6 +6,7 @@ mod enrollment;
 mod http_api;
 mod http_server;
 mod log_store;
+mod monitoring;
 mod raft_rpc;
 mod recovery;
 mod revocation;
@@ -140,6 +141,7 @@ struct Context {
     /// Empty until this member may take part in Raft.
     raft: OnceLock<Raft>,
     is_voter: AtomicBool,
+    history: Mutex<crate::web::History>,
 }
 
 fn compute_member_id(name: &str) -> u64 {
@@ -164,7 +166,9 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, failure_timeout)?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).await.map_err(|error| RuntimeError::Listen { address, error })?;
-    let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller").await?;
+    let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller")
+        .await?
+        .with_credentials(config.credentials.clone());
     let network = handshake_pool
         .run_task(Network::start(NetworkOptions {
             credentials: config.credentials.clone(),
@@ -185,6 +189,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         log_store: OnceLock::new(),
         raft: OnceLock::new(),
         is_voter: AtomicBool::new(false),
+        history: Mutex::default(),
     });
     let router = http_api::build_router().merge(raft_rpc::build_router(&context.name)).with_state(context.clone());
     let mut server_task = JoinSet::new();
@@ -194,6 +199,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         result = run_raft(&context, &config, &raft_pool, &database, network, metrics) => result,
         result = recovery::exchange_histories(&context, &database) => result,
         never = revocation::revoke_replaced_credentials(&context) => match never {},
+        never = monitoring::record_history(&context) => match never {},
         () = shutdown => Ok(()),
     };
     if let Some(raft) = context.raft.get() {

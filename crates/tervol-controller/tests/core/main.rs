@@ -6,6 +6,7 @@ mod failover;
 mod fixture;
 mod grants;
 mod membership;
+mod observation;
 mod operations;
 mod registration;
 mod repair;

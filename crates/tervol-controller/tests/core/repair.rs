@@ -12,7 +12,7 @@ fn evict_dead_backup(server_count: usize) -> (Fixture, [ServerId; 3]) {
     (fixture, [primary, backup, dead])
 }
 
-fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_bytes: u64) {
+pub fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_bytes: u64) {
     let (server_id, session) = fixture.find_session().unwrap();
     let report = RebuildReport {
         replica_id: fixture.get_replica(server_id),

@@ -18,7 +18,7 @@ fn kill_leader_at_each_step(
     steps: &[Step],
     inject_fault: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let epoch = Epoch(scenario.get_status()?.epoch);
+    let epoch = scenario.get_status()?.epoch;
     let add_rule = |step: &Step| {
         let step = *step;
         scenario.get_proxy().drop_messages(move |envelope| step(envelope, epoch))

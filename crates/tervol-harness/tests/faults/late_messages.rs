@@ -56,8 +56,8 @@ fn restart_finished_rebuild(scenario: &Scenario, interrupt: impl FnOnce(&str) ->
     let mark = scenario.mark_events()?;
     scenario.wait_for_event(mark, EventKind::SessionEnded, &learner)?;
     drop(start_rule);
-    let session_id = session_id.expect("a rebuild has a session ID");
-    assert_ne!(scenario.wait_for_rebuild()?.session_id.as_ref(), Some(&session_id));
+
+    assert_ne!(scenario.wait_for_rebuild()?.session_id, session_id);
     Ok(OldSession { learner, session_id, lane_messages, replies, promotion_request })
 }
 
@@ -137,6 +137,13 @@ fn refuse_old_session_after_learner_restart() -> Result<()> {
     let old = restart_finished_rebuild(&scenario, |learner| scenario.restart_node(learner))?;
     check_refusal(&scenario, &old.replies, &scenario.primary, "stale_session_messages_at_primary")?;
     check_refusal(&scenario, &old.lane_messages, &old.learner, "stale_session_messages_at_follower")?;
+    for (server, role) in [(&scenario.primary, "primary"), (&old.learner, "learner")] {
+        let (prefix, session) = (format!("the {role} refused"), format!("session_id={} ", old.session_id));
+        wait_for_condition(&format!("the event log shows that {prefix} {session}"), || {
+            let mut events = scenario.list_events(0)?.into_iter().filter(|event| event.server.as_ref() == Some(server));
+            Ok(events.any(|event| event.detail.starts_with(&prefix) && event.detail.contains(&session)))
+        })?;
+    }
     check_promotion_refusal(&scenario, &old)?;
     finish_with_new_session(scenario, &old)
 }

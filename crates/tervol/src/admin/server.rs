@@ -104,13 +104,7 @@ fn format_details(details: &ServerDetails) -> String {
 }
 
 fn format_server(server: &ServerStatus) -> String {
-    let state = match server {
-        ServerStatus { is_online: false, .. } => "offline",
-        ServerStatus { is_disk_stalled: true, .. } => "disk stalled",
-        ServerStatus { is_disk_full: true, .. } => "disk full",
-        ServerStatus { is_slow: true, .. } => "slow",
-        _ => "online",
-    };
+    let state = server.describe_state();
     let ServerStatus { name, mode, address, host, rack, replica_count, primary_count, .. } = server;
     let free_space = format_bytes(server.free_bytes);
     format!("{name}\t{state}\t{mode}\t{address}\t{host}\t{rack}\t{free_space}\t{replica_count}\t{primary_count}")

@@ -66,7 +66,7 @@ impl SnapshotCommand {
                 if api.list_snapshots(&volume).await?.iter().all(|status| status.name != snapshot) {
                     return Err(ApiError::UnknownSnapshot { volume, name: snapshot }.into());
                 }
-                print_line(arguments.format_uri(client, &format_snapshot_name(&volume, &snapshot))?)
+                arguments.print_uri(client, &format_snapshot_name(&volume, &snapshot))
             }
         }
     }

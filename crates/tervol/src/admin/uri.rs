@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
+use crate::output::Format;
 
 /// A gateway's TCP port, as a client on this machine uses it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,10 +29,17 @@ pub struct UriArguments {
     /// Print arguments for qemu-io or qemu-img, which accept no TLS URI
     #[arg(long)]
     qemu: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 impl UriArguments {
-    pub fn format_uri(&self, client: &Client, export_name: &str) -> Result<String> {
+    pub fn print_uri(&self, client: &Client, export_name: &str) -> Result<()> {
+        let (key, text) = (if self.qemu { "qemu_arguments" } else { "uri" }, self.format_uri(client, export_name)?);
+        self.format.print_value(&serde_json::json!({ key: text }), |_| text.clone())
+    }
+
+    fn format_uri(&self, client: &Client, export_name: &str) -> Result<String> {
         let name = self.gateway.as_deref();
         let mut candidates = client.tls_gateways.iter().filter(|(other, _)| name.is_none_or(|name| name == *other));
         let gateway = match (client.format_volume_uri(export_name, name), candidates.next()) {

@@ -99,9 +99,7 @@ impl VolumeCommand {
                 api.delete_volume(&name).await?;
                 print_line(format_args!("Deleted {name}"))
             }
-            Self::Uri { name, arguments } => {
-                print_line(arguments.format_uri(client, &api.get_volume(&name).await?.name)?)
-            }
+            Self::Uri { name, arguments } => arguments.print_uri(client, &api.get_volume(&name).await?.name),
             Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),
             Self::SetPrimary { name, server } => {
                 let spinner = create_spinner(format!("Handing {name} over to {server}"));

@@ -17,10 +17,14 @@ pub(super) fn build_routes() -> Routes {
 async fn get_status(State(context): SharedContext) -> ApiResult {
     read_status(&context, |reader| {
         let mut status = reader.get_cluster_status();
-        (status.leader, status.controllers) = (context.name.clone(), list_controllers(&context));
+        add_controllers(&context, &mut status);
         Ok(status)
     })
     .await
+}
+
+pub(in crate::runtime) fn add_controllers(context: &Context, status: &mut ClusterStatus) {
+    (status.leader, status.controllers) = (context.name.clone(), list_controllers(context));
 }
 
 fn list_controllers(context: &Context) -> Vec<ControllerStatus> {

@@ -6,6 +6,7 @@ mod cluster;
 mod events;
 mod grants;
 mod openapi;
+mod page;
 mod rebuilds;
 mod revocations;
 mod servers;
@@ -25,6 +26,7 @@ use tokio::sync::oneshot;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
+pub(super) use self::cluster::add_controllers;
 pub use self::openapi::build_openapi;
 use super::Context;
 use crate::api::ApiError;
@@ -57,6 +59,7 @@ fn collect_routes() -> Routes {
         .merge(events::build_routes())
         .merge(grants::build_routes())
         .merge(openapi::build_routes())
+        .merge(page::build_routes())
         .merge(rebuilds::build_routes())
         .merge(revocations::build_routes())
         .merge(servers::build_routes())
@@ -74,7 +77,9 @@ pub(super) fn build_router() -> Router<Arc<Context>> {
 
 /// Gives the plain-text errors of axum's extractors the same JSON form as all others.
 async fn convert_rejection(response: Response) -> Response {
-    if response.headers().get(header::CONTENT_TYPE).is_some_and(|content_type| content_type == "application/json") {
+    if response.status().is_success()
+        || response.headers().get(header::CONTENT_TYPE).is_some_and(|content_type| content_type == "application/json")
+    {
         return response;
     }
     let status = response.status();

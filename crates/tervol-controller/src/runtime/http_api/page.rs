@@ -1,0 +1,28 @@
+//! The web page.
+
+use axum::extract::{Query, State};
+use axum::response::IntoResponse;
+use utoipa_axum::routes;
+
+use super::cluster::add_controllers;
+use super::{ApiResult, Routes, SharedContext, confirm_leadership};
+use crate::web::{Page, PageQuery, RESPONSE_HEADERS};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(get_page))
+}
+
+/// Returns the read-only web page. `tervol web` makes it available to a browser.
+#[utoipa::path(get, path = "/v1/page", params(PageQuery), responses((status = OK, body = String, content_type = "text/html")))]
+async fn get_page(State(context): SharedContext, Query(query): Query<PageQuery>) -> ApiResult {
+    confirm_leadership(&context).await?;
+    let mut page = {
+        let (locked, now) = context.shared.lock();
+        Page::collect(&locked.core.read_status(now)?, query)?
+    };
+    add_controllers(&context, &mut page.status);
+    let history = context.lock_history().clone();
+    // A large cluster takes milliseconds to render, which must not delay a failover.
+    let html = tokio::task::spawn_blocking(move || page.render_html(&history)).await.expect("rendering does not panic");
+    Ok((RESPONSE_HEADERS, html).into_response())
+}

@@ -1,0 +1,136 @@
+//! The status summary, the event log and the web page.
+
+use std::time::Instant;
+
+use tervol_controller::StatusReader;
+use tervol_controller::api::{EventKind, EventQuery};
+use tervol_controller::web::{History, Page, PageQuery};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+fn read_status(fixture: &Fixture) -> StatusReader<'_> {
+    fixture.core.read_status(fixture.now).unwrap()
+}
+
+fn describe_cluster(fixture: &Fixture) -> [String; 2] {
+    let status = read_status(fixture).get_cluster_status();
+    [status.describe_safety(), status.describe_repair().join("; ")]
+}
+
+#[test]
+fn describe_each_stage_of_a_repair() {
+    let (mut fixture, [primary, backup, victim]) = Fixture::with_volume(4);
+    assert_eq!(describe_cluster(&fixture), ["Safe: every volume has 3 in-sync replicas", "none running"]);
+
+    fixture.kill_server(victim);
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(TIMEOUT * 5);
+    let reduced = "Safe, with reduced redundancy: 1 volume has 2 of 3 replicas";
+    let waiting = "none running; 1 volume waits for a server to return (replacement_delay is 1m)";
+    assert_eq!(describe_cluster(&fixture), [reduced, waiting]);
+    let offline = &read_status(&fixture).get_cluster_status().offline_servers[0];
+    assert_eq!((ServerId::from_name(&offline.name), offline.offline_seconds), (victim, 5));
+
+    fixture.run_for(REPLACEMENT_DELAY);
+    assert_eq!(describe_cluster(&fixture), [reduced, "1 running, 0 queued, no estimate yet"]);
+    let (target, session) = fixture.find_session().unwrap();
+    for step in 0..=8 {
+        crate::repair::report_progress(&mut fixture, step << 24, 0);
+    }
+    let progress = "1 running, 0 queued, 896.0 MiB left at 32.0 MiB/s, done in about 28s";
+    assert_eq!(describe_cluster(&fixture), [reduced, progress]);
+
+    fixture.propose_members(&[primary, backup, target]);
+    let proof = fixture.get_status().replicas.into_iter().find_map(|replica| replica.proof).unwrap();
+    assert_eq!((proof.base_lsn, proof.target_lsn, proof.session_id), (Lsn(10), Lsn(20), format!("{:x}", session.id.0)));
+
+    fixture.kill_server(target);
+    fixture.propose_members(&[primary, backup]);
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    assert_eq!(describe_cluster(&fixture)[1], "none running; 1 volume is BLOCKED: no server can take a new replica");
+    fixture.kill_server(backup);
+    assert_eq!(describe_cluster(&fixture)[0], "AT RISK: 1 volume has only 1 of 3 replicas, 1 volume serves no I/O");
+}
+
+#[test]
+fn log_a_repeated_refusal_once_across_leaders() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(4);
+    let config = fixture.get_config();
+    let session = Session { epoch: Epoch(1), id: SessionId(0x2a) };
+    let report = StaleSessionReport {
+        volume_id: config.volume_id,
+        session,
+        sender: primary,
+        receiver_role: ReplicaRole::Backup,
+    };
+    for _ in 0..3 {
+        // The server without a replica is ignored.
+        let is_reporter =
+            |id: &ServerId| *id == backup || config.iter_locations().all(|replica| replica.server_id != *id);
+        for server_id in fixture.servers.keys().copied().filter(is_reporter).collect::<Vec<_>>() {
+            let telemetry = Some(Box::new(Telemetry { stale_sessions: vec![report; 2], ..Telemetry::default() }));
+            fixture.send(
+                server_id,
+                ControlRequest::Heartbeat(Heartbeat { telemetry, ..fixture.build_heartbeat(server_id) }),
+            );
+        }
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT);
+    }
+    assert_eq!(fixture.count_events(EventKind::StaleSessionRefused), 1);
+    let event = fixture.core.get_state().get_events().back().unwrap();
+    assert!(event.detail.starts_with("the backup refused epoch=1 session_id=2a from sender=server-"), "{event:?}");
+    assert_eq!(fixture.get_config(), config);
+}
+
+#[test]
+fn page_and_filter_a_bounded_event_log() {
+    let mut fixture = Fixture::new(30);
+    (0..5100).for_each(|index| _ = fixture.create_volume(&format!("volume-{index}")).unwrap());
+    let reader = read_status(&fixture);
+    let (mut query, mut sequences) = (EventQuery { limit: usize::MAX, ..EventQuery::default() }, Vec::new());
+    while let page = reader.list_events(&query).unwrap()
+        && !page.is_empty()
+    {
+        assert_eq!(page.len(), 1000);
+        query.before = Some(page[0].sequence);
+        sequences.extend(page.iter().rev().map(|event| event.sequence));
+    }
+    assert_eq!(sequences, Vec::from_iter((sequences[0] - 9999..=sequences[0]).rev()));
+
+    let list_kinds = |query: EventQuery| {
+        reader.list_events(&query).map(|events| Vec::from_iter(events.iter().map(|event| event.kind)))
+    };
+    let query = EventQuery { volume: Some("volume-5000".into()), ..EventQuery::default() };
+    assert_eq!(list_kinds(query.clone()).unwrap(), [EventKind::VolumeCreated, EventKind::PrimaryElected]);
+    let server = reader.get_volume("volume-5000").unwrap().primary;
+    assert_eq!(list_kinds(EventQuery { server, ..query.clone() }).unwrap(), [EventKind::PrimaryElected]);
+    let kind = Some("eviction,volume_created".into());
+    assert_eq!(list_kinds(EventQuery { kind, ..query.clone() }).unwrap(), [EventKind::VolumeCreated]);
+    assert_eq!(list_kinds(EventQuery { since_unix_milliseconds: 1, ..query.clone() }).unwrap(), []);
+    let error = list_kinds(EventQuery { kind: Some("evict".into()), ..query }).unwrap_err().to_string();
+    assert!(error.contains("kind=\"evict\"") && error.contains("eviction"), "{error}");
+}
+
+/// `TERVOL_PAGE_OUTPUT` names a file for the page.
+#[test]
+fn render_every_server_of_a_fleet_with_the_failed_rack_first() {
+    let build_server = |index| build_registration(index, format!("host-{}", index / 4), format!("rack-{}", index / 40));
+    let mut fixture = Fixture::with_servers((0..2400).map(build_server));
+    (0..1000).for_each(|index| _ = fixture.create_volume(&format!("volume-{index}")).unwrap());
+    (2000..2040).for_each(|index| fixture.kill_server(ServerId::from_name(&format!("server-{index}"))));
+    fixture.run_for(TIMEOUT * 6);
+    let start_time = Instant::now();
+    let page = Page::collect(&read_status(&fixture), PageQuery::default()).unwrap();
+    let collection_duration = start_time.elapsed();
+    let html = page.render_html(&History::default());
+    println!("page_bytes={} collection={collection_duration:?} total={:?}", html.len(), start_time.elapsed());
+    if let Some(path) = std::env::var_os("TERVOL_PAGE_OUTPUT") {
+        std::fs::write(path, &html).unwrap();
+    }
+    let count_servers = |class| html.matches(&format!("class=\"server {class}\"")).count();
+    assert_eq!((count_servers("online"), count_servers("offline")), (2360, 40));
+    assert!(html.split("<h3").nth(1).unwrap().contains(">rack-50<"));
+    assert!(html.len() < 600_000, "page_bytes={}", html.len());
+}

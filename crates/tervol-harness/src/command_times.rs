@@ -1,0 +1,132 @@
+//! Times each command against a real cluster, as the number of volumes grows.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+
+use crate::cluster::STEP_TIMEOUT;
+use crate::figures::Figures;
+use crate::process::{map_in_parallel, run_command};
+use crate::status::{Health, Role};
+use crate::{ClusterOptions, LocalCluster, wait_until};
+
+const CREATION_CONCURRENCY: usize = 16;
+const SUBJECT_BYTES: u64 = 16 << 20;
+
+/// One round runs these in order, and must leave the cluster as it was. Each is a figure name and its arguments.
+/// The volume `subject` is full, and `{backup}` is the server of one of its backups.
+const COMMANDS: &[(&str, &str)] = &[
+    ("completions", "completions bash"),
+    ("status", "status"),
+    ("status_json", "status --json"),
+    ("events", "events"),
+    ("events_of_volume", "events --volume subject"),
+    ("events_all", "events --limit 10000 --json"),
+    ("volume_list", "volume list"),
+    ("volume_list_json", "volume list --json"),
+    ("volume_show", "volume show subject"),
+    ("volume_uri", "volume uri subject"),
+    ("volume_verify", "volume verify subject"),
+    ("volume_set_primary", "volume set-primary subject {backup}"),
+    ("volume_export", "volume export subject image.raw"),
+    ("volume_import", "volume import imported image.raw"),
+    ("volume_detach", "volume detach imported"),
+    ("volume_delete", "volume delete imported"),
+    ("volume_create", "volume create empty --size 1GiB"),
+    ("volume_delete_empty", "volume delete empty"),
+    ("server_list", "server list"),
+    ("server_show", "server show {backup}"),
+    ("server_cordon", "server cordon {backup}"),
+    ("server_activate", "server activate {backup}"),
+    ("rebuild_limits", "rebuild limits"),
+];
+
+/// Their work grows with the replicas of a server, so they run once.
+const BULK_COMMANDS: &[(&str, &str)] = &[
+    ("server_maintenance", "server maintenance {backup}"),
+    ("server_drain", "server drain {backup}"),
+    ("server_remove", "server remove {backup}"),
+    ("server_activate_drained", "server activate {backup}"),
+    ("rebalance", "rebalance"),
+    ("cluster_down", "cluster down --directory cluster"),
+    ("cluster_up", "cluster up --directory cluster"),
+];
+
+#[derive(clap::Args)]
+pub struct CommandTimesArguments {
+    /// Each count gets a new cluster
+    #[arg(long, value_delimiter = ',', default_value = "10,10000")]
+    volumes: Vec<usize>,
+    #[arg(long, default_value_t = 16)]
+    servers: usize,
+    /// The median over this many runs is printed
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
+    /// Omit drain, rebalance and the other commands that move replicas or restart nodes
+    #[arg(long)]
+    skip_bulk: bool,
+}
+
+pub fn run_benchmark(arguments: &CommandTimesArguments) -> Result<()> {
+    for volume_count in &arguments.volumes {
+        let mut figures = Figures::default();
+        let result = measure_cluster(arguments, *volume_count, &mut |name, milliseconds| {
+            figures.add_figure(&format!("{name}_{volume_count}_ms"), milliseconds.round());
+        });
+        print!("{figures}");
+        result?;
+    }
+    Ok(())
+}
+
+fn measure_cluster(
+    arguments: &CommandTimesArguments,
+    volume_count: usize,
+    add_figure: &mut dyn FnMut(&str, f64),
+) -> Result<()> {
+    let extra_arguments = vec!["--wal-size".into(), "64MiB".into()];
+    let cluster = LocalCluster::start(ClusterOptions {
+        server_count: arguments.servers,
+        extra_arguments,
+        ..ClusterOptions::default()
+    })?;
+    cluster.create_volume("subject", SUBJECT_BYTES)?.fill()?;
+    map_in_parallel(&Vec::from_iter(1..=CREATION_CONCURRENCY), |first_index| {
+        (*first_index..volume_count).step_by(CREATION_CONCURRENCY).try_for_each(|index| {
+            cluster.run_tervol(&["volume", "create", &format!("volume-{index}"), "--size", "1GiB"]).map(drop)
+        })
+    })?;
+    let rounds = (0..arguments.rounds).map(|_| measure_round(&cluster, COMMANDS)).collect::<Result<Vec<_>>>()?;
+    for (index, (name, _)) in COMMANDS.iter().enumerate() {
+        let mut times: Vec<_> = rounds.iter().map(|round| round[index]).collect();
+        times.sort_by(f64::total_cmp);
+        add_figure(name, times[times.len() / 2]);
+    }
+    if !arguments.skip_bulk {
+        BULK_COMMANDS
+            .iter()
+            .zip(measure_round(&cluster, BULK_COMMANDS)?)
+            .for_each(|((name, _), time)| add_figure(name, time));
+    }
+    cluster.close();
+    Ok(())
+}
+
+/// Returns each command's time in milliseconds, including the start of its process.
+fn measure_round(cluster: &LocalCluster, commands: &[(&str, &str)]) -> Result<Vec<f64>> {
+    let backup = wait_until(STEP_TIMEOUT, || {
+        let status = cluster.get_volume_status("subject")?;
+        Role::Backup.find_server(&status).filter(|_| status.health == Health::Healthy).context("subject is not healthy")
+    })?;
+    let image_path = cluster.get_scratch_directory().join("image.raw");
+    if image_path.exists() {
+        std::fs::remove_file(image_path)?;
+    }
+    let measure_command = |(_, arguments): &(&str, &str)| {
+        let mut command = cluster.create_tervol_command();
+        command.args(arguments.replace("{backup}", &backup).split(' ')).current_dir(cluster.get_scratch_directory());
+        let start_time = Instant::now();
+        run_command(&mut command).map(|_| start_time.elapsed().as_secs_f64() * 1e3)
+    };
+    commands.iter().map(measure_command).collect()
+}

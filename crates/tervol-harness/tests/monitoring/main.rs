@@ -1,0 +1,5 @@
+//! What an operator sees of a real cluster: the command line, metrics, logs and the web page.
+
+mod browser;
+mod metrics;
+mod page;

@@ -1,0 +1,224 @@
+# promtool test rules monitoring/alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: TervolVolumeAtRisk fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_endangered_volumes{instance="a"}', values: '2x70'}
+    alert_rule_test:
+      - {alertname: TervolVolumeAtRisk, eval_time: 0m}
+      - alertname: TervolVolumeAtRisk
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: '2 volumes have fewer than two reachable in-sync replicas', runbook: 'docs/runbook.md#tervolvolumeatrisk'}
+  - name: TervolVolumeUnavailable fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_unavailable_volumes{instance="a"}', values: '2x70'}
+    alert_rule_test:
+      - {alertname: TervolVolumeUnavailable, eval_time: 0m}
+      - alertname: TervolVolumeUnavailable
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: '2 volumes serve no I/O', runbook: 'docs/runbook.md#tervolvolumeunavailable'}
+  - name: TervolVolumeDegraded fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_degraded_volumes{instance="a"}', values: '2x70'}
+      - {series: 'tervol_controller_events_total{kind="promotion", instance="a"}', values: '5x70'}
+    alert_rule_test:
+      - {alertname: TervolVolumeDegraded, eval_time: 0m}
+      - alertname: TervolVolumeDegraded
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: '2 volumes are degraded, and no rebuild has finished for 30 minutes', runbook: 'docs/runbook.md#tervolvolumedegraded'}
+  - name: TervolRebuildBlocked fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_blocked_volumes{instance="a"}', values: '2x70'}
+    alert_rule_test:
+      - {alertname: TervolRebuildBlocked, eval_time: 0m}
+      - alertname: TervolRebuildBlocked
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'No server can take a new replica of 2 volumes', runbook: 'docs/runbook.md#tervolrebuildblocked'}
+  - name: TervolServerOffline fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_failed_servers{instance="a"}', values: '2x70'}
+    alert_rule_test:
+      - {alertname: TervolServerOffline, eval_time: 0m}
+      - alertname: TervolServerOffline
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: '2 servers that hold replicas are offline', runbook: 'docs/runbook.md#tervolserveroffline'}
+  - name: TervolNoControllerLeader fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_is_leader{instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolNoControllerLeader, eval_time: 0m}
+      - alertname: TervolNoControllerLeader
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: 'The controllers have no leader', runbook: 'docs/runbook.md#tervolnocontrollerleader'}
+  - name: TervolControllerUnreachable fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_unreachable_controllers{instance="a"}', values: '1x70'}
+    alert_rule_test:
+      - {alertname: TervolControllerUnreachable, eval_time: 0m}
+      - alertname: TervolControllerUnreachable
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'The leader cannot reach 1 controllers', runbook: 'docs/runbook.md#tervolcontrollerunreachable'}
+  - name: TervolNodeDown fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tervol", instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolNodeDown, eval_time: 0m}
+      - alertname: TervolNodeDown
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, job: tervol}
+            exp_annotations: {summary: 'a does not answer scrapes', runbook: 'docs/runbook.md#tervolnodedown'}
+  - name: TervolDiskAlmostFull fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_server_free_bytes{instance="a"}', values: '5x70'}
+      - {series: 'tervol_server_capacity_bytes{instance="a"}', values: '100x70'}
+    alert_rule_test:
+      - {alertname: TervolDiskAlmostFull, eval_time: 0m}
+      - alertname: TervolDiskAlmostFull
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'The disk of a is more than 90% full', runbook: 'docs/runbook.md#tervoldiskalmostfull'}
+  - name: TervolDiskFull fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_server_is_disk_full{instance="a"}', values: '1x70'}
+    alert_rule_test:
+      - {alertname: TervolDiskFull, eval_time: 0m}
+      - alertname: TervolDiskFull
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: 'The disk of a is full', runbook: 'docs/runbook.md#tervoldiskfull'}
+  - name: TervolDiskSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="0.1", instance="a"}', values: '0+50x70'}
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="0.2", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="+Inf", instance="a"}', values: '0+100x70'}
+    alert_rule_test:
+      - {alertname: TervolDiskSlow, eval_time: 0m}
+      - alertname: TervolDiskSlow
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'Log writes on a have a p99 above 100 ms', runbook: 'docs/runbook.md#tervoldiskslow'}
+  - name: TervolDamagedBlocks fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_server_damaged_reads_total{instance="a"}', values: '0x20 3x49'}
+    alert_rule_test:
+      - {alertname: TervolDamagedBlocks, eval_time: 0m}
+      - alertname: TervolDamagedBlocks
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'a read blocks that fail their checksums', runbook: 'docs/runbook.md#tervoldamagedblocks'}
+  - name: TervolProofFailed fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_server_digest_mismatches_total{instance="a"}', values: '0x20 1x49'}
+    alert_rule_test:
+      - {alertname: TervolProofFailed, eval_time: 0m}
+      - alertname: TervolProofFailed
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: 'A rebuilt replica differed from its primary on a', runbook: 'docs/runbook.md#tervolprooffailed'}
+  - name: TervolGatewayLosesPrimaries fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_gateway_primary_suspicions_total{instance="a"}', values: '0+2x70'}
+    alert_rule_test:
+      - {alertname: TervolGatewayLosesPrimaries, eval_time: 0m}
+      - alertname: TervolGatewayLosesPrimaries
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'a keeps losing contact with primaries', runbook: 'docs/runbook.md#tervolgatewaylosesprimaries'}
+  - name: TervolGuestLatencyHigh fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="0.1", instance="a"}', values: '0+50x70'}
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="0.2", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="+Inf", instance="a"}', values: '0+100x70'}
+    alert_rule_test:
+      - {alertname: TervolGuestLatencyHigh, eval_time: 0m}
+      - alertname: TervolGuestLatencyHigh
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'Guest writes through a have a p99 above 100 ms', runbook: 'docs/runbook.md#tervolguestlatencyhigh'}
+  - name: TervolGuestErrors fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_gateway_failed_requests_total{instance="a"}', values: '0x60 4x9'}
+    alert_rule_test:
+      - {alertname: TervolGuestErrors, eval_time: 0m}
+      - alertname: TervolGuestErrors
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: 'a returned I/O errors to guests', runbook: 'docs/runbook.md#tervolguesterrors'}
+  - name: TervolCredentialsExpiring fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_credentials_expiry_timestamp_seconds{instance="a"}', values: '86400x70'}
+    alert_rule_test:
+      - {alertname: TervolCredentialsExpiring, eval_time: 0m}
+      - alertname: TervolCredentialsExpiring
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'The credentials of a expire within 30 days', runbook: 'docs/runbook.md#tervolcredentialsexpiring'}
+  - name: Ordinary rebuilds and a short failover raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_endangered_volumes{instance="a"}', values: '0x70'}
+      - {series: 'tervol_controller_unavailable_volumes{instance="a"}', values: '0x63 5 0x5'}
+      - {series: 'tervol_controller_degraded_volumes{instance="a"}', values: '3x70'}
+      - {series: 'tervol_controller_events_total{kind="promotion", instance="a"}', values: '0+1x70'}
+      - {series: 'tervol_controller_blocked_volumes{instance="a"}', values: '0x70'}
+      - {series: 'tervol_controller_failed_servers{instance="a"}', values: '0x70'}
+      - {series: 'tervol_controller_is_leader{instance="a"}', values: '1x70'}
+      - {series: 'tervol_controller_unreachable_controllers{instance="a"}', values: '0x70'}
+      - {series: 'up{job="tervol", instance="a"}', values: '1x70'}
+      - {series: 'tervol_server_free_bytes{instance="a"}', values: '11x70'}
+      - {series: 'tervol_server_capacity_bytes{instance="a"}', values: '100x70'}
+      - {series: 'tervol_server_is_disk_full{instance="a"}', values: '0x70'}
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="0.1", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="0.2", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_server_wal_latency_seconds_bucket{le="+Inf", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_server_damaged_reads_total{instance="a"}', values: '7x70'}
+      - {series: 'tervol_server_digest_mismatches_total{instance="a"}', values: '7x70'}
+      - {series: 'tervol_gateway_primary_suspicions_total{instance="a"}', values: '7x70'}
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="0.1", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="0.2", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_gateway_write_latency_seconds_bucket{le="+Inf", instance="a"}', values: '0+100x70'}
+      - {series: 'tervol_gateway_failed_requests_total{instance="a"}', values: '7x70'}
+      - {series: 'tervol_credentials_expiry_timestamp_seconds{instance="a"}', values: '9999999x70'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[70m])', eval_time: 70m}

@@ -1,0 +1,121 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each alert.
+# They expect one cluster, with all nodes in the job "tervol".
+groups:
+  - name: tervol
+    rules:
+      - alert: TervolVolumeAtRisk
+        expr: max(tervol_controller_endangered_volumes) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} volumes have fewer than two reachable in-sync replicas'
+          runbook: docs/runbook.md#tervolvolumeatrisk
+      - alert: TervolVolumeUnavailable
+        expr: max(tervol_controller_unavailable_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} volumes serve no I/O'
+          runbook: docs/runbook.md#tervolvolumeunavailable
+      - alert: TervolVolumeDegraded
+        expr: max(tervol_controller_degraded_volumes) > 0 and max(increase(tervol_controller_events_total{kind="promotion"}[30m])) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} volumes are degraded, and no rebuild has finished for 30 minutes'
+          runbook: docs/runbook.md#tervolvolumedegraded
+      - alert: TervolRebuildBlocked
+        expr: max(tervol_controller_blocked_volumes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'No server can take a new replica of {{ $value }} volumes'
+          runbook: docs/runbook.md#tervolrebuildblocked
+      - alert: TervolServerOffline
+        expr: max(tervol_controller_failed_servers) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} servers that hold replicas are offline'
+          runbook: docs/runbook.md#tervolserveroffline
+      - alert: TervolNoControllerLeader
+        expr: absent(tervol_controller_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The controllers have no leader'
+          runbook: docs/runbook.md#tervolnocontrollerleader
+      - alert: TervolControllerUnreachable
+        expr: max(tervol_controller_unreachable_controllers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The leader cannot reach {{ $value }} controllers'
+          runbook: docs/runbook.md#tervolcontrollerunreachable
+      - alert: TervolNodeDown
+        expr: up{job="tervol"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} does not answer scrapes'
+          runbook: docs/runbook.md#tervolnodedown
+      - alert: TervolDiskAlmostFull
+        expr: tervol_server_free_bytes / tervol_server_capacity_bytes < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is more than 90% full'
+          runbook: docs/runbook.md#tervoldiskalmostfull
+      - alert: TervolDiskFull
+        expr: tervol_server_is_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is full'
+          runbook: docs/runbook.md#tervoldiskfull
+      - alert: TervolDiskSlow
+        expr: histogram_quantile(0.99, rate(tervol_server_wal_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Log writes on {{ $labels.instance }} have a p99 above 100 ms'
+          runbook: docs/runbook.md#tervoldiskslow
+      - alert: TervolDamagedBlocks
+        expr: increase(tervol_server_damaged_reads_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} read blocks that fail their checksums'
+          runbook: docs/runbook.md#tervoldamagedblocks
+      - alert: TervolProofFailed
+        expr: increase(tervol_server_digest_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'A rebuilt replica differed from its primary on {{ $labels.instance }}'
+          runbook: docs/runbook.md#tervolprooffailed
+      - alert: TervolGatewayLosesPrimaries
+        expr: increase(tervol_gateway_primary_suspicions_total[3m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} keeps losing contact with primaries'
+          runbook: docs/runbook.md#tervolgatewaylosesprimaries
+      - alert: TervolGuestLatencyHigh
+        expr: histogram_quantile(0.99, rate(tervol_gateway_write_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Guest writes through {{ $labels.instance }} have a p99 above 100 ms'
+          runbook: docs/runbook.md#tervolguestlatencyhigh
+      - alert: TervolGuestErrors
+        expr: increase(tervol_gateway_failed_requests_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} returned I/O errors to guests'
+          runbook: docs/runbook.md#tervolguesterrors
+      - alert: TervolCredentialsExpiring
+        expr: tervol_credentials_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The credentials of {{ $labels.instance }} expire within 30 days'
+          runbook: docs/runbook.md#tervolcredentialsexpiring
