@@ -4,6 +4,9 @@ use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counters {
+    /// From the arrival of an NBD request to its result. Only the runtime, which has a clock, sets it.
+    #[serde(flatten)]
+    pub guest_latency: tervol_protocol::GuestLatency,
     pub read_requests: u64,
     pub read_bytes: u64,
     pub write_requests: u64,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tervol_nbd::{Backend, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
-use tervol_protocol::{AttachError, SNAPSHOT_SEPARATOR, VolumeSummary};
+use tervol_protocol::{AttachError, LatencyKind, SNAPSHOT_SEPARATOR, VolumeSummary};
 use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
@@ -56,7 +56,12 @@ impl Backend for VolumeBackend {
         let now = self.shared.get_time();
         let client_id = self.shared.update_state(|state| {
             let client_id = state.core.attach_volume(now, name, self.is_attach_forced);
-            let mailbox = Mailbox { attach_sender: Some(sender), completions: VecDeque::new(), waker: None };
+            let mailbox = Mailbox {
+                attach_sender: Some(sender),
+                completions: VecDeque::new(),
+                waker: None,
+                arrival_times: Default::default(),
+            };
             state.mailboxes.insert(client_id, mailbox);
             client_id
         });
@@ -88,7 +93,17 @@ impl Export for VolumeExport {
             Command::GetAllocation { offset, length } => IoRequest::GetAllocation { offset, length: length.into() },
             Command::Flush => IoRequest::Flush,
         };
-        self.shared.update_state(|state| state.core.submit_request(self.client_id, tag as u64, request));
+        let latency_kind = match request {
+            IoRequest::Read { .. } => Some(LatencyKind::Read),
+            IoRequest::Write { .. } => Some(LatencyKind::Write),
+            _ => None,
+        };
+        self.shared.update_state(|state| {
+            if let Some((kind, mailbox)) = latency_kind.zip(state.mailboxes.get_mut(&self.client_id)) {
+                mailbox.arrival_times.insert(tag as u64, (kind, self.shared.get_time()));
+            }
+            state.core.submit_request(self.client_id, tag as u64, request)
+        });
     }
 
     fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{Node, Timestamp, VolumeSummary};
+use tervol_protocol::{GuestLatency, LatencyKind, Node, Timestamp, VolumeSummary};
 use tervol_transport::{Network, NetworkEvent};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -19,6 +19,8 @@ pub(super) struct Mailbox {
     /// Bounded by the connection's request limit.
     pub completions: VecDeque<(u64, Result<IoOutput, IoError>)>,
     pub waker: Option<Waker>,
+    /// Of the unanswered reads and writes, by tag.
+    pub arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
 }
 
 pub(super) struct State {
@@ -26,6 +28,7 @@ pub(super) struct State {
     pub mailboxes: FxHashMap<ClientId, Mailbox>,
     pub query_senders: FxHashMap<QueryId, oneshot::Sender<Result<Vec<VolumeSummary>, ControlError>>>,
     pub is_stopping: bool,
+    guest_latency: GuestLatency,
     driver_waker: Option<Waker>,
 }
 
@@ -38,7 +41,14 @@ pub(super) struct SharedCore {
 impl SharedCore {
     pub fn new(core: GatewayCore) -> Self {
         let (mailboxes, query_senders) = Default::default();
-        let state = State { core, mailboxes, query_senders, is_stopping: false, driver_waker: None };
+        let state = State {
+            core,
+            mailboxes,
+            query_senders,
+            is_stopping: false,
+            guest_latency: GuestLatency::default(),
+            driver_waker: None,
+        };
         Self { origin: Instant::now(), state: Mutex::new(state) }
     }
 
@@ -62,7 +72,7 @@ impl SharedCore {
 
 impl State {
     /// An event whose connection has closed is dropped.
-    fn route_events(&mut self) {
+    fn route_events(&mut self, now: Timestamp) {
         while let Some(event) = self.core.poll_event() {
             match event {
                 GuestEvent::Listed { query_id, result } => {
@@ -78,6 +88,9 @@ impl State {
                 }
                 GuestEvent::Completed { client_id, tag, result } => {
                     let Some(mailbox) = self.mailboxes.get_mut(&client_id) else { continue };
+                    if let Some((kind, arrival_time)) = mailbox.arrival_times.remove(&tag) {
+                        self.guest_latency.record_latency(kind, now - arrival_time);
+                    }
                     mailbox.completions.push_back((tag, result));
                     if let Some(waker) = mailbox.waker.take() {
                         waker.wake();
@@ -101,7 +114,7 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
             }
             let deadline = shared.origin + state.core.advance(now).0;
             network.send_outputs(&mut state.core);
-            state.route_events();
+            state.route_events(now);
             // The connections send these replies before the next batch is read, so that their guests work in parallel.
             if has_events {
                 context.waker().wake_by_ref();
@@ -118,7 +131,7 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
             }
         }
         counters.send_if_modified(|counters| {
-            *counters = state.core.get_counters();
+            *counters = Counters { guest_latency: state.guest_latency, ..state.core.get_counters() };
             false
         });
         state.driver_waker = Some(context.waker().clone());

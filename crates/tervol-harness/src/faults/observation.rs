@@ -4,37 +4,9 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result};
-use serde::Deserialize;
+pub use tervol_controller::api::{Event, EventKind};
 
 use super::FaultCluster;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum EventKind {
-    ElectionStarted,
-    PrimaryElected,
-    VoteLost,
-    Eviction,
-    Promotion,
-    ProposalRefused,
-    LearnerPlaced,
-    SessionStarted,
-    SessionEnded,
-    ServerRegistered,
-    Retirement,
-    #[serde(other)]
-    Other,
-}
-
-/// An entry of `tervol events --json`.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Event {
-    pub sequence: u64,
-    pub unix_milliseconds: u64,
-    pub kind: EventKind,
-    pub server: Option<String>,
-    pub detail: String,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct ResourceUsage {

@@ -54,7 +54,6 @@ fn parse_every_dashboard_query() -> Result<()> {
 }
 
 #[test]
-#[ignore = "the gateway has no histograms yet"]
 fn export_every_named_metric_and_count_each_request() -> Result<()> {
     let cluster = LocalCluster::start(ClusterOptions { server_count: 3, ..ClusterOptions::default() })?;
     let mut client = cluster.create_volume("db", 1 << 20)?.connect()?;

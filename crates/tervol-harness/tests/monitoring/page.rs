@@ -33,7 +33,6 @@ fn set_rack(cluster: &LocalCluster, server: &str, rack: &str) -> Result<()> {
 }
 
 #[test]
-#[ignore = "the status has no summary yet"]
 fn follow_a_rebuild_in_chromium() -> Result<()> {
     let cluster = LocalCluster::start(ClusterOptions::default())?;
     for (server, rack) in [("server-1", MARKUP_LABEL), ("server-2", "b"), ("server-3", "b"), ("server-4", "c")] {
