@@ -1,7 +1,7 @@
 //! Limits the rate of bulk I/O by the latency of the guests' own transfers: WAL writes, and reads.
 //!
 //! No disk speed is configured. The pacer learns the guests' tail latency while bulk I/O is nearly absent, lowers the
-//! rate whenever one of their transfers takes much longer, and otherwise raises it. Reads and writes have separate
+//! rate when too many of their transfers take much longer, and otherwise raises it. Reads and writes have separate
 //! rates, because cloud disks limit them separately. Each rate covers all transfers, so bulk I/O yields at once to a
 //! burst of other work. See `journal/rebuild-pacing.md`.
 //!
@@ -26,15 +26,16 @@ const MIN_BASELINE_SAMPLE_COUNT: u32 = 20;
 /// A transfer is slow if it takes this many times the baseline. It is less than half of a guest request, whose
 /// latency may double.
 const SLOW_FACTOR: f64 = 3.0;
-/// Growth of the rate's logarithm per second: fast when far from the rate of the last slow transfer.
+/// A request that arrives during a slow transfer is slow too. Such time may be this fraction of all time, with
+/// this much saved up, so that the occasional slow transfer of any disk does not lower the rate.
+const SLOW_TIME_FRACTION: f64 = 0.005;
+const SLOW_TIME_BURST_SECONDS: f64 = 0.012;
+const DECREASE_FACTOR: f64 = 0.8;
+/// Growth of the rate's logarithm per second: fast when far from the rate before the last decrease.
 const FAST_GROWTH: f64 = 2.0;
-const SLOW_GROWTH: f64 = 0.05;
-/// The rate falls by this much per slow transfer and rises by `SLOW_FRACTION` of it per other one.
-const SLOW_PENALTY: f64 = 0.03;
-const SLOW_FRACTION: f64 = 0.01;
-/// A long transfer delays every request behind it, so the rate also falls by this much per second of excess.
-const STALL_PENALTY: f64 = 8.0;
-const MAX_PENALTY: f64 = 0.25;
+const SLOW_GROWTH: f64 = 0.04;
+/// The peak rate falls by this factor per interval. It bridges the gaps between sessions.
+const PEAK_DECAY: f64 = 0.98;
 
 /// A checkpoint round must write at most what the WAL received, and has until the WAL has received as much again.
 const WRITEBACK_RATE_FACTOR: f64 = 1.5;
@@ -77,23 +78,49 @@ impl RateMeter {
     }
 }
 
-/// The usual tail latency of one kind of guest transfer.
+/// Watches the latency of one kind of guest transfer.
 #[derive(Default)]
-struct Baseline {
-    seconds: f64,
+struct LatencyMonitor {
+    baseline_seconds: f64,
     sample_count: u32,
+    /// Slow time beyond `SLOW_TIME_FRACTION`.
+    excess_seconds: f64,
+    /// Concurrent transfers wait for the same stall, which counts once.
+    slow_end_time: Timestamp,
 }
 
-impl Baseline {
+impl LatencyMonitor {
+    /// `is_unloaded` is true if bulk I/O is nearly absent.
+    fn record_transfer(&mut self, start_time: Timestamp, now: Timestamp, is_unloaded: bool) {
+        if is_unloaded || self.sample_count < MIN_BASELINE_SAMPLE_COUNT {
+            return self.update_baseline((now - start_time).as_secs_f64().max(1e-6));
+        }
+        let slow_start_time = start_time + Duration::from_secs_f64(SLOW_FACTOR * self.baseline_seconds);
+        if slow_start_time < now {
+            self.excess_seconds += (now - slow_start_time.max(self.slow_end_time)).as_secs_f64();
+            self.slow_end_time = now;
+        }
+    }
+
     /// Estimates the quantile by stochastic approximation, with large steps for the first samples.
-    fn record_latency(&mut self, latency_seconds: f64) {
+    fn update_baseline(&mut self, latency_seconds: f64) {
         if self.sample_count == 0 {
-            self.seconds = latency_seconds;
+            self.baseline_seconds = latency_seconds;
         }
         self.sample_count = self.sample_count.saturating_add(1);
         let step = (20.0 / f64::from(self.sample_count)).clamp(0.03, 0.3);
-        let is_above = f64::from(u8::from(latency_seconds > self.seconds));
-        self.seconds *= (step * (is_above - (1.0 - BASELINE_QUANTILE))).exp();
+        let is_above = f64::from(u8::from(latency_seconds > self.baseline_seconds));
+        self.baseline_seconds *= (step * (is_above - (1.0 - BASELINE_QUANTILE))).exp();
+    }
+
+    /// Returns whether guests were slow for too long.
+    fn finish_interval(&mut self, elapsed: Duration) -> bool {
+        let is_congested = self.excess_seconds > SLOW_TIME_BURST_SECONDS;
+        self.excess_seconds = (self.excess_seconds - SLOW_TIME_FRACTION * elapsed.as_secs_f64()).max(0.0);
+        if is_congested {
+            self.excess_seconds = SLOW_TIME_BURST_SECONDS / 2.0;
+        }
+        is_congested
     }
 }
 
@@ -103,11 +130,11 @@ struct BulkLimiter {
     schedule: Schedule,
     /// What bulk I/O may add to the average rate of the other transfers.
     rate: f64,
-    /// The measured bulk rate at the last slow transfer.
+    peak_rate: f64,
+    /// The rate before the last decrease.
     congested_rate: f64,
     bulk: RateMeter,
     other: RateMeter,
-    baseline: Baseline,
 }
 
 impl BulkLimiter {
@@ -115,30 +142,21 @@ impl BulkLimiter {
         self.rate.max(MIN_RATE) + self.other.rate
     }
 
-    fn finish_interval(&mut self, elapsed: Duration) {
+    fn finish_interval(&mut self, elapsed: Duration, is_congested: bool) {
         self.bulk.finish_interval(elapsed, 0.5);
         self.other.finish_interval(elapsed, OTHER_WEIGHT);
-        let is_near_congestion = (0.6..1.2).contains(&(self.rate / self.congested_rate));
+        self.peak_rate = self.bulk.rate.max(PEAK_DECAY * self.peak_rate);
+        // A direction that is far below its peak is not the cause.
+        if is_congested && self.bulk.rate > self.rate.min(self.peak_rate) / 2.0 {
+            self.congested_rate = self.rate.min(self.peak_rate);
+            self.rate = (DECREASE_FACTOR * self.congested_rate).max(MIN_RATE);
+            return;
+        }
+        let is_near_congestion = (0.75..1.1).contains(&(self.rate / self.congested_rate));
         let growth = if is_near_congestion { SLOW_GROWTH } else { FAST_GROWTH };
         // A rate that was never used is no evidence that the disk can take it.
-        let max_rate = 2.0 * self.bulk.rate.max(MIN_RATE);
+        let max_rate = (1.5 * self.peak_rate).max(3.0 * MIN_RATE);
         self.rate = (self.rate * (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp()).clamp(MIN_RATE, max_rate);
-    }
-
-    fn is_at_min_rate(&self) -> bool {
-        self.bulk.rate <= 1.1 * MIN_RATE
-    }
-
-    fn adjust_rate(&mut self, excess_seconds: f64) {
-        if excess_seconds <= 0.0 {
-            self.rate *= 1.0 + SLOW_PENALTY * SLOW_FRACTION;
-        } else if !self.is_at_min_rate() {
-            let penalty = (SLOW_PENALTY + STALL_PENALTY * excess_seconds).min(MAX_PENALTY);
-            self.congested_rate = self.bulk.rate;
-            // The transfers of one stall must not compound their penalties before the measured rate has followed.
-            let min_rate = self.rate.min((1.0 - MAX_PENALTY) * self.bulk.rate).max(MIN_RATE);
-            self.rate = (self.rate.min(1.1 * self.bulk.rate) * (1.0 - penalty)).max(min_rate);
-        }
     }
 }
 
@@ -146,10 +164,10 @@ impl BulkLimiter {
 pub(crate) struct DiskPacer {
     /// By `Direction`.
     limiters: [BulkLimiter; 2],
+    monitors: [LatencyMonitor; 2],
     writeback_schedule: Schedule,
     wal: RateMeter,
     interval_start_time: Timestamp,
-    read_penalty_time: Timestamp,
 }
 
 impl DiskPacer {
@@ -187,40 +205,27 @@ impl DiskPacer {
         if elapsed >= MEASUREMENT_INTERVAL {
             self.interval_start_time = now;
             self.wal.finish_interval(elapsed, 0.25);
-            self.limiters.iter_mut().for_each(|limiter| limiter.finish_interval(elapsed));
+            let [is_read_slow, is_write_slow] =
+                self.monitors.each_mut().map(|monitor| monitor.finish_interval(elapsed));
+            // Bulk reads delay writes too, on a disk that serves both from one queue.
+            self.limiters[Direction::Read as usize].finish_interval(elapsed, is_read_slow || is_write_slow);
+            self.limiters[Direction::Write as usize].finish_interval(elapsed, is_write_slow);
         }
     }
 
-    /// Bulk reads delay writes too, on a disk that serves both from one queue.
-    pub fn record_wal_write(&mut self, byte_count: usize, latency: Duration) {
+    pub fn record_wal_write(&mut self, byte_count: usize, start_time: Timestamp, now: Timestamp) {
         self.wal.interval_bytes += byte_count as u64;
-        if let Some(excess_seconds) = self.compare_latency(Direction::Write, latency) {
-            self.limiters.iter_mut().for_each(|limiter| limiter.adjust_rate(excess_seconds));
-        }
+        let is_unloaded = self.is_unloaded();
+        self.monitors[Direction::Write as usize].record_transfer(start_time, now, is_unloaded);
     }
 
     pub fn record_guest_read(&mut self, start_time: Timestamp, now: Timestamp) {
-        let Some(excess_seconds) = self.compare_latency(Direction::Read, now - start_time) else { return };
-        // Reads run concurrently, so one stall delays many. It counts once.
-        if excess_seconds > 0.0 && start_time < self.read_penalty_time {
-            return;
-        }
-        if excess_seconds > 0.0 {
-            self.read_penalty_time = now;
-        }
-        self.limiters[Direction::Read as usize].adjust_rate(excess_seconds);
+        let is_unloaded = self.is_unloaded();
+        self.monitors[Direction::Read as usize].record_transfer(start_time, now, is_unloaded);
     }
 
-    /// Returns by how many seconds the transfer was slow, or `None` if it trained the baseline.
-    fn compare_latency(&mut self, direction: Direction, latency: Duration) -> Option<f64> {
-        let is_unloaded = self.limiters.iter().all(BulkLimiter::is_at_min_rate);
-        let (baseline, latency_seconds) =
-            (&mut self.limiters[direction as usize].baseline, latency.as_secs_f64().max(1e-6));
-        if is_unloaded || baseline.sample_count < MIN_BASELINE_SAMPLE_COUNT {
-            baseline.record_latency(latency_seconds);
-            return None;
-        }
-        Some(latency_seconds - SLOW_FACTOR * baseline.seconds)
+    fn is_unloaded(&self) -> bool {
+        self.limiters.iter().all(|limiter| limiter.bulk.rate <= 1.1 * MIN_RATE)
     }
 }
 
@@ -246,7 +251,7 @@ mod tests {
             let [wal_latency, read_latency] =
                 get_latencies(pacer.limiters[direction as usize].bulk.rate).map(Duration::from_micros);
             pacer.record_transfer(now, Direction::Write, 4096);
-            pacer.record_wal_write(4096, wal_latency);
+            pacer.record_wal_write(4096, now, now + wal_latency);
             pacer.record_guest_read(now, now + read_latency);
         }
         byte_count as f64 / 20.0

@@ -12,6 +12,8 @@ const MIN_COST_BYTES: usize = 64 << 10;
 const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
 const SHALLOW_BULK_BYTES: usize = 512 << 10;
 const DEEP_BYTES: usize = 2 << 20;
+/// A learner writes and reads back at once.
+const DEEP_BULK_BYTES: usize = 8 << 20;
 const GUEST_BYTES: usize = 32 << 20;
 const COMPUTE_JOB_COUNT: usize = 4;
 
@@ -41,7 +43,7 @@ impl Scheduler {
     /// Background I/O runs deep only if no foreground request would notice, or if the WAL would otherwise fill up.
     pub fn update_capacities(&self, is_foreground_idle: bool, is_wal_filling: bool) {
         let writeback_bytes = if is_foreground_idle || is_wal_filling { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
-        let bulk_bytes = if is_foreground_idle { DEEP_BYTES } else { SHALLOW_BULK_BYTES };
+        let bulk_bytes = if is_foreground_idle { DEEP_BULK_BYTES } else { SHALLOW_BULK_BYTES };
         for (class, capacity) in [(IoClass::Writeback, writeback_bytes), (IoClass::Bulk, bulk_bytes)] {
             let semaphore = &self.semaphores[class as usize];
             if semaphore.capacity.replace(capacity) < capacity {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{DiskId, Lsn, Record, ReplicaHeader, ReplicaId, Timestamp};
+use tervol_protocol::{DiskId, Lsn, Record, RecordBody, ReplicaHeader, ReplicaId, Timestamp};
 
 use crate::checkpoint::CheckpointRound;
 use crate::engine::Engine;
@@ -246,12 +246,15 @@ impl Engine {
         if matches!(entry, WalEntry::Append(_)) {
             self.queue_commit_marker(replica_id);
         }
+        // No guest waits for a proof, whose records would otherwise keep an idle rebuild's I/O shallow.
+        if !matches!(&entry, WalEntry::Append(record) if matches!(record.body, RecordBody::Digest { .. })) {
+            self.has_foreground_request.set(true);
+        }
         let mut wal = self.wal.borrow_mut();
         let entry_bytes = wal.push_entry(replica_id, entry);
         if entry_bytes > wal.capacity_bytes / 2 {
             self.report_fatal_error(StoreError::EntryTooLarge { entry_bytes, wal_bytes: wal.capacity_bytes });
         }
-        self.has_foreground_request.set(true);
         wal.last_ticket
     }
 
@@ -306,7 +309,7 @@ impl Engine {
         let wrapped_part = frame.split_off(frame.len().min((capacity_bytes - offset) as usize));
         let start_time = self.get_time();
         self.write_durably(FileName::Wal, offset, frame).await;
-        self.pacer.borrow_mut().record_wal_write((end_position - position) as usize, self.get_time() - start_time);
+        self.pacer.borrow_mut().record_wal_write((end_position - position) as usize, start_time, self.get_time());
         if !wrapped_part.is_empty() {
             self.write_durably(FileName::Wal, 0, wrapped_part).await;
         }
