@@ -30,6 +30,17 @@ const COMMANDS: &[(&str, &str)] = &[
     ("volume_set_primary", "volume set-primary subject {backup}"),
     ("volume_export", "volume export subject image.raw"),
     ("volume_import", "volume import imported image.raw"),
+    ("snapshot_create", "snapshot create imported first"),
+    ("snapshot_list", "snapshot list imported"),
+    ("snapshot_uri", "snapshot uri imported first"),
+    ("volume_clone", "volume clone imported first clone"),
+    ("volume_delete_clone", "volume delete clone"),
+    ("snapshot_rollback", "snapshot rollback imported first"),
+    ("snapshot_delete", "snapshot delete imported first"),
+    ("volume_resize", "volume resize imported --size 1GiB"),
+    ("volume_limits", "volume limits imported --max-iops 100"),
+    ("volume_attach", "volume attach imported --gateway gateway-1"),
+    ("volume_handoff", "volume handoff imported --to gateway-2"),
     ("volume_detach", "volume detach imported"),
     ("volume_delete", "volume delete imported"),
     ("volume_create", "volume create empty --size 1GiB"),
@@ -39,6 +50,10 @@ const COMMANDS: &[(&str, &str)] = &[
     ("server_cordon", "server cordon {backup}"),
     ("server_activate", "server activate {backup}"),
     ("rebuild_limits", "rebuild limits"),
+    ("grant_add", "grant add spare subject"),
+    ("grant_list", "grant list"),
+    ("grant_remove", "grant remove spare subject"),
+    ("credentials_list_revoked", "credentials list-revoked"),
 ];
 
 /// Their work grows with the replicas of a server, so they run once.
@@ -84,7 +99,7 @@ fn measure_cluster(
     volume_count: usize,
     add_figure: &mut dyn FnMut(&str, f64),
 ) -> Result<()> {
-    let extra_arguments = vec!["--wal-size".into(), "64MiB".into()];
+    let extra_arguments = ["--wal-size", "64MiB", "--gateways", "2"].map(String::from).into();
     let cluster = LocalCluster::start(ClusterOptions {
         server_count: arguments.servers,
         extra_arguments,

@@ -34,7 +34,7 @@ impl<'a> Browser<'a> {
         wait_until(STEP_TIMEOUT, || browser.send_command("status", None)).context("install chromium-driver")?;
         // Every process in the namespace has user ID 0, with which Chromium's sandbox does not start.
         let arguments = "--headless --no-sandbox --disable-gpu --disable-dev-shm-usage --no-proxy-server \
-            --disable-background-networking --disable-component-update --hide-scrollbars --window-size=1440,1040";
+            --disable-background-networking --disable-component-update --hide-scrollbars --window-size=1440,1090";
         let options = json!({
             "goog:chromeOptions": {"args": Vec::from_iter(arguments.split(' '))},
             "goog:loggingPrefs": {"browser": "WARNING"},
