@@ -69,6 +69,8 @@ pub struct Learner {
     pub location: ReplicaLocation,
     /// Set while the rebuild is admitted. A new epoch or a restart of the learner clears it.
     pub session_id: Option<SessionId>,
+    /// The backup that should send the base lane of the session, instead of the primary.
+    pub source: Option<ReplicaId>,
     /// Regions that failed a proof. The next session copies them in full.
     pub recopy_regions: Option<std::ops::Range<u64>>,
 }
@@ -97,6 +99,12 @@ pub struct IoLimits {
 }
 
 impl VolumeConfig {
+    /// Returns the member that is to send the base lane of `learner`.
+    pub fn find_source_location(&self, learner: &Learner) -> Option<&ReplicaLocation> {
+        let backup = learner.source.and_then(|replica_id| self.find_member(replica_id));
+        backup.map(|member| &member.location).or_else(|| self.find_primary_location())
+    }
+
     /// The size that a primary with this config has sequenced, and therefore accepts requests for.
     pub fn get_target_size_bytes(&self) -> u64 {
         self.pending_size_bytes.unwrap_or(self.size_bytes)
@@ -159,17 +167,10 @@ pub struct RebuildSettings {
     pub is_pacing_enabled: bool,
     /// Whether log lanes omit overwritten payloads.
     pub is_coalescing_enabled: bool,
-    /// Whether a backup sends the base lane instead of the primary.
-    pub is_backup_source_enabled: bool,
 }
 
 impl Default for RebuildSettings {
     fn default() -> Self {
-        Self {
-            max_bytes_per_second: None,
-            is_pacing_enabled: true,
-            is_coalescing_enabled: true,
-            is_backup_source_enabled: true,
-        }
+        Self { max_bytes_per_second: None, is_pacing_enabled: true, is_coalescing_enabled: true }
     }
 }

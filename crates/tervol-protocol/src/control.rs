@@ -285,8 +285,14 @@ pub struct Proof {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SessionEndReason {
-    /// The learner disconnected, stalled or lost a message.
+    /// The learner disconnected or lost its session.
     Interrupted,
+    /// The learner was silent, or made nothing of the log lane durable.
+    LearnerStalled,
+    /// A base chunk was lost, or the learner's disk made no progress.
+    BaseLaneTimeout,
+    /// A digest was not answered.
+    ProofTimeout,
     /// The learner's lag reached the retention budget.
     RetentionExceeded,
     LearnerDiskFull,

@@ -58,6 +58,8 @@ pub enum Job {
         stamps: RangeInclusive<Lsn>,
     },
     ComputeDigest(DigestScope),
+    /// Does not read the given results of `ReadVersions` again.
+    ComputeSourceDigest(DigestScope, Vec<BlockVersions>),
     MergeVersions(BlockVersions),
     /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable.
     RestoreVersions(BlockVersions),

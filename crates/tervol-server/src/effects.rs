@@ -120,6 +120,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
                 }
             },
             Job::ComputeDigest(scope) => self.spawn_job(tag, store.compute_digest(id, scope), JobOutput::Digest),
+            Job::ComputeSourceDigest(scope, versions) => {
+                self.spawn_job(tag, store.compute_source_digest(id, scope, versions), JobOutput::Digest)
+            }
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand::rngs::SmallRng;
-use tervol_controller::api::RebuildLimits;
+use tervol_controller::api::{BaseSource, RebuildLimits};
 use tervol_protocol::{BLOCK_BYTES, REGION_BYTES};
 use tervol_server::{ReplicationLimits, ScrubOptions};
 use tervol_storage::StoreOptions;
@@ -145,7 +145,10 @@ impl SimulationConfig {
                 max_bytes_per_second: choose(random, &[None, None, Some(256 << 10), Some(4 << 20)]),
                 is_pacing_enabled: random.random_bool(0.8),
                 is_coalescing_enabled: random.random_bool(0.8),
-                is_backup_source_enabled: random.random_bool(0.7),
+                base_source: choose(
+                    random,
+                    &[BaseSource::Auto, BaseSource::Backup, BaseSource::Backup, BaseSource::Primary],
+                ),
             },
             scrub: ScrubOptions {
                 bytes_per_second: 8 << 20,

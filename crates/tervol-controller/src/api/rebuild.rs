@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RebuildStatus {
     pub server: String,
+    /// The server that was chosen to send the base lane. The primary takes over if that is a backup and fails.
+    pub source: String,
     pub replica_id: ReplicaId,
     /// Hexadecimal.
     pub session_id: String,
@@ -37,7 +39,22 @@ pub struct RebuildLimits {
     pub max_bytes_per_second: Option<u64>,
     pub is_pacing_enabled: bool,
     pub is_coalescing_enabled: bool,
-    pub is_backup_source_enabled: bool,
+    pub base_source: BaseSource,
+}
+
+/// Which member sends the base lane of a rebuild.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, derive_more::FromStr,
+)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum BaseSource {
+    /// The primary, unless it is busy with other rebuilds and a backup is not.
+    Auto,
+    /// Each byte is read twice instead of three times, but a storm waits for the server with the most primaries.
+    Primary,
+    /// Relieves the primary's link, which already sends each write twice. See `journal/rebuild-pacing.md`.
+    Backup,
 }
 
 impl Default for RebuildLimits {
@@ -48,7 +65,7 @@ impl Default for RebuildLimits {
             max_bytes_per_second: None,
             is_pacing_enabled: true,
             is_coalescing_enabled: true,
-            is_backup_source_enabled: true,
+            base_source: BaseSource::Auto,
         }
     }
 }

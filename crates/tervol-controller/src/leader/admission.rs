@@ -1,9 +1,10 @@
 //! Starts rebuild sessions within the slots of their sources and targets.
 
-use tervol_protocol::{ConfigVersion, ReplicaId, ServerId, Timestamp};
+use tervol_protocol::{ConfigVersion, ReplicaId, ServerId, Timestamp, VolumeId};
 
 use super::Leader;
 use super::servers::Resource;
+use crate::api::BaseSource;
 use crate::{ClusterState, Command};
 
 /// A learner that is ready for a session.
@@ -13,7 +14,9 @@ pub(super) struct Candidate {
     pub is_catch_up: bool,
     pub config_version: ConfigVersion,
     pub replica_id: ReplicaId,
-    pub source: ServerId,
+    pub primary: ServerId,
+    /// Other possible sources of the base lane.
+    pub backups: [Option<(ReplicaId, ServerId)>; 2],
     pub target: ServerId,
     /// The candidate replaces a running session, whose source slot it inherits.
     pub is_preempting: bool,
@@ -21,32 +24,71 @@ pub(super) struct Candidate {
 
 impl Leader {
     pub(super) fn admit_rebuilds(&mut self, now: Timestamp, state: &ClusterState) {
-        let limits = state.get_limits();
         let mut queue: Vec<_> = self.admission_queue.iter().map(|(id, candidate)| (*id, *candidate)).collect();
-        queue.sort_by_key(|(_, candidate)| (candidate.survivor_count, !candidate.is_catch_up));
-        for (volume_id, Candidate { survivor_count, config_version, replica_id, source, target, is_preempting, .. }) in
-            queue
-        {
-            // Guest I/O waits while there is one survivor, so such a volume must not queue behind ordinary rebuilds.
-            // A planned move leaves half of the slots to the repair of a failure.
-            let scale_slots = |slots: u32| match survivor_count {
-                0 | 1 => u64::from(slots) * 2,
-                2 => u64::from(slots),
-                _ => u64::from(slots).div_ceil(2),
-            };
-            let has_slot = |server_id, resource, used_count: u64, slots: Option<u32>| {
-                let used_count = used_count + self.servers.get_observation(server_id).get_reserved_count(resource);
-                slots.is_none_or(|slots| used_count < scale_slots(slots))
-            };
-            let (source_load, target_load) = (&state.get_servers()[&source].load, &state.get_servers()[&target].load);
-            if (is_preempting || has_slot(source, Resource::SourceSlot, source_load.source_count, limits.source_slots))
-                && has_slot(target, Resource::TargetSlot, target_load.target_count, limits.target_slots)
-            {
-                self.admission_queue.remove(&volume_id);
-                let command = Command::StartSession { volume_id, config_version, replica_id };
-                let reservations = vec![(source, Resource::SourceSlot), (target, Resource::TargetSlot)];
-                self.propose_for_volume(now, volume_id, command, reservations);
+        let get_priority = |candidate: &Candidate| (candidate.survivor_count, !candidate.is_catch_up);
+        queue.sort_by_key(|(_, candidate)| get_priority(candidate));
+        for group in queue.chunk_by(|left, right| get_priority(&left.1) == get_priority(&right.1)) {
+            // A primary hashes what it reads for the base lane, so a backup as the source costs one more read of each byte.
+            let mut waiting = group.to_vec();
+            waiting.retain(|(volume_id, candidate)| !self.admit_candidate(now, state, *volume_id, candidate, false));
+            for (volume_id, candidate) in waiting.iter() {
+                self.admit_candidate(now, state, *volume_id, candidate, true);
             }
         }
+    }
+
+    /// Returns whether a session was proposed. Without `is_primary_full`, the primary must have a free slot.
+    fn admit_candidate(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        volume_id: VolumeId,
+        candidate: &Candidate,
+        is_primary_full: bool,
+    ) -> bool {
+        let Candidate { survivor_count, config_version, replica_id, primary, backups, target, is_preempting, .. } =
+            *candidate;
+        let limits = state.get_limits();
+        // Guest I/O waits while there is one survivor, so such a volume must not queue behind ordinary rebuilds.
+        // A planned move leaves half of the slots to the repair of a failure.
+        let has_slot = |used_count: u64, slots: Option<u32>| {
+            slots.map(u64::from).is_none_or(|slots| match survivor_count {
+                0 | 1 => used_count < slots * 2,
+                2 => used_count < slots,
+                _ => used_count < slots.div_ceil(2),
+            })
+        };
+        let count_reserved = |server_id, resource| self.servers.get_observation(server_id).get_reserved_count(resource);
+        let count_sources = |id| state.get_servers()[&id].load.source_count + count_reserved(id, Resource::SourceSlot);
+        let target_count =
+            state.get_servers()[&target].load.target_count + count_reserved(target, Resource::TargetSlot);
+        if !has_slot(target_count, limits.target_slots)
+            || !(is_primary_full || is_preempting || has_slot(count_sources(primary), limits.source_slots))
+        {
+            return false;
+        }
+        // An idle backup is worth the extra read, because the rebuild then shares no link.
+        let backup = backups.into_iter().flatten().min_by_key(|backup| count_sources(backup.1)).filter(|backup| {
+            let is_better = match limits.base_source {
+                BaseSource::Auto => is_primary_full || count_sources(backup.1) == 0 && count_sources(primary) > 0,
+                BaseSource::Primary => false,
+                BaseSource::Backup => true,
+            };
+            is_better && has_slot(count_sources(backup.1), limits.source_slots)
+        });
+        if is_primary_full && backup.is_none() {
+            return false;
+        }
+        self.admission_queue.remove(&volume_id);
+        let command =
+            Command::StartSession { volume_id, config_version, replica_id, source: backup.map(|backup| backup.0) };
+        let source = backup.map_or(primary, |backup| backup.1);
+        self.propose_for_volume(
+            now,
+            volume_id,
+            command,
+            vec![(source, Resource::SourceSlot), (target, Resource::TargetSlot)],
+        );
+        true
     }
 }

@@ -295,7 +295,16 @@ fn build_admission(view: &VolumeView, learner: &Learner, survivor_count: usize) 
         is_catch_up: was_member(view, learner),
         config_version: view.config.config_version,
         replica_id: learner.location.replica_id,
-        source: view.record.find_primary_server()?,
+        primary: view.record.find_primary_server()?,
+        backups: {
+            let is_healthy = |voter: &&ReplicaLocation| {
+                !view.record.is_primary(voter.replica_id)
+                    && view.get_server(voter).is_online()
+                    && !view.is_reported_unreachable(voter)
+            };
+            let mut backups = view.iter_voters().filter(is_healthy).map(|voter| (voter.replica_id, voter.server_id));
+            [backups.next(), backups.next()]
+        },
         target: learner.location.server_id,
         is_preempting: view.config.learners.iter().any(|learner| learner.session_id.is_some()),
     }))

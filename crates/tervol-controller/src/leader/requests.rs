@@ -75,7 +75,6 @@ impl Leader {
             max_bytes_per_second: limits.max_bytes_per_second,
             is_pacing_enabled: limits.is_pacing_enabled,
             is_coalescing_enabled: limits.is_coalescing_enabled,
-            is_backup_source_enabled: limits.is_backup_source_enabled,
         };
         if self.servers.poll_settings_update(now, server_id, settings) {
             self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });

@@ -198,6 +198,7 @@ impl<'a> StatusReader<'a> {
         let report = progress.map(|progress| &progress.report);
         Some(RebuildStatus {
             server: self.state.get_server_name(learner.location.server_id).to_owned(),
+            source: self.state.get_server_name(record.config.find_source_location(learner)?.server_id).to_owned(),
             replica_id: learner.location.replica_id,
             session_id: format!("{:x}", session.id.0),
             phase: report.map_or(RebuildPhase::Starting, |report| report.phase),

@@ -40,7 +40,12 @@ impl Transaction<'_> {
         record.config.origin = Some(*origin);
         // As a former member, an absent server gets the replacement delay to return and clone its own replica.
         for member in record.config.members.split_off(*member_count) {
-            record.config.learners.push(Learner { location: member.location, session_id: None, recopy_regions: None });
+            record.config.learners.push(Learner {
+                location: member.location,
+                session_id: None,
+                source: None,
+                recopy_regions: None,
+            });
         }
         self.log_event(EventKind::VolumeCloned, Some(name), None, detail);
         self.publish_volume(record)

@@ -67,6 +67,7 @@ pub enum Command {
         volume_id: VolumeId,
         config_version: ConfigVersion,
         replica_id: ReplicaId,
+        source: Option<ReplicaId>,
     },
     EndSession {
         volume_id: VolumeId,

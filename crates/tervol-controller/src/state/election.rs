@@ -73,7 +73,7 @@ impl Transaction<'_> {
         if std::mem::take(&mut record.config.is_new) {
             let is_absent = |member: &mut Member| !supporters.contains(&member.location.replica_id);
             for Member { location, .. } in record.config.members.extract_if(.., is_absent) {
-                record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+                record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
             }
         }
         record.last_elected = record.config.primary;

@@ -103,7 +103,7 @@ impl Transaction<'_> {
             }
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
-                record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+                record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
             }
         }
     }
@@ -132,7 +132,7 @@ impl Transaction<'_> {
         let location = self.allocate_replica(server_id);
         let replica_id = location.replica_id;
         record.replicas.insert(replica_id, ReplicaRecord::default());
-        record.config.learners.push(Learner { location, session_id: None, recopy_regions: None });
+        record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
         record.increment_config_version();
         self.log_replica_event(EventKind::LearnerPlaced, &record, replica_id, format!("replica_id={replica_id}"));
         self.publish_volume(record)
@@ -172,13 +172,19 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
-    pub(super) fn start_session(&mut self, mut record: VolumeRecord, replica_id: ReplicaId) -> Option<()> {
+    pub(super) fn start_session(
+        &mut self,
+        mut record: VolumeRecord,
+        replica_id: ReplicaId,
+        source: Option<ReplicaId>,
+    ) -> Option<()> {
         if record.config.primary.is_none() || record.config.find_learner(replica_id)?.session_id.is_some() {
             return None;
         }
         let session_id = SessionId(self.allocate_id());
         for learner in &mut record.config.learners {
             learner.session_id = (learner.location.replica_id == replica_id).then_some(session_id);
+            learner.source = source;
         }
         record.increment_config_version();
         self.log_replica_event(

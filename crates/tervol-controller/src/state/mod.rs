@@ -276,8 +276,8 @@ impl Transaction<'_> {
             Command::RemoveLearner { volume_id, config_version, replica_id } => {
                 self.remove_learner(self.copy_at_version(*volume_id, *config_version)?, *replica_id, "not needed")
             }
-            Command::StartSession { volume_id, config_version, replica_id } => {
-                self.start_session(self.copy_at_version(*volume_id, *config_version)?, *replica_id)
+            Command::StartSession { volume_id, config_version, replica_id, source } => {
+                self.start_session(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *source)
             }
             Command::EndSession { volume_id, replica_id, session, reason, has_progressed } => {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
@@ -341,7 +341,8 @@ impl Transaction<'_> {
     fn update_loads(&mut self, record: &VolumeRecord, is_added: bool) {
         let config = &record.config;
         let fingerprint = config.compute_fingerprint();
-        let session_count = config.learners.iter().filter(|learner| learner.session_id.is_some()).count() as u64;
+        let active_learner = config.learners.iter().find(|learner| learner.session_id.is_some());
+        let source = active_learner.and_then(|learner| config.find_source_location(learner));
         let adjust = |total: &mut u64, amount: u64| if is_added { *total += amount } else { *total -= amount };
         for location in config.iter_locations() {
             let load = &mut self.state.servers.get_mut(&location.server_id).expect("a server keeps its record").load;
@@ -354,8 +355,8 @@ impl Transaction<'_> {
             adjust(&mut load.provisioned_bytes, config.size_bytes);
             if record.is_primary(location.replica_id) {
                 adjust(&mut load.primary_count, 1);
-                adjust(&mut load.source_count, session_count);
             }
+            adjust(&mut load.source_count, (source == Some(location)).into());
             if let Some(learner) = config.find_learner(location.replica_id) {
                 adjust(&mut load.learner_count, 1);
                 adjust(&mut load.target_count, learner.session_id.is_some().into());

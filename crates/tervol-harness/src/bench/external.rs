@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 
 use super::analysis::{Incident, summarize_interval, summarize_run};
 use super::link_limit::{compute_link_limit, measure_traffic};
-use super::timeline::Timeline;
+use super::timeline::{Observation, Timeline};
 use super::workload::WorkloadArguments;
 use crate::process::{locate_binary, map_in_parallel, run_command};
 use crate::status::Health;
@@ -36,6 +36,9 @@ pub struct ExternalArguments {
     /// Bytes per second that each server can receive and write. The rebuild time is compared with what that allows
     #[arg(long, requires = "volume")]
     server_capacity: Option<ByteSize>,
+    /// End the load early, once the volumes have degraded and are healthy again
+    #[arg(long, requires = "volume")]
+    until_redundant: bool,
     /// Skip the initial write of every block. The volumes must then read as zeros
     #[arg(long)]
     no_fill: bool,
@@ -63,7 +66,17 @@ pub fn run_load(arguments: &ExternalArguments) -> Result<()> {
     let load = Load::start(&volumes, workload.to_load_options())?;
     eprintln!("Load started at {}", humantime::format_rfc3339_millis(std::time::SystemTime::now()));
     let mut timeline = Timeline::default();
-    timeline.record_statuses(load.get_start_time(), arguments.duration, || list_statuses(&arguments.volume), |_| false);
+    let mut record_until = |end_time, is_done: &dyn Fn(&Observation) -> bool| {
+        timeline.record_statuses(load.get_start_time(), end_time, || list_statuses(&arguments.volume), is_done)
+    };
+    if record_until(arguments.duration, &|status| {
+        arguments.until_redundant && status.time > workload.warmup && !status.is_healthy()
+    })
+    .is_some()
+        && let Some(redundancy_time) = record_until(arguments.duration, &Observation::is_healthy)
+    {
+        record_until(redundancy_time + DETECTION_DELAY, &|_| false);
+    }
     let report = load.stop();
 
     let incident = find_incident(&timeline, workload.warmup);

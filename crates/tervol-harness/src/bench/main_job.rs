@@ -80,9 +80,12 @@ pub struct MainJobArguments {
     /// Send overwritten payloads on log lanes too
     #[arg(long)]
     no_coalescing: bool,
-    /// Send base lanes from primaries instead of backups
+    /// Which member sends the base lanes: auto, primary or backup
     #[arg(long)]
-    no_backup_source: bool,
+    base_source: Option<String>,
+    /// Concurrent rebuilds that one server may send, and that it may receive
+    #[arg(long, conflicts_with = "no_admission")]
+    slots: Option<String>,
     /// Fixed limit on the base-lane bytes that one server sends per second
     #[arg(long)]
     max_rebuild_rate: Option<ByteSize>,
@@ -138,12 +141,13 @@ pub fn run_benchmark(arguments: &MainJobArguments) -> Result<()> {
 
 fn set_rebuild_limits(cluster: &LocalCluster, arguments: &MainJobArguments) -> Result<()> {
     let max_rate = arguments.max_rebuild_rate.map(|rate| rate.0.to_string());
+    let slots = arguments.no_admission.then_some("unlimited").or(arguments.slots.as_deref());
     let settings = [
         ("--pacing", arguments.no_pacing.then_some("off")),
         ("--coalescing", arguments.no_coalescing.then_some("off")),
-        ("--backup-source", arguments.no_backup_source.then_some("off")),
-        ("--source-slots", arguments.no_admission.then_some("unlimited")),
-        ("--target-slots", arguments.no_admission.then_some("unlimited")),
+        ("--base-source", arguments.base_source.as_deref()),
+        ("--source-slots", slots),
+        ("--target-slots", slots),
         ("--max-rate", max_rate.as_deref()),
     ];
     for (flag, value) in settings {

@@ -158,8 +158,9 @@ impl Primary {
         source: ServerId,
         message: Fenced<FollowerMessage>,
     ) {
-        let backup =
-            self.peers.iter().find(|peer| peer.is_healthy_backup(context.server)).map(|peer| peer.link.endpoint);
+        let source_id = local.config.find_learner(message.replica_id).and_then(|learner| learner.source);
+        let backup = self.peers.iter().find(|peer| Some(peer.link.endpoint.replica_id) == source_id);
+        let backup = backup.filter(|peer| peer.is_healthy_backup(context.server)).map(|peer| peer.link.endpoint);
         let is_session_checked = !mutation::is_enabled(Mutation::SkipPrimarySessionCheck);
         let Some(peer) = self.peers.iter_mut().find(|Peer { link: Link { endpoint, .. }, .. }| {
             (endpoint.replica_id, endpoint.server_id) == (message.replica_id, source)
@@ -297,7 +298,10 @@ impl Primary {
             if let RecordBody::Digest { scope, .. } = &record.body
                 && self.iter_provers().any(|prover| prover.is_waiting_for(lsn))
             {
-                context.io.start_job(JobTag::PrimaryDigest { epoch, lsn }, Job::ComputeDigest(scope.clone()));
+                let mut rebuilds = self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut());
+                let known_versions = rebuilds.find_map(|rebuild| rebuild.take_known_versions(lsn, scope));
+                let job = Job::ComputeSourceDigest(scope.clone(), known_versions.unwrap_or_default());
+                context.io.start_job(JobTag::PrimaryDigest { epoch, lsn }, job);
             }
         }
     }

@@ -10,6 +10,7 @@ use tervol_protocol::{
     Lane, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
+use super::known_versions::KnownVersions;
 use super::versions;
 use super::watermarks::find_watermark;
 use super::window::{MAX_WINDOW_BYTES, NetworkWindow};
@@ -50,6 +51,9 @@ pub(crate) struct BaseLane {
     /// By sequence.
     unreceived_chunks: VecDeque<(u64, SentChunk)>,
     unwritten_chunks: BTreeMap<u64, SentChunk>,
+    /// When the oldest entry of each was last removed.
+    receipt_progress_time: Timestamp,
+    write_progress_time: Timestamp,
     is_congestion_unreported: bool,
     last_sequence: u64,
     window: NetworkWindow,
@@ -58,6 +62,8 @@ pub(crate) struct BaseLane {
     sent_bytes: u64,
     written_bytes: u64,
     sent_region_count: u64,
+    /// On the primary: what was read for each region that no digest has covered yet.
+    pub known_versions: Option<KnownVersions>,
     /// A block of the image is damaged on this replica.
     pub is_damaged: bool,
 }
@@ -73,6 +79,8 @@ impl BaseLane {
             unverified_regions: VecDeque::new(),
             unreceived_chunks: VecDeque::new(),
             unwritten_chunks: BTreeMap::new(),
+            receipt_progress_time: now,
+            write_progress_time: now,
             is_congestion_unreported: false,
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
@@ -82,6 +90,7 @@ impl BaseLane {
             sent_bytes: progress.written_bytes,
             written_bytes: progress.written_bytes,
             sent_region_count: progress.sent_region_count,
+            known_versions: None,
             is_damaged: false,
         }
     }
@@ -103,10 +112,13 @@ impl BaseLane {
         server.settings.max_bytes_per_second.is_some() && self.next_send_time > server.now + Duration::from_millis(2)
     }
 
+    /// A slow disk can queue chunks for longer than the timeout, so a chunk's time starts when it becomes the oldest.
     pub fn is_timed_out(&self, server: &ServerState) -> bool {
-        let oldest_chunks =
-            self.unwritten_chunks.values().take(1).chain(self.unreceived_chunks.front().map(|entry| &entry.1));
-        oldest_chunks.into_iter().any(|chunk| server.get_elapsed(chunk.send_time) > 5 * server.failure_timeout)
+        let write_time =
+            self.unwritten_chunks.values().next().map(|chunk| chunk.send_time.max(self.write_progress_time));
+        let receipt_time =
+            self.unreceived_chunks.front().map(|(_, chunk)| chunk.send_time.max(self.receipt_progress_time));
+        write_time.into_iter().chain(receipt_time).any(|time| server.get_elapsed(time) > 5 * server.failure_timeout)
     }
 
     /// Returns true if the lane waits for the server's pacer or for the operator's limit.
@@ -147,7 +159,8 @@ impl BaseLane {
             let server = &mut *context.server;
             let is_pacing_enabled = server.settings.is_pacing_enabled;
             let chunk_bytes = self.window.get_chunk_bytes(is_pacing_enabled);
-            let (window_bytes, chunk_bytes) = match is_overdue {
+            // The log lane's window is large, so only an equal one gets a share of the link.
+            let (window_bytes, chunk_bytes) = match is_overdue && limits.is_log_lane_congested {
                 true => (MAX_WINDOW_BYTES, chunk_bytes.max(OVERDUE_CHUNK_BYTES)),
                 false => (self.window.get_window_bytes(is_pacing_enabled), chunk_bytes),
             };
@@ -204,6 +217,9 @@ impl BaseLane {
     }
 
     pub fn handle_read_result(&mut self, region: u64, output: JobOutput) {
+        if let (Some(known_versions), JobOutput::Versions { versions, .. }) = (&mut self.known_versions, &output) {
+            known_versions.insert_versions(region, versions);
+        }
         match (self.buffers.iter_mut().find(|buffer| buffer.region == region && buffer.unsent.is_none()), output) {
             (Some(buffer), JobOutput::Versions { versions, end_block }) => {
                 buffer.unsent = Some(versions);
@@ -240,6 +256,7 @@ impl BaseLane {
                 let send_time = self.unreceived_chunks[index].1.send_time;
                 let byte_count = self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum();
                 self.unreceived_bytes -= byte_count;
+                self.receipt_progress_time = server.now;
                 receipt.has_guest_traffic |= server.has_guest_traffic();
                 if self.window.handle_receipt(server.now, send_time, byte_count, receipt) {
                     server.egress_pacer.handle_congestion(server.now);
@@ -247,6 +264,9 @@ impl BaseLane {
                 }
             }
             FollowerMessage::BaseChunkWritten { sequences } if !sequences.is_empty() => {
+                if self.unwritten_chunks.keys().next().is_some_and(|oldest| sequences.contains(oldest)) {
+                    self.write_progress_time = server.now;
+                }
                 let chunks = self.unwritten_chunks.extract_if(sequences, |_, _| true);
                 self.written_bytes += chunks.map(|(_, chunk)| chunk.byte_count).sum::<u64>();
             }

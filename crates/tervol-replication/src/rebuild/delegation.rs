@@ -1,4 +1,4 @@
-//! Runs a session's base lane on a backup, or on the primary if no backup can.
+//! Runs a session's base lane on the primary, or on the backup that the controller chose for as long as that can.
 //!
 //! A backup's link sends almost nothing for the volume, while the primary's sends every write twice. The proof
 //! then also compares the copy with a replica other than its source.
@@ -9,6 +9,7 @@ use tervol_protocol::{
 };
 
 use super::base_lane::BaseLane;
+use super::known_versions::KnownVersions;
 use crate::follower::Upstream;
 use crate::primary::link::Endpoint;
 use crate::replica::LocalState;
@@ -20,6 +21,14 @@ const SILENCE_TIMEOUTS: u32 = 2;
 enum Sender {
     Primary(Box<BaseLane>),
     Backup { endpoint: Endpoint, receive_time: Timestamp, sent_limits: Option<(Timestamp, BaseLimits)> },
+}
+
+impl Sender {
+    fn new_primary(now: Timestamp, learner: Endpoint, image: &BaseImage, progress: BaseProgress) -> Self {
+        let mut lane = BaseLane::new(now, learner, image.clone(), progress);
+        lane.known_versions = Some(KnownVersions::default());
+        Self::Primary(Box::new(lane))
+    }
 }
 
 /// The primary's view of the base lane.
@@ -35,7 +44,7 @@ impl BaseCopy {
         let progress = BaseProgress::default();
         let sender = match backup {
             Some(endpoint) => Sender::Backup { endpoint, receive_time: now, sent_limits: None },
-            None => Sender::Primary(Box::new(BaseLane::new(now, learner, image.clone(), progress))),
+            None => Sender::new_primary(now, learner, &image, progress),
         };
         Self { learner, image, sender, progress }
     }
@@ -46,8 +55,7 @@ impl BaseCopy {
 
     fn take_over(&mut self, server: &mut ServerState) {
         server.counters.base_lane_takeovers += 1;
-        self.sender =
-            Sender::Primary(Box::new(BaseLane::new(server.now, self.learner, self.image.clone(), self.progress)));
+        self.sender = Sender::new_primary(server.now, self.learner, &self.image, self.progress);
     }
 
     /// `progress` is `None` if the backup cannot continue.

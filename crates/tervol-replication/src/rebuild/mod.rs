@@ -2,6 +2,7 @@
 
 mod base_lane;
 pub(crate) mod delegation;
+mod known_versions;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
 pub(crate) mod pacing;

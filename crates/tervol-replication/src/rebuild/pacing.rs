@@ -161,10 +161,13 @@ impl LinkPacer {
             return;
         }
         self.decrease_time = now;
-        let (recent, rate) = (self.compute_recent_usage(2), self.drain_rate.min(self.compute_peak_rate()));
+        let (recent, peak_rate) = (self.compute_recent_usage(2), self.compute_peak_rate());
+        let rate = self.drain_rate.min(peak_rate);
         let is_bottleneck = recent.total >= MIN_BOTTLENECK_UTILIZATION * rate;
         if is_bottleneck {
-            self.drain_rate = (rate - DECREASE_FRACTION * recent.bulk).max(MIN_BULK_RATE);
+            // The link did carry the peak rate, so further decreases wait until that has left the history.
+            let decrease = DECREASE_FRACTION * recent.bulk;
+            self.drain_rate = (rate - decrease).max(rate.min(peak_rate - 1.5 * decrease)).max(MIN_BULK_RATE);
             // Noise can look like a queue, but it rarely does so twice at the same rate.
             let is_confirmed = (rate / std::mem::replace(&mut self.congested_rate, rate) - 1.0).abs() < 0.1;
             self.growth = if is_confirmed { MIN_GROWTH } else { UNCONFIRMED_GROWTH };

@@ -1,8 +1,9 @@
 //! The primary's side of one rebuild session: start, copy, prove, complete.
 
 use tervol_protocol::{
-    BaseImage, BaseLimits, BaseProgress, ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lane, Learner,
-    Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, Session, SessionEndReason, StartRebuild,
+    BaseImage, BaseLimits, BaseProgress, BlockVersions, ControlRequest, DigestAudience, DigestScope, END_REGION,
+    FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, Session,
+    SessionEndReason, StartRebuild,
 };
 
 use super::delegation::BaseCopy;
@@ -133,7 +134,7 @@ impl Rebuild {
         }
     }
 
-    /// `backup` is a healthy backup that could serve the base lane.
+    /// `backup` is the backup that the controller chose to serve the base lane, if it is healthy.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -148,7 +149,7 @@ impl Rebuild {
                 }
                 let image =
                     BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
-                let backup = backup.filter(|_| context.server.settings.is_backup_source_enabled);
+
                 self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server.now, link.endpoint, image, backup)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
@@ -178,6 +179,15 @@ impl Rebuild {
         }
     }
 
+    /// Returns what the base lane read on the primary for the digest at `lsn`, if that is one of this session.
+    pub fn take_known_versions(&mut self, lsn: Lsn, scope: &DigestScope) -> Option<Vec<BlockVersions>> {
+        let (Phase::Copying(copy), DigestScope::Content { regions, .. }) = (&mut self.phase, scope) else {
+            return None;
+        };
+        let known_versions = copy.get_local_lane()?.known_versions.as_mut()?;
+        self.prover.is_waiting_for(lsn).then(|| known_versions.take_versions(regions.clone()))
+    }
+
     pub fn handle_base_progress(&mut self, context: &mut Context, progress: Option<BaseProgress>) {
         if let Phase::Copying(copy) = &mut self.phase {
             copy.handle_progress(context.server, progress);
@@ -196,7 +206,7 @@ impl Rebuild {
             Phase::AwaitingCommit if progress.is_epoch_committed => self.fix_base(local, context, link, true),
             Phase::AwaitingCommit | Phase::Ended(_) => {}
             _ if link.is_disk_full => self.end_session(context, link, SessionEndReason::LearnerDiskFull),
-            _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::Interrupted),
+            _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::LearnerStalled),
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
         self.handle_verdicts(context, link);
@@ -228,12 +238,16 @@ impl Rebuild {
             verified_region: self.prover.verified_region,
             max_unverified_count,
         };
+        // Without commits the proof waits for the whole copy, so keeping the first reads would only hold memory.
+        if let Some(lane) = copy.get_local_lane().filter(|_| !progress.can_commit) {
+            lane.known_versions = None;
+        }
         let is_waiting = copy.advance(local, context, limits);
         self.base_progress = copy.progress;
         match copy.get_local_lane() {
             Some(lane) if lane.is_damaged => self.end_session(context, link, SessionEndReason::SourceDamaged),
             Some(lane) if lane.is_timed_out(context.server) => {
-                self.end_session(context, link, SessionEndReason::Interrupted)
+                self.end_session(context, link, SessionEndReason::BaseLaneTimeout)
             }
             _ => {}
         }
@@ -250,7 +264,7 @@ impl Rebuild {
         let Phase::Copying(copy) = &self.phase else { return };
         let delivered_lsn = link.acknowledged_lsn.min(local.log.get_applied_lsn());
         if self.prover.poll_timeout(context.server, delivered_lsn) {
-            return self.end_session(context, link, SessionEndReason::Interrupted);
+            return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
         if progress.can_sequence {
             // Digests queued behind a long log lane need a deeper pipeline to keep up with the copy.
@@ -299,9 +313,7 @@ impl Rebuild {
         }
         // A backlog drains through the network window, unless it has grown so long that the guest is paced.
         let backlog_window_bytes = match &self.phase {
-            Phase::Copying(copy) if !self.is_guest_limited => {
-                (copy.progress.window_bytes / 2).max(MIN_BACKLOG_WINDOW_BYTES)
-            }
+            Phase::Copying(copy) if !self.is_guest_limited => copy.progress.window_bytes.max(MIN_BACKLOG_WINDOW_BYTES),
             _ => u64::MAX,
         };
         link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| {

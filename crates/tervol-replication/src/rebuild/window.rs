@@ -7,7 +7,7 @@ use std::time::Duration;
 use tervol_protocol::{ChunkReceipt, Timestamp};
 
 pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
-const MIN_WINDOW_BYTES: u64 = 64 << 10;
+const MIN_WINDOW_BYTES: u64 = 32 << 10;
 /// The window holds twice the bytes that the lane delivers in the least round trip plus this time.
 const GUEST_QUEUE_TIME: Duration = Duration::from_millis(2);
 const IDLE_QUEUE_TIME: Duration = Duration::from_millis(10);

@@ -331,7 +331,8 @@ impl<'a> Generator<'a> {
         };
         let (revision, session_id) = (Revision(self.revision), Some(SessionId(self.revision)));
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
-        let create_learner = |index| Learner { location: get_location(index), session_id, recopy_regions: None };
+        let create_learner =
+            |index| Learner { location: get_location(index), session_id, source: None, recopy_regions: None };
         let config = VolumeConfig {
             pending_size_bytes: None,
             limits: Default::default(),

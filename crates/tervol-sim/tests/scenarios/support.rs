@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tervol_controller::api::BaseSource;
 use tervol_protocol::{
     BLOCK_BYTES, BLOCKS_PER_REGION, ControlRequest, Lsn, Message, PrimaryMessage, SessionEndReason, SessionId,
 };
@@ -31,7 +32,8 @@ pub fn get_block_bytes(block: u64) -> Range<u64> {
 /// Returns a cluster whose members all hold [`INITIAL_BLOCKS`], a client on gateway 0, and the servers A, B and C.
 /// With an odd seed the primary sends each base lane, instead of a backup.
 pub fn start_cluster(mut config: SimulationConfig) -> Outcome<(Simulation, Client, [usize; 3])> {
-    config.rebuild_limits.is_backup_source_enabled &= config.seed.is_multiple_of(2);
+    config.rebuild_limits.base_source =
+        if config.seed.is_multiple_of(2) { BaseSource::Backup } else { BaseSource::Primary };
     let mut simulation = Simulation::start(config)?;
     let client = simulation.attach_volume(0, 0, false)?;
     simulation.write_blocks(client, INITIAL_BLOCKS)?;

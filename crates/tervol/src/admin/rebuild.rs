@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
-use tervol_controller::api::RebuildLimits;
+use tervol_controller::api::{BaseSource, RebuildLimits};
 
 use super::Client;
 use crate::output::Format;
@@ -32,9 +32,9 @@ pub enum RebuildCommand {
         /// Whether log lanes omit overwritten data
         #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
         coalescing: Option<bool>,
-        /// Whether a backup sends the base lane instead of the primary
-        #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
-        backup_source: Option<bool>,
+        /// Which member sends the base lane
+        #[arg(long, value_name = "auto|primary|backup")]
+        base_source: Option<BaseSource>,
         #[command(flatten)]
         format: Format,
     },
@@ -62,7 +62,7 @@ impl<T: Display> Display for Limit<T> {
 
 impl RebuildCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
-        let Self::Limits { source_slots, target_slots, max_rate, pacing, coalescing, backup_source, format } = self;
+        let Self::Limits { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
         let current = client.api.get_rebuild_limits().await?;
         let limits = RebuildLimits {
             source_slots: source_slots.map_or(current.source_slots, |limit| limit.0),
@@ -70,7 +70,7 @@ impl RebuildCommand {
             max_bytes_per_second: max_rate.map_or(current.max_bytes_per_second, |limit| limit.0.map(|size| size.0)),
             is_pacing_enabled: pacing.unwrap_or(current.is_pacing_enabled),
             is_coalescing_enabled: coalescing.unwrap_or(current.is_coalescing_enabled),
-            is_backup_source_enabled: backup_source.unwrap_or(current.is_backup_source_enabled),
+            base_source: base_source.unwrap_or(current.base_source),
         };
         if limits != current {
             client.api.set_rebuild_limits(limits).await?;
@@ -82,12 +82,12 @@ impl RebuildCommand {
 fn format_limits(limits: &RebuildLimits) -> String {
     let format_switch = |is_enabled| if is_enabled { "on" } else { "off" };
     format!(
-        "Source slots:\t{}\nTarget slots:\t{}\nMaximum rate:\t{}\nPacing:\t{}\nCoalescing:\t{}\nBackup source:\t{}",
+        "Source slots:\t{}\nTarget slots:\t{}\nMaximum rate:\t{}\nPacing:\t{}\nCoalescing:\t{}\nBase source:\t{}",
         Limit(limits.source_slots),
         Limit(limits.target_slots),
         Limit(limits.max_bytes_per_second.map(|rate| format!("{}/s", ByteSize(rate)))),
         format_switch(limits.is_pacing_enabled),
         format_switch(limits.is_coalescing_enabled),
-        format_switch(limits.is_backup_source_enabled)
+        limits.base_source
     )
 }
