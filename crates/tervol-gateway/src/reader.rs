@@ -111,6 +111,8 @@ impl SnapshotReader {
                 (self.last_progress, self.outage_start) = (now, None);
                 self.queue.finish_operation(reply.tag.sequence, result, outputs);
             }
+            // The server may be just about to learn of this reader or of the snapshot.
+            None if self.outage_start.is_none() => self.schedule_retry(now, outputs),
             None => self.switch_server(now, outputs),
         }
     }
@@ -133,6 +135,10 @@ impl SnapshotReader {
     fn switch_server(&mut self, now: Timestamp, outputs: &mut Outputs) {
         outputs.counters.reader_failovers += 1;
         self.server_index += 1;
+        self.schedule_retry(now, outputs);
+    }
+
+    fn schedule_retry(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.is_listing_stale = true;
         self.send_times.clear();
         self.queue.requeue_in_flight(outputs);

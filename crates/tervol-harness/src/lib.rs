@@ -36,6 +36,7 @@ pub mod report;
 pub mod scale_out;
 pub mod sector;
 pub mod size_limits;
+pub mod snapshot;
 pub mod soak;
 pub mod status;
 pub mod volume;

@@ -8,6 +8,7 @@ use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::neighbor::{self, NeighborArguments};
 use tervol_harness::bench::retention::{self, RetentionArguments};
 use tervol_harness::bench::saturation::{self, SaturationArguments};
+use tervol_harness::bench::snapshots::{self, SnapshotArguments};
 use tervol_harness::command_times::{self, CommandTimesArguments};
 use tervol_harness::compare::{self, CompareArguments};
 use tervol_harness::scale_out::{self, ScaleOutCommand};
@@ -25,6 +26,8 @@ enum Arguments {
     Retention(RetentionArguments),
     /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
     Saturation(SaturationArguments),
+    /// Time snapshot operations and clones, and compare fio throughput with 100 snapshots and with none
+    Snapshots(SnapshotArguments),
     /// Run checked open-loop load against an existing cluster. This overwrites the given volumes
     Load(ExternalArguments),
     /// Measure large volumes and full servers
@@ -49,6 +52,7 @@ fn main() -> Result<()> {
         Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
+        Arguments::Snapshots(arguments) => snapshots::run_benchmark(&arguments),
         Arguments::Load(arguments) => external::run_load(&arguments),
         Arguments::SizeLimits(experiment) => size_limits::run_experiment(&experiment),
         Arguments::ScaleOut(command) => scale_out::run_command_line(&command),

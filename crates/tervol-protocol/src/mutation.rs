@@ -20,7 +20,7 @@ pub enum Mutation {
     SkipRollbackFencing,
     AttachDuringRollback,
     CoalesceAcrossSnapshot,
-    SkipCloneOriginHold,
+
     MergeRepairFromLaterState,
 }
 

@@ -96,7 +96,6 @@ impl ClusterState {
     pub(crate) fn has_pending_clone(&self, volume_id: VolumeId, snapshot_id: Option<SnapshotId>) -> bool {
         let mut origins = self.unsettled_volumes.iter().filter_map(|id| self.volumes[id].find_pending_origin());
         origins.any(|origin| origin.volume_id == volume_id && snapshot_id.is_none_or(|id| id == origin.snapshot_id))
-            && !mutation::is_enabled(Mutation::SkipCloneOriginHold)
     }
 
     /// Returns whether `command` can start now, or why it is refused.

@@ -10,5 +10,6 @@ mod plot;
 pub mod retention;
 pub mod saturation;
 pub mod scheduling;
+pub mod snapshots;
 mod timeline;
 mod workload;

@@ -3,7 +3,7 @@
 mod ceph;
 mod report;
 mod roofline;
-mod system;
+pub(crate) mod system;
 pub(crate) mod workload;
 
 use std::collections::BTreeMap;

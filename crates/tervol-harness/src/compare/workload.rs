@@ -149,7 +149,7 @@ pub fn fill_targets(fio: Command, targets: &[FioTarget], size_bytes: u64) -> Res
     run_jobs(fio, &format!("rw=write bs=1m iodepth={depth}"), targets, size_bytes).map(drop)
 }
 
-fn run_jobs(mut fio: Command, options: &str, targets: &[FioTarget], size_bytes: u64) -> Result<FioSummary> {
+pub fn run_jobs(mut fio: Command, options: &str, targets: &[FioTarget], size_bytes: u64) -> Result<FioSummary> {
     fio.args(["--randrepeat=0", "--random_generator=tausworthe64"]);
     let options = format!("output-format=json thread group_reporting norandommap lat_percentiles=1 {options}");
     fio.args(options.split(' ').map(|option| format!("--{option}"))).arg(format!("--size={size_bytes}"));

@@ -8,7 +8,7 @@ mod fault;
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,7 @@ use crate::faults::{FaultCluster, FaultOptions};
 use crate::figures::Figures;
 use crate::process::map_in_parallel;
 use crate::report::Outcome;
+use crate::snapshot::SnapshotUser;
 use crate::{CheckedVolume, Load, LoadOptions, LoadReport, wait_until};
 
 const SERVER_COUNT: usize = 5;
@@ -86,12 +87,14 @@ fn run_cluster(seed: u64, fault_count: u64, totals: &Totals) -> Result<()> {
     let volumes = (0..VOLUME_COUNT).map(create_volume).collect::<Result<Vec<_>>>()?;
     map_in_parallel(&volumes, CheckedVolume::fill)?;
 
+    let mut user = SnapshotUser::new(&cluster, seed)?;
     let (mut random, mut remaining_count) = (SmallRng::seed_from_u64(seed), fault_count);
     while remaining_count > 0 {
         let round_count = random.random_range(1..=MAX_OVERLAPPING_FAULTS).min(remaining_count);
         let kinds = FaultKind::draw_round(&mut random, round_count);
         eprintln!("seed={seed} remaining_count={remaining_count} faults={kinds:?}");
-        let result = run_round(&cluster, &volumes, &kinds, random.random(), totals);
+        let result =
+            run_with_snapshots(&cluster, &mut user, || run_round(&cluster, &volumes, &kinds, random.random(), totals));
         if result.is_err() {
             eprintln!("{}", cluster.run_tervol(&["events"]).unwrap_or_else(|error| format!("{error:#}")));
         }
@@ -102,9 +105,39 @@ fn run_cluster(seed: u64, fault_count: u64, totals: &Totals) -> Result<()> {
     for kind in ["primary_elected", "eviction", "vote_lost", "session_started", "session_ended", "promotion"] {
         totals.add_count(&format!("events_{kind}"), cluster.get_event_count(kind)?);
     }
+    user.step_counts.iter().for_each(|(name, count)| totals.add_count(&format!("snapshot_steps_{name}"), *count));
+    for name in user.list_volumes() {
+        cluster.wait_until_healthy(name, STEP_TIMEOUT)?;
+        // Damage that no read has met is found, and repaired, only now.
+        ensure!(!compare_online(&cluster, name, &[FaultKind::BitFlip])?, "the replicas of volume={name} differ");
+    }
     cluster.compare_replicas(&volumes)?;
     totals.add_count("identical_exported_volumes", volumes.len() as u64);
     cluster.close()
+}
+
+/// Keeps `user` busy during `round`, and then checks all its volumes and snapshots.
+fn run_with_snapshots(
+    cluster: &FaultCluster,
+    user: &mut SnapshotUser,
+    round: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let steps = scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                user.run_step(cluster)?;
+            }
+            Ok(())
+        });
+        let result = round();
+        is_done.store(true, Ordering::Relaxed);
+        result.and(steps.join().expect("the snapshot user does not panic"))
+    })?;
+    for name in user.list_volumes() {
+        cluster.wait_until_healthy(name, STEP_TIMEOUT)?;
+    }
+    user.check_all(cluster)
 }
 
 fn run_round(

@@ -25,5 +25,6 @@ mod rebuild_races;
 mod recovery;
 mod resize;
 mod scenario;
+mod snapshots;
 mod sparse;
 mod stalls;

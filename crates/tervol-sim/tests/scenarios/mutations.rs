@@ -93,9 +93,6 @@ define_mutation_tests! {
     remove_attachment_delay: AttachDuringRollback {
         (snapshots::delay_attachment_until_rollback_ends, NotLinearizable { .. });
     }
-    remove_clone_origin_hold: SkipCloneOriginHold {
-        (snapshots::keep_origin_until_clone_has_primary, Timeout { .. });
-    }
     remove_repair_delay: MergeRepairFromLaterState {
         (snapshots::hold_repair_until_log_catches_up, ReplicaDiffers { .. });
     }

@@ -201,7 +201,7 @@ pub fn drop_queued_write_at_rollback(seed: u64) -> Outcome {
 }
 
 /// The snapshot's deletion is requested while the servers have not heard of its clone. Then the source is deleted.
-pub fn keep_origin_until_clone_has_primary(seed: u64) -> Outcome {
+fn keep_origin_until_clone_has_primary(seed: u64) -> Outcome {
     let (mut simulation, client, _) = start_cluster(SimulationConfig::new(seed))?;
     let expected = simulation.write_block(client, 0)?;
     simulation.change_snapshots(0, Kind::Create, "image")?;
