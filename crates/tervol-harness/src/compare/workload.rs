@@ -59,6 +59,8 @@ pub enum Workload {
     SixteenVolumes,
     /// 4 KiB Zipf (1.1) writes to 16 volumes, at depth 8 each
     ZipfWrite,
+    /// The same, of which 70% are reads
+    ZipfMixed,
     /// 4 KiB random writes to 200 volumes, at depth 1 each
     ManyVolumes,
     /// 4 KiB random writes at depth 128 to an empty 500 GiB volume
@@ -85,7 +87,7 @@ impl Workload {
 
     pub fn get_volume_set(self) -> VolumeSet {
         match self {
-            Self::SixteenVolumes | Self::ZipfWrite => VolumeSet::Sixteen,
+            Self::SixteenVolumes | Self::ZipfWrite | Self::ZipfMixed => VolumeSet::Sixteen,
             Self::ManyVolumes => VolumeSet::TwoHundred,
             Self::FirstWrite | Self::SparseMixed => VolumeSet::Sparse,
             _ => VolumeSet::Single,
@@ -118,6 +120,7 @@ impl Workload {
             Self::Mixed | Self::SparseMixed => "rw=randrw rwmixread=70 bs=4k iodepth=32 numjobs=4",
             Self::Trim => "rw=randtrim bs=16k iodepth=128 random_generator=lfsr time_based=0",
             Self::SixteenVolumes => "rw=randwrite bs=4k iodepth=8",
+            Self::ZipfMixed => "rw=randrw rwmixread=70 bs=4k iodepth=8 random_distribution=zipf:1.1",
             Self::ZipfWrite => "rw=randwrite bs=4k iodepth=8 random_distribution=zipf:1.1",
         }
     }
