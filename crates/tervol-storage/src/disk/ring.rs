@@ -21,7 +21,8 @@ const ENTRY_COUNT: u32 = 1024;
 const KERNEL_THREAD_IDLE_MS: u32 = 1;
 
 pub(super) struct Ring {
-    ring: AsyncFd<IoUring>,
+    /// `None` for the ring of the thread.
+    ring: Option<AsyncFd<IoUring>>,
     requests: FxHashMap<u64, RingRequest>,
 }
 
@@ -54,7 +55,11 @@ impl Ring {
     fn register(ring: IoUring) -> io::Result<Self> {
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring, requests: FxHashMap::default() })
+        Ok(Self { ring: Some(ring), requests: FxHashMap::default() })
+    }
+
+    pub fn share_thread_ring() -> Self {
+        Self { ring: None, requests: FxHashMap::default() }
     }
 
     /// Returns the request if the ring cannot take it.
@@ -80,7 +85,15 @@ impl Ring {
         // then sleeps. A hung disk would stop the event loop.
         let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
         // SAFETY: `requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
-        if unsafe { self.ring.get_mut().submission().push(&entry.user_data(request.id)) }.is_err() {
+        if unsafe {
+            match &mut self.ring {
+                Some(ring) => ring.get_mut().submission().push(&entry.user_data(request.id)).is_err(),
+                None => {
+                    tervol_ring::submit_disk_request(request.id, entry);
+                    false
+                }
+            }
+        } {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
         }
@@ -89,7 +102,7 @@ impl Ring {
     }
 
     pub fn submit_requests(&mut self) {
-        let ring = self.ring.get_mut();
+        let Some(ring) = self.ring.as_mut().map(AsyncFd::get_mut) else { return };
         if !ring.submission().is_empty()
             && let Err(error) = ring.submit()
         {
@@ -101,10 +114,12 @@ impl Ring {
     /// Returns `Err` with a request that the blocking path must repeat. That finishes a short transfer or finds its
     /// cause: end of file or no space.
     pub fn take_completion(&mut self) -> Option<Result<DiskCompletion, DiskRequest>> {
-        let entry = self.ring.get_mut().completion().next()?;
-        let id = entry.user_data();
+        let (id, code) = match &mut self.ring {
+            Some(ring) => ring.get_mut().completion().next().map(|entry| (entry.user_data(), entry.result())),
+            None => tervol_ring::take_disk_completion(),
+        }?;
         let RingRequest { operation, read_buffer, .. } = self.requests.remove(&id).expect("every entry has a request");
-        let result = match usize::try_from(entry.result()) {
+        let result = match usize::try_from(code) {
             Ok(length) if length == operation.get_transfer_bytes() => {
                 Ok(read_buffer.map_or(DiskOutput::Done, |mut buffer| {
                     // SAFETY: the buffer has this capacity, and the kernel has written `length` bytes to it.
@@ -113,7 +128,7 @@ impl Ring {
                 }))
             }
             Ok(_) => Err(io::ErrorKind::Interrupted.into()),
-            Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
+            Err(_) => Err(io::Error::from_raw_os_error(-code)),
         };
         Some(match result {
             Err(error) if matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::WouldBlock) => {
@@ -125,7 +140,7 @@ impl Ring {
 
     /// Any later completion wakes `context`. The caller must then take the earlier ones.
     pub fn register_waker(&self, context: &mut Context<'_>) {
-        while let Poll::Ready(Ok(mut guard)) = self.ring.poll_read_ready(context) {
+        while let Some(Poll::Ready(Ok(mut guard))) = self.ring.as_ref().map(|ring| ring.poll_read_ready(context)) {
             guard.clear_ready();
         }
     }
@@ -134,8 +149,10 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         // The kernel still uses the buffers of the requests in flight.
-        let (ring, timeout) = (self.ring.get_mut(), types::Timespec::new().sec(5));
-        while !self.requests.is_empty() {
+        let timeout = types::Timespec::new().sec(5);
+        while !self.requests.is_empty()
+            && let Some(ring) = self.ring.as_mut().map(AsyncFd::get_mut)
+        {
             match ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => break,
                 _ => ring.completion().for_each(|entry| drop(self.requests.remove(&entry.user_data()))),
