@@ -92,7 +92,8 @@ fn count_batch_events(events: &[NetworkEvent]) -> usize {
             event,
             NetworkEvent::Message {
                 message: Message::GuestRequest(GuestRequest {
-                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. },
+                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. }
+                        | GuestRequestBody::WitnessedOperation { .. },
                     ..
                 }),
                 ..

@@ -51,7 +51,9 @@ impl MessageKind {
                 GuestRequestBody::Operation { operation: Operation::Write { .. } | Operation::Trim { .. }, .. } => {
                     Self::GuestWrite
                 }
-                GuestRequestBody::Operation { .. } => Self::GuestRead,
+                GuestRequestBody::Operation { .. }
+                | GuestRequestBody::WitnessedOperation { .. }
+                | GuestRequestBody::Probe { .. } => Self::GuestRead,
                 _ => Self::Other,
             },
             Message::GuestReply(reply) => match reply.body {
