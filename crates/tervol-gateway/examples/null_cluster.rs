@@ -19,9 +19,6 @@ fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Me
         Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
             let body = match body {
                 GuestRequestBody::Open { .. } | GuestRequestBody::OpenStandby => GuestReplyBody::Opened,
-                GuestRequestBody::WitnessedOperation { .. } | GuestRequestBody::Probe { .. } => {
-                    GuestReplyBody::StreamClosed
-                }
                 GuestRequestBody::Ping { request_count } => GuestReplyBody::Pong { reply_count: request_count },
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,

@@ -13,7 +13,6 @@ use crate::gateway::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
-use crate::witness::Witness;
 use crate::{ClientId, IoError, IoRequest};
 
 /// The streams to one server get equal shares of this many unanswered bytes, so that together they fit the queue of
@@ -32,10 +31,6 @@ pub(crate) struct SavedAttachment {
     stream_id: StreamId,
     last_saved: Position,
 }
-
-/// An experiment: `TERVOL_GATEWAY_PROBE=1` makes the gateway send the read probes.
-static IS_PROBING: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TERVOL_GATEWAY_PROBE").is_some());
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ServerLoad {
@@ -90,9 +85,6 @@ pub(crate) struct AttachedVolume {
     is_ping_answered: bool,
     is_primary_suspected: bool,
     is_config_suspected: bool,
-    witness: Option<Witness>,
-    /// Until then the primary sends the probes, because a witness has failed.
-    next_witness_time: Timestamp,
 }
 
 impl AttachedVolume {
@@ -126,8 +118,6 @@ impl AttachedVolume {
             is_ping_answered: false,
             is_primary_suspected: false,
             is_config_suspected: false,
-            witness: None,
-            next_witness_time: now,
         };
         volume.limiter.set_limits(volume.config.limits);
         volume.switch_primary(now, outputs);
@@ -158,34 +148,11 @@ impl AttachedVolume {
 
     pub fn get_deadline(&self) -> Timestamp {
         let deadline = self.limit_deadline.map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
-        let deadline = self.find_witness_deadline().map_or(deadline, |other| other.min(deadline));
         if self.primary.is_some() && !self.is_primary_suspected {
             deadline.min(self.get_silence_deadline())
         } else {
             deadline
         }
-    }
-
-    fn find_witness_deadline(&self) -> Option<Timestamp> {
-        Some(self.witness.as_ref()?.hold_time? + self.timeouts.failure_timeout / 50)
-    }
-
-    fn select_witness(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        if !*IS_PROBING || self.role != Role::Holder || self.witness.is_some() || now < self.next_witness_time {
-            return;
-        }
-        let is_backup = |member: &&tervol_protocol::Member| {
-            member.has_vote && Some(NodeId::Server(member.location.server_id)) != self.primary
-        };
-        // Successive streams try different backups.
-        let Some(member) =
-            self.config.members.iter().filter(is_backup).cycle().nth(self.stream_id.sequence as usize % 2)
-        else {
-            return;
-        };
-        let node_id = NodeId::Server(member.location.server_id);
-        outputs.network.push_back(NetworkOutput::SetAddress { node_id, address: member.location.address.clone() });
-        self.witness = Some(Witness::new(member.location.replica_id, node_id));
     }
 
     /// Volumes share a connection, so on a slow link a ping can wait behind the data of other volumes. Their
@@ -292,7 +259,6 @@ impl AttachedVolume {
         self.stream_id.sequence += 1;
         self.idle_tick_count = 0;
         self.stream_state = StreamState::Opening;
-        self.witness = None;
         self.queue.requeue_in_flight(outputs);
     }
 
@@ -312,14 +278,6 @@ impl AttachedVolume {
         body: GuestReplyBody,
         outputs: &mut Outputs,
     ) {
-        if let (GuestReplyBody::Confirmed { probe }, Some(witness)) = (&body, &mut self.witness)
-            && (stream_id, source) == (self.stream_id, witness.node_id)
-        {
-            for (sequence, result) in witness.confirm_probe(now, *probe) {
-                self.queue.finish_operation(sequence, result, outputs);
-            }
-            return self.send_operations(now, outputs);
-        }
         if stream_id != self.stream_id || Some(source) != self.primary {
             outputs.counters.stale_replies += 1;
             return;
@@ -330,7 +288,6 @@ impl AttachedVolume {
                 self.stream_state = StreamState::Open { request_count: 0, reply_count: 0 };
                 self.next_tick = now + self.timeouts.ping_interval;
                 self.record_liveness(now);
-                self.select_witness(now, outputs);
                 self.send_operations(now, outputs);
             }
             (GuestReplyBody::Waiting, _) => self.record_liveness(now),
@@ -344,13 +301,7 @@ impl AttachedVolume {
                     self.last_saved = self.last_saved.max(position);
                 }
                 // The reply after a gap is still a valid answer.
-                let answer = match &mut self.witness {
-                    Some(witness) => witness.filter_answer(now, (sequence, result)),
-                    None => Some((sequence, result)),
-                };
-                if let Some((sequence, result)) = answer {
-                    self.queue.finish_operation(sequence, result, outputs);
-                }
+                self.queue.finish_operation(sequence, result, outputs);
                 if has_gap {
                     outputs.counters.reply_gaps += 1;
                     self.end_stream(now, outputs);
@@ -414,15 +365,8 @@ impl AttachedVolume {
         if self.primary.is_some() && now >= self.get_silence_deadline() {
             self.suspect_primary(now, outputs);
         }
-        if self.find_witness_deadline().is_some_and(|deadline| now >= deadline) {
-            self.next_witness_time = now + self.timeouts.failure_timeout;
-            self.end_stream(now, outputs);
-        }
         if now < self.next_tick {
             return;
-        }
-        if let StreamState::Open { .. } = self.stream_state {
-            self.select_witness(now, outputs);
         }
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
         self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };
@@ -470,35 +414,13 @@ impl AttachedVolume {
         {
             if self.limiter.get_ready_time() > now {
                 self.limit_deadline = Some(self.limiter.get_ready_time());
-                break;
+                return;
             }
-            let Some(operation) = self.queue.start_operation(*request_count + 1) else { break };
+            let Some(operation) = self.queue.start_operation(*request_count + 1) else { return };
             self.limiter.charge_operation(now, charged_count, charged_bytes);
             *request_count += 1;
-            let sequence = *request_count;
-            let body = match &mut self.witness {
-                Some(witness) if matches!(operation, tervol_protocol::Operation::Read { .. }) => {
-                    witness.add_read(sequence);
-                    GuestRequestBody::WitnessedOperation { sequence, operation, witness: witness.replica_id }
-                }
-                _ => GuestRequestBody::Operation { sequence, operation },
-            };
+            let body = GuestRequestBody::Operation { sequence: *request_count, operation };
             self.send_request(body, outputs);
-        }
-        if let Some(witness) = &mut self.witness
-            && let Some(probe) = witness.take_probe()
-        {
-            let body = GuestRequestBody::Probe { witness: witness.replica_id, probe };
-            let message = Message::GuestRequest(GuestRequest {
-                volume_id: self.config.volume_id,
-                stream_id: self.stream_id,
-                body,
-            });
-            outputs.network.push_back(NetworkOutput::Send {
-                destination: witness.node_id,
-                lane: Lane::Foreground,
-                message,
-            });
         }
     }
 

@@ -14,7 +14,6 @@ mod readers;
 mod request_queue;
 pub mod runtime;
 mod timeouts;
-mod witness;
 
 pub use counters::Counters;
 pub use gateway::{GatewayCore, GatewayOptions};

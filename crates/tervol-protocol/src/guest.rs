@@ -41,10 +41,6 @@ pub enum GuestRequestBody {
     Operation { sequence: u64, operation: Operation },
     /// Answered by `Pong`, unless a request is missing.
     Ping { request_count: u64 },
-    /// Like `Operation`, but the gateway confirms a read with the backup `witness`.
-    WitnessedOperation { sequence: u64, operation: Operation, witness: crate::ReplicaId },
-    /// To a backup. Answered by `Confirmed` if it votes in the stream's epoch.
-    Probe { witness: crate::ReplicaId, probe: u64 },
 }
 
 /// Offsets and lengths are in bytes and need no alignment. Lengths are not zero.
@@ -119,9 +115,6 @@ pub enum GuestReplyBody {
     NotPrimary,
     /// A later attachment exists.
     Fenced,
-    Confirmed {
-        probe: u64,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

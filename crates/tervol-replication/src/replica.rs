@@ -240,26 +240,13 @@ impl Replica {
     }
 
     pub fn handle_guest_request(&mut self, context: &mut Context, gateway_id: GatewayId, request: GuestRequest) {
-        if let tervol_protocol::GuestRequestBody::Probe { witness, probe } = request.body {
-            let local = &self.local;
-            if witness == local.replica_id && request.stream_id.epoch == local.header.sealed_epoch && local.can_vote() {
-                stream::send_reply(
-                    context,
-                    gateway_id,
-                    request.volume_id,
-                    request.stream_id,
-                    GuestReplyBody::Confirmed { probe },
-                );
-            }
-            return;
-        }
         if let Err(reply) = authorize_stream(&self.local.config, gateway_id, request.stream_id) {
             context.server.counters.fenced_guest_requests += u64::from(reply == GuestReplyBody::Fenced);
             return stream::send_reply(context, gateway_id, request.volume_id, request.stream_id, reply);
         }
         match &mut self.role {
             Role::Primary(primary) if request.stream_id.epoch == self.local.header.sealed_epoch => {
-                primary.handle_witnessed_request(&mut self.local, context, gateway_id, request);
+                primary.handle_guest_request(&mut self.local, context, gateway_id, request);
                 self.resign_if_suspect(context);
             }
             _ => {

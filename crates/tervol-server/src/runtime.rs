@@ -92,8 +92,7 @@ fn count_batch_events(events: &[NetworkEvent]) -> usize {
             event,
             NetworkEvent::Message {
                 message: Message::GuestRequest(GuestRequest {
-                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. }
-                        | GuestRequestBody::WitnessedOperation { .. },
+                    body: GuestRequestBody::Operation { operation: Operation::Read { .. }, .. },
                     ..
                 }),
                 ..

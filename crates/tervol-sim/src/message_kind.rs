@@ -51,9 +51,7 @@ impl MessageKind {
                 GuestRequestBody::Operation { operation: Operation::Write { .. } | Operation::Trim { .. }, .. } => {
                     Self::GuestWrite
                 }
-                GuestRequestBody::Operation { .. }
-                | GuestRequestBody::WitnessedOperation { .. }
-                | GuestRequestBody::Probe { .. } => Self::GuestRead,
+                GuestRequestBody::Operation { .. } => Self::GuestRead,
                 _ => Self::Other,
             },
             Message::GuestReply(reply) => match reply.body {

@@ -6,7 +6,6 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Instant;
 
-use tervol_ring::RingSocket;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::oneshot;
@@ -14,16 +13,11 @@ use tokio::sync::oneshot;
 use crate::frame::{Frame, FrameDecoder};
 use crate::handshake::{Established, Hello};
 use crate::record::RecordOpener;
-use crate::sender::{Sender, WriteSocket};
+use crate::sender::Sender;
 use crate::tls_stream::TlsStream;
 
-enum ReadSocket {
-    Tokio(OwnedReadHalf),
-    Ring(RingSocket),
-}
-
 pub(crate) struct Connection {
-    socket: ReadSocket,
+    socket: OwnedReadHalf,
     opener: RecordOpener,
     pub decoder: FrameDecoder,
     /// What the handshake decrypted after the hello.
@@ -39,13 +33,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(Established { stream, certificate, hello, is_dialed, close_guard, .. }: Established) -> Self {
         let TlsStream { socket, sealer, opener, plaintext } = stream;
-        let (read_half, write_half) = if tervol_ring::is_active() {
-            let socket = std::sync::Arc::new(socket.into_std().expect("the socket is registered"));
-            (ReadSocket::Ring(RingSocket::new(socket.clone())), WriteSocket::Ring(RingSocket::new(socket)))
-        } else {
-            let (read_half, write_half) = socket.into_split();
-            (ReadSocket::Tokio(read_half), WriteSocket::Tokio(write_half))
-        };
+        let (read_half, write_half) = socket.into_split();
         Self {
             socket: read_half,
             opener,
@@ -71,17 +59,11 @@ impl Connection {
             self.decoder.decode(data, frames).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
         };
         decode(&std::mem::take(&mut self.early_plaintext))?;
-        let socket = match &mut self.socket {
-            ReadSocket::Tokio(socket) => socket,
-            ReadSocket::Ring(socket) => {
-                return socket.receive_bytes(context, |input| self.opener.open_records(input, decode));
-            }
-        };
         let mut read_bytes = 0;
         // A short read clears tokio's readiness, so the next poll registers the waker without a system call.
         while read_bytes < buffer.len() {
             let mut ciphertext = ReadBuf::new(&mut buffer[read_bytes..]);
-            if Pin::new(&mut *socket).poll_read(context, &mut ciphertext)?.is_pending() {
+            if Pin::new(&mut self.socket).poll_read(context, &mut ciphertext)?.is_pending() {
                 break;
             }
             if ciphertext.filled().is_empty() {
@@ -97,10 +79,6 @@ impl Connection {
 impl Drop for Connection {
     /// Resets the connection, so that the kernel discards unsent data instead of delivering it after a partition.
     fn drop(&mut self) {
-        let socket = match &self.socket {
-            ReadSocket::Tokio(socket) => socket2::SockRef::from(socket.as_ref()),
-            ReadSocket::Ring(socket) => socket2::SockRef::from(&*socket.stream),
-        };
-        let _ = socket.set_linger(Some(std::time::Duration::ZERO));
+        let _ = socket2::SockRef::from(self.socket.as_ref()).set_linger(Some(std::time::Duration::ZERO));
     }
 }

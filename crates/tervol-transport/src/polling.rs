@@ -89,9 +89,7 @@ impl Poller {
         let mut policy = self.shared.lock_policy();
         let has_spare_cores = || count_runnable_threads().is_some_and(|count| count <= self.core_count * 3 / 4);
         policy.record_transfer(Instant::now(), byte_count, has_spare_cores);
-        if policy.is_enabled && tervol_ring::is_active() {
-            tervol_ring::poll_until(policy.last_transfer_time + policy.poll_duration);
-        } else if policy.is_enabled {
+        if policy.is_enabled {
             self.shared.start_signal.notify_one();
         }
     }

@@ -62,13 +62,8 @@ impl SendQueue {
     }
 }
 
-pub(crate) enum WriteSocket {
-    Tokio(OwnedWriteHalf),
-    Ring(tervol_ring::RingSocket),
-}
-
 struct FrameWriter {
-    socket: WriteSocket,
+    socket: OwnedWriteHalf,
     sealer: RecordSealer,
     /// The part of `sealer.output` that the socket has taken.
     sent_bytes: usize,
@@ -91,11 +86,7 @@ impl FrameWriter {
         if unsent.is_empty() {
             return Poll::Ready(Ok(0));
         }
-        let socket = match &mut self.socket {
-            WriteSocket::Tokio(socket) => socket,
-            WriteSocket::Ring(socket) => return socket.poll_send(context, &mut self.sealer.output),
-        };
-        let written_bytes = ready!(Pin::new(socket).poll_write(context, unsent))?;
+        let written_bytes = ready!(Pin::new(&mut self.socket).poll_write(context, unsent))?;
         self.sent_bytes += written_bytes;
         if self.sent_bytes == self.sealer.output.len() {
             self.sealer.output.clear();
@@ -125,7 +116,7 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(socket: WriteSocket, sealer: RecordSealer) -> Self {
+    pub fn new(socket: OwnedWriteHalf, sealer: RecordSealer) -> Self {
         Self { writer: Some(Box::new(FrameWriter { socket, sealer, sent_bytes: 0 })), thread_task: None }
     }
 

@@ -82,26 +82,10 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     });
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
-    // An experiment: `TERVOL_RING=pinned` or `unpinned` runs the server on a thread with one io_uring.
-    let ring_mode = std::env::var("TERVOL_RING").ok();
-    if ring_mode.is_none() {
-        network.enable_send_threads(config.send_threads);
-    }
+    network.enable_send_threads(config.send_threads);
     let metrics = start_metrics(config.metrics_address, "tervol_server").await?.with_credentials(credentials);
     let data_directory = directory.join(config.data_directory);
-    let directory = data_directory.clone();
-    let run = async move || tervol_server::runtime::run_server(options, &directory, network, metrics).await;
-    let Err(error) = match ring_mode {
-        None => run().await,
-        Some(mode) => {
-            // The servers of a local cluster differ in the last byte of their IP.
-            let core_index = match listen_address.ip() {
-                std::net::IpAddr::V4(ip) if mode == "pinned" => Some(ip.octets()[3].into()),
-                _ => None,
-            };
-            tokio::task::spawn_blocking(move || tervol_ring::run_future(core_index, run())).await??
-        }
-    };
+    let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
     Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
 }
 

@@ -62,11 +62,6 @@ impl Membership {
         self.change.as_ref().and_then(|change| change.proof).is_some_and(|proof| proof.replica_id == replica_id)
     }
 
-    pub fn is_in_every_set(&self, replica_id: ReplicaId) -> bool {
-        self.members.contains(&replica_id)
-            && self.change.as_ref().is_none_or(|change| change.members.contains(&replica_id))
-    }
-
     /// Returns whether a quorum has two members, as guest I/O requires.
     pub fn is_redundant(&self) -> bool {
         self.members.len() > 1 && self.change.as_ref().is_none_or(|change| change.members.len() > 1)

@@ -151,23 +151,6 @@ impl Primary {
         }
     }
 
-    pub fn handle_witnessed_request(
-        &mut self,
-        local: &mut LocalState,
-        context: &mut Context,
-        gateway_id: tervol_protocol::GatewayId,
-        mut request: tervol_protocol::GuestRequest,
-    ) {
-        use tervol_protocol::GuestRequestBody::{Operation, WitnessedOperation};
-        if let WitnessedOperation { sequence, operation, witness } = request.body {
-            let has_vote = self.peers.iter().any(|peer| peer.link.endpoint.replica_id == witness && peer.has_vote);
-            self.frontend.reads.is_witnessed = has_vote && self.membership.is_in_every_set(witness);
-            request.body = Operation { sequence, operation };
-        }
-        self.handle_guest_request(local, context, gateway_id, request);
-        self.frontend.reads.is_witnessed = false;
-    }
-
     pub fn handle_follower_message(
         &mut self,
         local: &LocalState,

@@ -55,8 +55,6 @@ pub(super) struct ReadQueue {
     probe_sequence: u64,
     /// The reads that wait for a probe which is not yet sent.
     unprobed_count: usize,
-    /// Whether the gateway confirms the read that is being pushed.
-    pub is_witnessed: bool,
 }
 
 impl ReadQueue {
@@ -105,13 +103,13 @@ impl ReadQueue {
         is_allocation_query: bool,
     ) {
         context.server.counters.guest_reads += 1;
-        self.unprobed_count += usize::from(!self.is_witnessed);
+        self.unprobed_count += 1;
         let (log, blocks) = (&local.log, get_touched_blocks(offset, length));
         // Two backups can commit a write before the primary's own flush lets it apply.
         let mut unapplied = log.iter_records(log.get_applied_lsn(), log.get_commit_lsn());
         let overlap = unapplied.rfind(|record| record.overlaps_blocks(&blocks));
         let required_lsn = overlap.map_or(Lsn(0), |record| record.position.lsn);
-        let probe_sequence = if self.is_witnessed { 0 } else { self.probe_sequence + 1 };
+        let probe_sequence = self.probe_sequence + 1;
         self.deferred.push(Read { sequence, blocks, is_allocation_query, probe_sequence, required_lsn, retry: None });
     }
 

@@ -36,10 +36,6 @@ impl FileDisk {
     /// Creates `directory` if necessary and locks it. Uses only the thread pool where io_uring is forbidden.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
         let mut disk = Self::open_without_io_uring(directory)?;
-        if tervol_ring::is_active() {
-            disk.ring = Some(Ring::share_thread_ring());
-            return Ok(disk);
-        }
         disk.ring = Ring::open()
             .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable; disk I/O uses a thread pool"))
             .ok();

@@ -21,8 +21,7 @@ const ENTRY_COUNT: u32 = 1024;
 const KERNEL_THREAD_IDLE_MS: u32 = 1;
 
 pub(super) struct Ring {
-    /// `None` for the ring of the thread.
-    ring: Option<AsyncFd<IoUring>>,
+    ring: AsyncFd<IoUring>,
     requests: FxHashMap<u64, RingRequest>,
 }
 
@@ -55,11 +54,7 @@ impl Ring {
     fn register(ring: IoUring) -> io::Result<Self> {
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring: Some(ring), requests: FxHashMap::default() })
-    }
-
-    pub fn share_thread_ring() -> Self {
-        Self { ring: None, requests: FxHashMap::default() }
+        Ok(Self { ring, requests: FxHashMap::default() })
     }
 
     /// Returns the request if the ring cannot take it.
@@ -85,15 +80,7 @@ impl Ring {
         // then sleeps. A hung disk would stop the event loop.
         let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
         // SAFETY: `requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
-        if unsafe {
-            match &mut self.ring {
-                Some(ring) => ring.get_mut().submission().push(&entry.user_data(request.id)).is_err(),
-                None => {
-                    tervol_ring::submit_disk_request(request.id, entry);
-                    false
-                }
-            }
-        } {
+        if unsafe { self.ring.get_mut().submission().push(&entry.user_data(request.id)) }.is_err() {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
         }
@@ -102,7 +89,7 @@ impl Ring {
     }
 
     pub fn submit_requests(&mut self) {
-        let Some(ring) = self.ring.as_mut().map(AsyncFd::get_mut) else { return };
+        let ring = self.ring.get_mut();
         if !ring.submission().is_empty()
             && let Err(error) = ring.submit()
         {
@@ -114,12 +101,10 @@ impl Ring {
     /// Returns `Err` with a request that the blocking path must repeat. That finishes a short transfer or finds its
     /// cause: end of file or no space.
     pub fn take_completion(&mut self) -> Option<Result<DiskCompletion, DiskRequest>> {
-        let (id, code) = match &mut self.ring {
-            Some(ring) => ring.get_mut().completion().next().map(|entry| (entry.user_data(), entry.result())),
-            None => tervol_ring::take_disk_completion(),
-        }?;
+        let entry = self.ring.get_mut().completion().next()?;
+        let id = entry.user_data();
         let RingRequest { operation, read_buffer, .. } = self.requests.remove(&id).expect("every entry has a request");
-        let result = match usize::try_from(code) {
+        let result = match usize::try_from(entry.result()) {
             Ok(length) if length == operation.get_transfer_bytes() => {
                 Ok(read_buffer.map_or(DiskOutput::Done, |mut buffer| {
                     // SAFETY: the buffer has this capacity, and the kernel has written `length` bytes to it.
@@ -128,7 +113,7 @@ impl Ring {
                 }))
             }
             Ok(_) => Err(io::ErrorKind::Interrupted.into()),
-            Err(_) => Err(io::Error::from_raw_os_error(-code)),
+            Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
         };
         Some(match result {
             Err(error) if matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::WouldBlock) => {
@@ -140,7 +125,7 @@ impl Ring {
 
     /// Any later completion wakes `context`. The caller must then take the earlier ones.
     pub fn register_waker(&self, context: &mut Context<'_>) {
-        while let Some(Poll::Ready(Ok(mut guard))) = self.ring.as_ref().map(|ring| ring.poll_read_ready(context)) {
+        while let Poll::Ready(Ok(mut guard)) = self.ring.poll_read_ready(context) {
             guard.clear_ready();
         }
     }
@@ -149,10 +134,8 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         // The kernel still uses the buffers of the requests in flight.
-        let timeout = types::Timespec::new().sec(5);
-        while !self.requests.is_empty()
-            && let Some(ring) = self.ring.as_mut().map(AsyncFd::get_mut)
-        {
+        let (ring, timeout) = (self.ring.get_mut(), types::Timespec::new().sec(5));
+        while !self.requests.is_empty() {
             match ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => break,
                 _ => ring.completion().for_each(|entry| drop(self.requests.remove(&entry.user_data()))),
