@@ -38,14 +38,16 @@ pub struct BenchmarkArguments {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=200))]
     workers: u32,
     /// The steps to run after the idle measurement
-    #[arg(long, value_delimiter = ',', default_value = "failures,operations")]
+    #[arg(long, value_delimiter = ',', default_value = "failures,outages,operations")]
     steps: Vec<StepGroup>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum StepGroup {
-    /// Servers, racks and controller leaders die; then a partition and a cold start
+    /// Servers, racks and controller leaders die
     Failures,
+    /// A partition of a third, and a cold start
+    Outages,
     /// Rebalance, drain, cordon, maintenance, removal and controller replacement
     Operations,
 }
@@ -82,6 +84,8 @@ pub async fn run_benchmark(arguments: BenchmarkArguments) -> Result<()> {
         benchmark.kill_servers("server_and_leader", 1..2, true).await?;
         benchmark.kill_servers("rack", get_rack(1), false).await?;
         benchmark.kill_servers("rack_and_leader", get_rack(2), true).await?;
+    }
+    if arguments.steps.contains(&StepGroup::Outages) {
         benchmark.partition_third().await?;
         benchmark.restart_fleet().await?;
     }

@@ -136,6 +136,6 @@ fn main() -> anyhow::Result<()> {
         let config =
             RuntimeConfig { options, socket_path, has_group_access: false, tls: None, is_attach_forced: false };
         let counters = tokio::sync::watch::Sender::new(Counters::default());
-        Ok(run(config, network, counters, async { _ = tokio::signal::ctrl_c().await }).await?)
+        Ok(run(config, None, network, counters, async { _ = tokio::signal::ctrl_c().await }).await?)
     })
 }

@@ -109,11 +109,14 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         tls,
         is_attach_forced: config.force_attach,
     };
+    let controller_addresses = validate_controllers(config.controllers)?;
+    config.metrics_address.as_deref().map(resolve_address).transpose()?;
+    let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config)? else { return Ok(()) };
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: None,
         source_ip: config.source_ip,
-        controller_addresses: validate_controllers(config.controllers)?,
+        controller_addresses,
         failure_timeout,
     });
     let mut network = network.await?;
@@ -126,7 +129,8 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
             metrics.receive_scrape().await.send_metrics(&*counters.borrow(), &());
         }
     });
-    Ok(tervol_gateway::runtime::run(runtime_config, network, counter_sender, watch_termination()?).await?)
+    Ok(tervol_gateway::runtime::run(runtime_config, Some(restarter), network, counter_sender, watch_termination()?)
+        .await?)
 }
 
 /// Handles SIGTERM, SIGINT and SIGHUP from now on. The returned future completes on the first of them.

@@ -3,13 +3,14 @@
 use std::time::SystemTime;
 
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
 use tervol_protocol::{ClusterId, Node};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 
+use super::duplicates::DuplicateFilter;
 use super::monitoring::answer_scrape;
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
 use crate::api::ApiError;
@@ -34,11 +35,14 @@ pub(super) async fn drive_core(
     let mut first_index = 0;
     let mut logged_sequence = 0;
     let mut writes = FuturesUnordered::new();
-    let write_batch = |batch| raft.client_write(batch).map_ok(|response| response.log_id.index);
+    let write_batch =
+        |batch, hashes: Vec<u64>| raft.client_write(batch).map_ok(|response| (response.log_id.index, hashes));
+    let mut duplicates = DuplicateFilter::default();
     let mut completed_write = None;
     let mut events = Vec::<NetworkEvent>::new();
     loop {
         let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
+        duplicates.filter_events(&mut events);
         let deadline = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
@@ -51,10 +55,11 @@ pub(super) async fn drive_core(
                 core.stop_leading();
                 admin_waiters.clear();
                 writes.clear();
+                duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
-                writes.extend(term.map(|_| write_batch(Batch([command].into()))));
-            } else if let Some(Ok(index)) = write_result
+                writes.extend(term.map(|_| write_batch(Batch([command].into()), Vec::new())));
+            } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
             {
                 tracing::info!(term, "became the leader");
@@ -73,7 +78,10 @@ pub(super) async fn drive_core(
                 admin_waiters.remove(&request_id).map(|waiter| waiter.send(reply));
             }
             if writes.len() < MAX_WRITES_IN_FLIGHT {
-                writes.extend(core.take_commands().chunks(MAX_BATCH_LENGTH).map(build_batch).map(&write_batch));
+                let mut commands = core.take_commands();
+                let hashes = duplicates.filter_commands(&mut commands);
+                let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
+                writes.extend(chunks.map(|(commands, hashes)| write_batch(build_batch(commands), hashes.to_vec())));
             }
             if core.is_leading() {
                 log_new_events(core, &mut logged_sequence);
@@ -81,24 +89,28 @@ pub(super) async fn drive_core(
             shared.origin + deadline.0
         };
         tokio::select! {
-            () = network.receive_events(&mut events) => {}
-            () = shared.input_signal.notified() => {}
-            () = tokio::time::sleep_until(deadline.into()) => {}
-            Some(result) = writes.next() => {
-                if result.is_err() {
-                    // The metrics may not show the cause yet; do not spin until they do.
-                    tokio::time::sleep(context.failure_timeout / 20).await;
+                    () = network.receive_events(&mut events) => {}
+                    () = shared.input_signal.notified() => {}
+                    () = tokio::time::sleep_until(deadline.into()) => {}
+                    Some(mut result) = writes.next() => {
+        // One turn of the loop can take long, so it takes all completed writes.
+        while let Ok((_, hashes)) = &result { duplicates.release_commands(hashes);
+        let Some(Some(next_result)) = writes.next().now_or_never() else { break };
+        result = next_result; }
+        if result.is_err() {
+                            // The metrics may not show the cause yet; do not spin until they do.
+                            tokio::time::sleep(context.failure_timeout / 20).await;
+                        }
+                        completed_write = Some(result);
+                    }
+                    result = raft_metrics.changed() => {
+                        if result.is_err() {
+                            find_leading_term(context, &raft_metrics.borrow_watched())?;
+                            return Err(RuntimeError::Raft("its task has exited".into()));
+                        }
+                    }
+                    scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
                 }
-                completed_write = Some(result);
-            }
-            result = raft_metrics.changed() => {
-                if result.is_err() {
-                    find_leading_term(context, &raft_metrics.borrow_watched())?;
-                    return Err(RuntimeError::Raft("its task has exited".into()));
-                }
-            }
-            scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
-        }
     }
 }
 

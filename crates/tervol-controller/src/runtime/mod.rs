@@ -2,6 +2,7 @@
 
 mod database;
 mod driver;
+mod duplicates;
 mod enrollment;
 mod http_api;
 mod http_server;

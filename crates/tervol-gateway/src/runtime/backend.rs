@@ -75,8 +75,24 @@ impl Backend for VolumeBackend {
 
 pub(super) struct VolumeExport {
     shared: Arc<SharedCore>,
-    client_id: ClientId,
-    size_bytes: u64,
+    pub client_id: ClientId,
+    pub size_bytes: u64,
+}
+
+impl VolumeExport {
+    /// `client_id` is one that the core has restored.
+    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64) -> Self {
+        shared.lock_state().mailboxes.insert(
+            client_id,
+            Mailbox {
+                attach_sender: None,
+                completions: VecDeque::new(),
+                waker: None,
+                arrival_times: Default::default(),
+            },
+        );
+        Self { shared: shared.clone(), client_id, size_bytes }
+    }
 }
 
 impl Export for VolumeExport {

@@ -76,7 +76,7 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
     };
     let (counter_sender, counters) = watch::channel(Counters::default());
     let (shutdown_sender, shutdown) = oneshot::channel();
-    let gateway = tokio::spawn(run(config, network, counter_sender, async { shutdown.await.unwrap() }));
+    let gateway = tokio::spawn(run(config, None, network, counter_sender, async { shutdown.await.unwrap() }));
     while !socket_path.exists() && !gateway.is_finished() {
         tokio::task::yield_now().await;
     }

@@ -1,5 +1,7 @@
 //! Planned operations on a cluster with six volumes under load. Each test prints the guests' longest stall.
 
+mod gateway_restart;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -135,7 +137,7 @@ fn replace_every_controller() -> Result<()> {
 }
 
 #[test]
-fn restart_servers_and_controllers_in_turn() -> Result<()> {
+fn restart_every_node_in_turn() -> Result<()> {
     let cluster = LoadedCluster::start(4)?;
     let scenario = &cluster.scenario;
     for (index, server) in scenario.list_node_names("server")?.iter().enumerate() {
@@ -153,6 +155,7 @@ fn restart_servers_and_controllers_in_turn() -> Result<()> {
         scenario.restart_node(&controller)?;
         wait_for_controllers(scenario)?;
     }
+    gateway_restart::restart_gracefully(scenario)?;
     let elections = scenario.find_events(cluster.first_event, EventKind::ElectionStarted, None)?;
     assert!(elections.iter().all(|event| event.detail.contains("handover")), "elections={elections:?}");
     assert_eq!(cluster.count_events(EventKind::LearnerPlaced)?, 0);

@@ -1,0 +1,230 @@
+//! The graceful restart. On SIGUSR2 the process executes its program again, which may be a new version, and passes on
+//! its NBD socket, connections and attachments. The PID stays, so a service manager needs no cooperation.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+use tervol_nbd::{ConnectionState, IdleConnection, Listener, Server};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
+
+use super::RuntimeConfig;
+use super::backend::{VolumeBackend, VolumeExport};
+use super::driver::SharedCore;
+use crate::gateway::saved_state::SavedState;
+
+/// Names the descriptor of the file that holds the encoded [`InheritedState`].
+const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
+/// If set, the program only checks its configuration and the state on its standard input.
+const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
+/// Increment with every change of [`InheritedState`] or of a type in it.
+const FORMAT_VERSION: u32 = 1;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest time that guests wait for the requests of other guests to complete.
+const PAUSE_DURATION: Duration = Duration::from_millis(150);
+/// Exceeds the time that a client may idle in its handshake.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestartError {
+    #[error("the running gateway saves format_version={format_version}, but this program expects {FORMAT_VERSION}")]
+    FormatVersion { format_version: u32 },
+    #[error("the running gateway's state is not valid for this program: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("name and socket_path must stay {previous:?} in a graceful restart, but are now {configured:?}")]
+    ConfigChanged { previous: (String, PathBuf), configured: (String, PathBuf) },
+    #[error("program={program:?} refuses to take over: {message}")]
+    Refused { program: PathBuf, message: String },
+    #[error("a connection had requests in flight throughout timeout={DRAIN_TIMEOUT:?}; is its volume unavailable?")]
+    DrainTimeout,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+#[derive(Serialize, Deserialize)]
+struct InheritedState {
+    identity: (String, PathBuf),
+    core: SavedState,
+    listener: RawFd,
+    /// With the size of each export, in the order of the core's clients.
+    connections: Vec<(RawFd, u64, ConnectionState)>,
+}
+
+pub struct Restarter {
+    /// Resolved at the start, because the link in `/proc` follows the old file after an upgrade.
+    program: PathBuf,
+    identity: (String, PathBuf),
+    requests: Signal,
+    inherited_state: Option<InheritedState>,
+}
+
+impl Restarter {
+    /// Call it once, when the configuration has been validated but before any socket is bound. Returns `None` if this
+    /// process was started only as a check, and must now exit successfully.
+    pub fn initialize(config: &RuntimeConfig) -> Result<Option<Self>, RestartError> {
+        let identity = (config.options.name.clone(), config.socket_path.clone());
+        if std::env::var_os(CHECK_VARIABLE).is_some() {
+            return read_state(io::stdin(), &identity).map(|_| None);
+        }
+        let descriptor = std::env::var(STATE_VARIABLE).ok().and_then(|text| text.parse().ok());
+        let read_descriptor = |descriptor| read_state(File::from(adopt_descriptor(descriptor)?), &identity);
+        let inherited_state = descriptor.map(read_descriptor).transpose()?;
+        let requests = signal(SignalKind::user_defined2())?;
+        set_signal_mask(libc::SIG_UNBLOCK);
+        Ok(Some(Self { program: std::env::current_exe()?, identity, requests, inherited_state }))
+    }
+
+    /// Returns the predecessor's server, if there was a predecessor.
+    pub(super) fn restore_server(
+        &mut self,
+        backend: &Arc<VolumeBackend>,
+    ) -> Result<Option<Server<VolumeBackend>>, RestartError> {
+        let Some(state) = self.inherited_state.take() else { return Ok(None) };
+        let now = backend.shared.get_time();
+        let client_ids = backend.shared.update_state(|shared| shared.core.restore_state(now, state.core));
+        let mut connections = Vec::new();
+        for (client_id, (descriptor, size_bytes, connection)) in client_ids.into_iter().zip(state.connections) {
+            let export = VolumeExport::restore(&backend.shared, client_id, size_bytes);
+            connections.push(IdleConnection::restore(adopt_descriptor(descriptor)?, export, connection)?);
+        }
+        tracing::info!(connection_count = connections.len(), "graceful restart completed");
+        let listener = Listener::restore(adopt_descriptor(state.listener)?, &self.identity.1)?;
+        Ok(Some(Server::new(listener, backend.clone(), connections)))
+    }
+
+    /// Serves connections and restart requests. A restart that fails leaves this process serving.
+    pub(super) async fn serve_connections(
+        mut self,
+        mut server: Server<VolumeBackend>,
+        shared: &SharedCore,
+    ) -> Infallible {
+        loop {
+            tokio::select! {
+                never = server.serve_connections() => return never,
+                Some(()) = self.requests.recv() => {}
+            }
+            let Err(error) = self.restart_process(&mut server, shared).await;
+            tracing::error!(%error, "graceful restart failed");
+        }
+    }
+
+    async fn restart_process(
+        &self,
+        server: &mut Server<VolumeBackend>,
+        shared: &SharedCore,
+    ) -> Result<Infallible, RestartError> {
+        let state_file = self.save_state(server, shared)?;
+        tokio::select! {
+            never = server.serve_connections() => match never {},
+            result = self.check_program(state_file) => result?,
+        }
+        timeout(DRAIN_TIMEOUT, server.suspend_connections(PAUSE_DURATION))
+            .await
+            .map_err(|_| RestartError::DrainTimeout)?;
+
+        // Nothing awaits from here on, so the core sends nothing after its state is saved.
+        let state_file = self.save_state(server, shared)?;
+        let sockets = server.get_idle_connections().iter().map(IdleConnection::get_socket);
+        let descriptors: Vec<_> = sockets.chain([server.get_listener().get_socket(), state_file.as_fd()]).collect();
+        // Until the successor has a handler, another request would terminate it.
+        set_signal_mask(libc::SIG_BLOCK);
+        let result = set_descriptor_flags(&descriptors, FdFlags::empty())
+            .and_then(|()| Err(self.build_command().env(STATE_VARIABLE, state_file.as_raw_fd().to_string()).exec()));
+        set_signal_mask(libc::SIG_UNBLOCK);
+        // SAFETY: this restores the Rust runtime's disposition, which `exec` has reset. No handler is involved.
+        unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
+        set_descriptor_flags(&descriptors, FdFlags::CLOEXEC)?;
+        Ok(result?)
+    }
+
+    fn build_command(&self) -> Command {
+        let (mut command, mut arguments) = (Command::new(&self.program), std::env::args_os());
+        command.arg0(arguments.next().unwrap_or_default()).args(arguments).env_remove(STATE_VARIABLE);
+        command
+    }
+
+    /// There is no way back after `exec`, so a child process first shows that the program would start.
+    async fn check_program(&self, state_file: File) -> Result<(), RestartError> {
+        let mut command = tokio::process::Command::from(self.build_command());
+        command
+            .env(CHECK_VARIABLE, "1")
+            .env("TERVOL_LOG", "off")
+            .stdin(state_file)
+            .stdout(Stdio::null())
+            .kill_on_drop(true);
+        let message = match timeout(CHECK_TIMEOUT, command.output()).await {
+            Ok(Ok(output)) if output.status.success() => return Ok(()),
+            Ok(Ok(output)) => format!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no exit within timeout={CHECK_TIMEOUT:?}"),
+        };
+        Err(RestartError::Refused { program: self.program.clone(), message })
+    }
+
+    fn save_state(&self, server: &Server<VolumeBackend>, shared: &SharedCore) -> Result<File, RestartError> {
+        let connections = server.get_idle_connections();
+        let client_ids: Vec<_> = connections.iter().map(|connection| connection.get_export().client_id).collect();
+        let save_connection = |connection: &IdleConnection<VolumeExport>| {
+            (connection.get_socket().as_raw_fd(), connection.get_export().size_bytes, connection.save_state())
+        };
+        let state = InheritedState {
+            identity: self.identity.clone(),
+            core: shared.lock_state().core.save_state(&client_ids),
+            listener: server.get_listener().get_socket().as_raw_fd(),
+            connections: connections.iter().map(save_connection).collect(),
+        };
+        let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
+        file.write_all(&postcard::to_stdvec(&(FORMAT_VERSION, state))?)?;
+        file.rewind()?;
+        Ok(file)
+    }
+}
+
+fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<InheritedState, RestartError> {
+    let mut bytes = Vec::new();
+    source.read_to_end(&mut bytes)?;
+    let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
+        (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
+        (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
+    };
+    if state.identity != *identity {
+        return Err(RestartError::ConfigChanged { previous: state.identity, configured: identity.clone() });
+    }
+    Ok(state)
+}
+
+fn adopt_descriptor(descriptor: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: `fcntl` accepts any number. A descriptor that this process opened itself has `FD_CLOEXEC`.
+    if descriptor <= libc::STDERR_FILENO || unsafe { libc::fcntl(descriptor, libc::F_GETFD) } != 0 {
+        return Err(io::Error::other(format!("descriptor={descriptor} of {STATE_VARIABLE} was not inherited")));
+    }
+    // SAFETY: the descriptor is open and inherited, so nothing owns it. The flag below prevents a second adoption.
+    let descriptor = unsafe { OwnedFd::from_raw_fd(descriptor) };
+    fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
+    Ok(descriptor)
+}
+
+fn set_descriptor_flags(descriptors: &[BorrowedFd], flags: FdFlags) -> io::Result<()> {
+    Ok(descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, flags))?)
+}
+
+/// Blocks or unblocks SIGUSR2 in this thread.
+fn set_signal_mask(operation: libc::c_int) {
+    // SAFETY: `sigemptyset` initializes the set, and all pointers are valid or null.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGUSR2);
+        libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
+    }
+}
