@@ -9,6 +9,7 @@ use tervol_protocol::{
     Timestamp, VolumeConfig, VolumeSummary,
 };
 
+use crate::fair_share::{FairShare, compute_cost};
 use crate::gateway::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::request_queue::RequestQueue;
@@ -62,6 +63,7 @@ pub(crate) struct AttachedVolume {
     role: Role,
     queue: RequestQueue,
     limiter: RateLimiter,
+    fair_share: FairShare,
     /// When the limits allow the operation that waits for them.
     limit_deadline: Option<Timestamp>,
     last_saved: Position,
@@ -99,6 +101,7 @@ impl AttachedVolume {
         let mut volume = Self {
             role: if is_standby { Role::Standby } else { Role::Holder },
             limiter: RateLimiter::default(),
+            fair_share: FairShare::default(),
             limit_deadline: None,
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
@@ -197,6 +200,8 @@ impl AttachedVolume {
             self.request_takeover(outputs);
         }
         self.idle_tick_count = 0;
+        self.queue.part_bytes = self.fair_share.find_part_bytes();
+        outputs.counters.restricted_requests += u64::from(self.queue.part_bytes.is_some());
         self.queue.push_request(client_id, tag, request, range, outputs);
     }
 
@@ -291,6 +296,7 @@ impl AttachedVolume {
                 self.send_operations(now, outputs);
             }
             (GuestReplyBody::Waiting, _) => self.record_liveness(now),
+            (GuestReplyBody::Contended, _) => self.record_contention(now),
             (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
                 if reply_sequence > *reply_count =>
             {
@@ -406,12 +412,31 @@ impl AttachedVolume {
         }
     }
 
+    /// Another volume uses this gateway or one of the volume's servers.
+    pub fn record_contention(&mut self, now: Timestamp) {
+        if !self.config.limits.is_sharing_disabled {
+            self.fair_share.record_contention(now + self.timeouts.failure_timeout / 2);
+        }
+    }
+
     pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        self.fair_share.record_load(now, self.queue.get_load());
+        self.start_operations(now, outputs);
+        self.fair_share.record_load(now, self.queue.get_load());
+    }
+
+    fn start_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.limit_deadline = None;
         while let StreamState::Open { request_count, .. } = &mut self.stream_state
             && self.role != Role::TakingOver
             && let Some((charged_count, charged_bytes)) = self.queue.find_next_cost()
         {
+            let in_flight = self.queue.get_load().in_flight;
+            if in_flight > 0
+                && self.fair_share.find_window().is_some_and(|window| in_flight + compute_cost(charged_bytes) > window)
+            {
+                return;
+            }
             if self.limiter.get_ready_time() > now {
                 self.limit_deadline = Some(self.limiter.get_ready_time());
                 return;

@@ -34,4 +34,6 @@ pub struct Counters {
     pub fenced_attachments: u64,
     /// Handoffs that this gateway completed as the destination.
     pub takeovers: u64,
+    /// Requests of a volume whose window fair sharing restricted.
+    pub restricted_requests: u64,
 }

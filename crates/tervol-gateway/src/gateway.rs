@@ -91,6 +91,7 @@ pub struct GatewayCore {
     server_loads: FxHashMap<NodeId, ServerLoad>,
     /// Volumes with requests that were submitted since the last `advance`.
     submitted_volumes: Vec<VolumeId>,
+    recent_volumes: tervol_protocol::RecentVolumes,
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
     attaches: BTreeMap<u64, PendingAttach>,
@@ -113,6 +114,7 @@ impl GatewayCore {
             readers: ReaderSet::new(Timeouts::new(options.failure_timeout)),
             server_loads: FxHashMap::default(),
             submitted_volumes: Vec::new(),
+            recent_volumes: Default::default(),
             queries: BTreeMap::new(),
             attaches: BTreeMap::new(),
             detaches: BTreeMap::new(),
@@ -472,6 +474,10 @@ impl Node for GatewayCore {
         }
         for volume_id in self.submitted_volumes.drain(..) {
             if let Some(volume) = self.volumes.get_mut(&volume_id) {
+                self.recent_volumes.record_traffic(now, volume_id);
+                if self.recent_volumes.has_neighbor(now, volume_id, self.timeouts.failure_timeout) {
+                    volume.record_contention(now);
+                }
                 volume.send_operations(now, &mut self.outputs);
                 self.deadline = self.deadline.min(volume.get_deadline());
             }

@@ -4,6 +4,7 @@
 
 mod attachment;
 mod counters;
+mod fair_share;
 mod gateway;
 mod guest;
 mod part;

@@ -38,7 +38,11 @@ fn align_down(offset: u64) -> u64 {
 
 /// Splits `request`, whose bytes are `range`. Boundaries between parts are block-aligned, so that splitting causes no
 /// partial-block write.
-pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iterator<Item = Part> {
+pub(crate) fn split_request(
+    request: &IoRequest,
+    range: Range<u64>,
+    max_transfer_bytes: u64,
+) -> impl Iterator<Item = Part> {
     let mut next_start = range.start;
     std::iter::from_fn(move || {
         let start = next_start;
@@ -52,7 +56,7 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
             }
             IoRequest::Trim { .. } => align_down(range.end).min(start + MAX_RANGE_BYTES),
             IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } => block_start + MAX_RANGE_BYTES,
-            _ => block_start + MAX_TRANSFER_BYTES,
+            _ => block_start + max_transfer_bytes,
         };
         let end = range.end.min(limit);
         next_start = end;

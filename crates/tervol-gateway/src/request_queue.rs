@@ -12,8 +12,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use tervol_protocol::{MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput};
+use tervol_protocol::{MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, OperationOutput};
 
+use crate::fair_share::{QueueLoad, compute_cost};
 use crate::gateway::Outputs;
 use crate::part::{Part, PartOutput, split_request};
 use crate::range_order::RangeOrder;
@@ -52,9 +53,16 @@ pub(crate) struct RequestQueue {
     in_flight_bytes: u64,
     /// Limit on `in_flight_bytes`.
     pub byte_limit: u64,
+    /// A lower limit than the protocol's on the length of the next parts.
+    pub part_bytes: Option<u64>,
+    load: QueueLoad,
 }
 
 impl RequestQueue {
+    pub fn get_load(&self) -> QueueLoad {
+        self.load
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
@@ -70,11 +78,13 @@ impl RequestQueue {
     ) {
         let request_key = self.requests.vacant_key();
         let mut part_count = 0;
-        for part in split_request(request, range) {
+        for part in split_request(request, range, self.part_bytes.unwrap_or(MAX_TRANSFER_BYTES)) {
             part_count += 1;
+            self.load.backlog += compute_cost(part.get_transfer_bytes());
             if let Some(covered_key) = self.find_covered_write(&part) {
                 self.write_order.insert_range(part.range.clone(), covered_key, |_| {});
                 let pending = &mut self.parts[covered_key];
+                self.load.backlog -= compute_cost(pending.part.get_transfer_bytes());
                 pending.covered_request_keys.push(pending.request_key);
                 (pending.part, pending.request_key) = (part, request_key);
                 outputs.counters.overlapping_operations += 1;
@@ -138,6 +148,7 @@ impl RequestQueue {
         self.ready_parts.pop_front();
         self.in_flight_parts.insert(sequence, part_key);
         self.in_flight_bytes = in_flight_bytes;
+        self.load.in_flight += compute_cost(part.get_transfer_bytes());
         Some(part.build_operation())
     }
 
@@ -153,6 +164,9 @@ impl RequestQueue {
         };
         let pending = &mut self.parts[part_key];
         self.in_flight_bytes -= pending.part.get_transfer_bytes();
+        let cost = compute_cost(pending.part.get_transfer_bytes());
+        self.load.in_flight -= cost;
+        self.load.completed += cost;
         let verified_result = match result {
             Ok(output) => pending.part.decode_output(output).map(Ok),
             Err(OperationError::ChecksumMismatch) => None,
@@ -175,6 +189,7 @@ impl RequestQueue {
 
     fn finish_part(&mut self, part_key: usize, result: Result<PartOutput, IoError>, outputs: &mut Outputs) {
         let pending = self.parts.remove(part_key);
+        self.load.backlog -= compute_cost(pending.part.get_transfer_bytes());
         if pending.part.is_mutation() {
             self.write_order.remove_range(pending.part.range, part_key);
         }
@@ -223,7 +238,7 @@ impl RequestQueue {
         for (_, part_key) in unanswered.into_iter().rev() {
             self.ready_parts.push_front(part_key);
         }
-        self.in_flight_bytes = 0;
+        (self.in_flight_bytes, self.load.in_flight) = (0, 0);
     }
 
     pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {

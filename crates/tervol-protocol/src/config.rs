@@ -96,6 +96,9 @@ pub struct IoLimits {
     pub max_iops: Option<u64>,
     /// Of reads and writes together.
     pub max_bytes_per_second: Option<u64>,
+    /// Lets the volume saturate its servers at the cost of its neighbors' latency. See `journal/fair-sharing.md`.
+    #[serde(default)]
+    pub is_sharing_disabled: bool,
 }
 
 impl VolumeConfig {

@@ -109,6 +109,8 @@ pub enum GuestReplyBody {
     Pong {
         reply_count: u64,
     },
+    /// Another volume is using one of this volume's servers. Repeated while the stream has requests.
+    Contended,
     /// The stream lost a request or was superseded.
     StreamClosed,
     /// The server is not the primary of the stream's epoch, or not yet.

@@ -2,6 +2,7 @@
 //!
 //! Nothing in this crate reads a clock, a socket or a file.
 
+mod activity;
 mod block;
 mod catalog;
 mod config;
@@ -19,6 +20,7 @@ mod telemetry;
 mod time;
 mod validation;
 
+pub use activity::*;
 pub use block::*;
 pub use catalog::*;
 pub use config::*;

@@ -110,6 +110,8 @@ pub struct Acknowledgment {
     pub durable_lsn: Lsn,
     pub probe_sequence: u64,
     pub is_disk_full: bool,
+    /// Another volume is using the follower's server.
+    pub has_neighbor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tervol_protocol::{
     AllocationRun, BlockVersions, BootId, ControlRequest, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, Lsn,
     Message, NodeId, Payload, Position, ReaderTag, RebuildSettings, Record, ReplicaHeader, ServerId, Session,
-    SnapshotId, Timestamp, VolumeState,
+    SnapshotId, Timestamp, VolumeId, VolumeState,
 };
 
 use crate::Counters;
@@ -142,7 +142,8 @@ pub struct ServerState {
     /// When each peer last sent any message.
     pub peer_receive_times: FxHashMap<ServerId, Timestamp>,
     /// When this server last served a guest request, as a primary or as a backup.
-    pub(crate) guest_traffic_time: Option<Timestamp>,
+    guest_traffic_time: Option<Timestamp>,
+    recent_volumes: tervol_protocol::RecentVolumes,
     pub(crate) retained_bytes: u64,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) ingress_pacer: LinkPacer,
@@ -163,6 +164,7 @@ impl ServerState {
             responsive_since: Timestamp::default(),
             peer_receive_times: FxHashMap::default(),
             guest_traffic_time: None,
+            recent_volumes: Default::default(),
             retained_bytes: 0,
             rate_limiter: RateLimiter::default(),
             ingress_pacer: LinkPacer::default(),
@@ -181,6 +183,15 @@ impl ServerState {
 
     pub fn record_sent_message(&mut self, message: &Message) {
         self.egress_pacer.record_message(self.now, message);
+    }
+
+    pub(crate) fn record_guest_traffic(&mut self, volume_id: VolumeId) {
+        self.guest_traffic_time = Some(self.now);
+        self.recent_volumes.record_traffic(self.now, volume_id);
+    }
+
+    pub(crate) fn has_neighbor(&self, volume_id: VolumeId) -> bool {
+        self.recent_volumes.has_neighbor(self.now, volume_id, self.failure_timeout)
     }
 
     pub fn has_guest_traffic(&self) -> bool {

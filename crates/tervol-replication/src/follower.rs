@@ -165,7 +165,7 @@ impl Follower {
                 if self.learner.is_some() {
                     context.server.counters.log_lane_bytes_received += record.get_size_bytes();
                 } else if matches!(record.body, RecordBody::Write { .. }) {
-                    context.server.guest_traffic_time = Some(context.server.now);
+                    context.server.record_guest_traffic(local.header.volume_id);
                 }
                 local.log.append(context, record);
             }
@@ -226,7 +226,8 @@ impl Follower {
         {
             (self.acknowledged_lsn, self.is_reply_requested) = (durable_lsn, false);
             let (probe_sequence, is_disk_full) = (self.probe_sequence, context.server.is_disk_full);
-            let acknowledgment = Acknowledgment { durable_lsn, probe_sequence, is_disk_full };
+            let has_neighbor = context.server.has_neighbor(local.header.volume_id);
+            let acknowledgment = Acknowledgment { durable_lsn, probe_sequence, is_disk_full, has_neighbor };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }
     }

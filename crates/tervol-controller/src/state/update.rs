@@ -119,7 +119,13 @@ impl Transaction<'_> {
                 record.config.limits = *limits;
                 let [iops, rate] = [limits.max_iops, limits.max_bytes_per_second]
                     .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
-                (EventKind::LimitsChanged, format!("max_iops={iops} max_bytes_per_second={rate}"))
+                (
+                    EventKind::LimitsChanged,
+                    format!(
+                        "max_iops={iops} max_bytes_per_second={rate} is_sharing_disabled={}",
+                        limits.is_sharing_disabled
+                    ),
+                )
             }
             VolumeUpdate::Attach { gateway, is_forced } => {
                 let gateway_id = GatewayId::from_name(gateway);

@@ -31,7 +31,7 @@ fn delay_requests_beyond_limits_until_they_are_lifted() -> Result<()> {
     reader.join().expect("the reader does not panic")?;
     assert_eq!(
         cluster.show_volume(VOLUME)?["limits"],
-        serde_json::json!({"max_iops": 100, "max_bytes_per_second": null})
+        serde_json::json!({"max_iops": 100, "max_bytes_per_second": null, "is_sharing_disabled": false})
     );
     cluster.close()
 }

@@ -74,7 +74,7 @@ impl Frontend {
             {
                 stream.request_count = sequence;
                 stream.record_arrival(context.server.now, sequence, &operation);
-                context.server.guest_traffic_time = Some(context.server.now);
+                context.server.record_guest_traffic(volume_id);
                 match (validate_operation(&operation, local.config.get_target_size_bytes()), operation) {
                     (Err(error), _) => stream.complete_operation(context, sequence, Err(error)),
                     (_, Operation::Read { offset, length }) => {

@@ -71,6 +71,7 @@ pub(crate) struct Link {
     pub acknowledged_bytes: u64,
     pub confirmed_probe_sequence: u64,
     pub is_disk_full: bool,
+    pub has_neighbor: bool,
     pub announcement: Announcement,
     /// The lag beyond which the guest may write only what `credit_bytes` allows.
     pub lag_target_bytes: u64,
@@ -106,6 +107,7 @@ impl Link {
             acknowledged_bytes: 0,
             confirmed_probe_sequence: 0,
             is_disk_full: false,
+            has_neighbor: false,
             announcement: Announcement::default(),
             lag_target_bytes: u64::MAX,
             credit_bytes: 0,
@@ -190,6 +192,7 @@ impl Link {
     pub fn handle_acknowledgment(&mut self, log: &Log, server: &ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.is_disk_full = acknowledgment.is_disk_full;
+        self.has_neighbor = acknowledgment.has_neighbor;
         self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);
         if self.state != LinkState::Streaming {
             // A learner's position is set by its session. A backup acknowledges only a log that it has matched.

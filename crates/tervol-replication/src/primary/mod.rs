@@ -265,6 +265,10 @@ impl Primary {
             false => 0,
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
+        if let Some(stream) = &mut self.frontend.stream {
+            let mut backups = self.peers.iter().filter(|peer| peer.rebuild.is_none());
+            stream.report_contention(context, backups.any(|peer| peer.link.has_neighbor));
+        }
         self.standby.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
         self.size.advance(local, context, self.saved_lsn, is_heartbeat);
         self.advance_handover(local, context, is_heartbeat);

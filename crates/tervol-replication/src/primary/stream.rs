@@ -35,6 +35,8 @@ pub(super) struct Stream {
     pub reply_count: u64,
     gateway_id: GatewayId,
     volume_id: VolumeId,
+    /// When the gateway was last told of contention, and `request_count` at that time.
+    contention_notice: (Option<Timestamp>, u64),
     /// Of the unanswered reads and writes, by request sequence.
     arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
 }
@@ -44,6 +46,7 @@ impl Stream {
         Self {
             id,
             arrival_times: FxHashMap::default(),
+            contention_notice: (None, 0),
             state: StreamState::Opening,
             request_count: 0,
             reply_count: 0,
@@ -54,6 +57,18 @@ impl Stream {
 
     pub fn send(&self, context: &mut Context, body: GuestReplyBody) {
         send_reply(context, self.gateway_id, self.volume_id, self.id, body);
+    }
+
+    /// Sends `Contended` at most ten times per timeout, and only to a stream with new requests.
+    pub fn report_contention(&mut self, context: &mut Context, has_backup_neighbor: bool) {
+        let (server, (notice_time, request_count)) = (&*context.server, self.contention_notice);
+        if self.request_count > request_count
+            && notice_time.is_none_or(|time| server.now - time >= server.failure_timeout / 10)
+            && (has_backup_neighbor || server.has_neighbor(self.volume_id))
+        {
+            self.contention_notice = (Some(server.now), self.request_count);
+            self.send(context, GuestReplyBody::Contended);
+        }
     }
 
     pub fn record_arrival(&mut self, now: Timestamp, sequence: u64, operation: &Operation) {

@@ -205,6 +205,7 @@ impl<'a> Generator<'a> {
     fn generate_follower_message(&mut self) -> FollowerMessage {
         match self.choose_index(17) {
             0..6 => FollowerMessage::Acknowledge(Acknowledgment {
+                has_neighbor: true,
                 durable_lsn: self.choose_lsn(),
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
 use tervol_protocol::IoLimits;
 
 use super::Client;
@@ -17,6 +18,9 @@ pub struct LimitsCommand {
     /// Bytes read and written per second, such as 100MB, or "unlimited"
     #[arg(long, value_name = "BYTES")]
     max_rate: Option<Limit<ByteSize>>,
+    /// Whether the volume yields to its neighbors while it saturates its servers
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    fair_sharing: Option<bool>,
     #[command(flatten)]
     format: Format,
 }
@@ -25,6 +29,7 @@ impl LimitsCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let current = client.api.get_volume(&self.name).await?.limits;
         let limits = IoLimits {
+            is_sharing_disabled: self.fair_sharing.map_or(current.is_sharing_disabled, |is_enabled| !is_enabled),
             max_iops: self.max_iops.map_or(current.max_iops, |limit| limit.0),
             max_bytes_per_second: self
                 .max_rate
@@ -40,5 +45,6 @@ impl LimitsCommand {
 pub fn format_limits(limits: &IoLimits) -> String {
     let iops = limits.max_iops.map_or("unlimited".into(), |iops| iops.to_string());
     let rate = limits.max_bytes_per_second.map_or("unlimited".into(), |rate| format!("{}/s", format_bytes(rate)));
-    format!("IOPS limit:\t{iops}\nRate limit:\t{rate}")
+    let sharing = if limits.is_sharing_disabled { "off" } else { "on" };
+    format!("IOPS limit:\t{iops}\nRate limit:\t{rate}\nFair sharing:\t{sharing}")
 }

@@ -1,0 +1,139 @@
+//! Keeps the backlog of a saturating volume in its gateway while it has neighbors.
+//!
+//! Threads, connections, WALs and disks all serve in arrival order, so a neighbor waits for whatever this volume has in
+//! flight. The window is therefore as small as keeps the path busy: it starts at a minimum, and grows only while that
+//! leaves the volume's own latency near the latency at the minimum, as on a long or a slowly flushing path.
+
+use std::time::Duration;
+
+use tervol_protocol::Timestamp;
+
+const MIN_WINDOW: f64 = (256 << 10) as f64;
+/// What a small operation costs the servers, expressed in bytes of a large one.
+const MIN_OPERATION_COST: u64 = 16 << 10;
+const PART_BYTES: u64 = 128 << 10;
+/// The window grows while the latency is below this multiple of the latency at `MIN_WINDOW`.
+const LATENCY_FACTOR: f64 = 1.2;
+const MAX_WINDOW: f64 = (32 << 20) as f64;
+/// A volume is saturating from when its mean backlog exceeds this until it is half as much.
+const SATURATING_BACKLOG: f64 = (448 << 10) as f64;
+/// The time constant of that mean. Shorter bursts are not delayed.
+const BACKLOG_DURATION: Duration = Duration::from_millis(100);
+const ROUNDS_PER_PROBE: u32 = 8;
+
+/// Returns the share of a window that an operation takes.
+pub(crate) fn compute_cost(transfer_bytes: u64) -> u64 {
+    transfer_bytes.max(MIN_OPERATION_COST)
+}
+
+/// Costs of a volume's operations.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QueueLoad {
+    /// Unanswered, whether sent or not.
+    pub backlog: u64,
+    pub in_flight: u64,
+    /// The total of all answered operations.
+    pub completed: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    /// Waits until only the minimum window is in flight.
+    #[default]
+    Draining,
+    /// Measures the latency at the minimum window.
+    Probing,
+    Running {
+        remaining_round_count: u32,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct FairShare {
+    /// Until then, the volume has a neighbor.
+    contention_deadline: Timestamp,
+    update_time: Timestamp,
+    load: QueueLoad,
+    mean_backlog: f64,
+    is_saturating: bool,
+    /// `None` while the volume is not restricted.
+    controller: Option<WindowController>,
+}
+
+#[derive(Default)]
+struct WindowController {
+    phase: Phase,
+    window: f64,
+    /// In seconds. The lowest counts, so that one stalled flush does not open the window.
+    probe_latencies: [Option<f64>; 3],
+    /// Over the current round, the integral of the cost in flight, and the completed cost. Their ratio is the mean
+    /// latency, by Little's law.
+    round: (f64, f64),
+}
+
+impl FairShare {
+    pub fn record_contention(&mut self, deadline: Timestamp) {
+        self.contention_deadline = self.contention_deadline.max(deadline);
+    }
+
+    /// Returns the limit on the cost in flight. One operation may exceed it.
+    pub fn find_window(&self) -> Option<u64> {
+        self.controller.as_ref().map(|controller| controller.get_window() as u64)
+    }
+
+    /// Returns the limit on the length of one operation, because a neighbor cannot overtake one that has started.
+    pub fn find_part_bytes(&self) -> Option<u64> {
+        self.controller.as_ref().map(|_| PART_BYTES)
+    }
+
+    /// Must be called after every change of the load.
+    pub fn record_load(&mut self, now: Timestamp, load: QueueLoad) {
+        let (elapsed, previous) =
+            (now - std::mem::replace(&mut self.update_time, now), std::mem::replace(&mut self.load, load));
+        // The cap makes the classification as quick to end as to begin, however deep the backlog.
+        let sample = (previous.backlog as f64).min(4.0 * SATURATING_BACKLOG);
+        self.mean_backlog += (sample - self.mean_backlog) * elapsed.div_duration_f64(elapsed + BACKLOG_DURATION);
+        self.is_saturating = self.mean_backlog > SATURATING_BACKLOG / if self.is_saturating { 2.0 } else { 1.0 };
+        if !self.is_saturating || now >= self.contention_deadline {
+            self.controller = None;
+            return;
+        }
+        let controller =
+            self.controller.get_or_insert_with(|| WindowController { window: MIN_WINDOW, ..Default::default() });
+        controller.round.0 += previous.in_flight as f64 * elapsed.as_secs_f64();
+        controller.round.1 += (load.completed - previous.completed) as f64;
+        controller.advance(load);
+    }
+}
+
+impl WindowController {
+    fn get_window(&self) -> f64 {
+        if let Phase::Running { .. } = self.phase { self.window } else { MIN_WINDOW }
+    }
+
+    fn advance(&mut self, load: QueueLoad) {
+        let (occupancy, completed) = self.round;
+        self.phase = match self.phase {
+            Phase::Draining if load.in_flight as f64 <= MIN_WINDOW => Phase::Probing,
+            Phase::Probing if completed >= 4.0 * MIN_WINDOW => {
+                self.probe_latencies.rotate_right(1);
+                self.probe_latencies[0] = Some(occupancy / completed);
+                Phase::Running { remaining_round_count: ROUNDS_PER_PROBE }
+            }
+            Phase::Running { remaining_round_count } if completed >= 4.0 * self.window => {
+                let base_latency = self.probe_latencies.into_iter().flatten().fold(f64::MAX, f64::min);
+                let factor =
+                    (LATENCY_FACTOR * base_latency * completed / occupancy.max(f64::MIN_POSITIVE)).clamp(0.7, 1.2);
+                // A window that the volume does not fill says nothing about a greater one.
+                let max_window = self.window.max(load.backlog as f64).min(MAX_WINDOW);
+                self.window = (self.window * factor).clamp(MIN_WINDOW, max_window);
+                match remaining_round_count - 1 {
+                    0 => Phase::Draining,
+                    remaining_round_count => Phase::Running { remaining_round_count },
+                }
+            }
+            _ => return,
+        };
+        self.round = (0.0, 0.0);
+    }
+}
