@@ -38,7 +38,7 @@ pub struct VolumeConfig {
     pub snapshot_operation: Option<crate::SnapshotOperation>,
     /// The gateways that may read snapshots: the last ones that asked while they had a grant.
     pub readers: Vec<GatewayId>,
-    /// Set for a clone. The origin may have been deleted since.
+    /// Where a new replica of a clone can start from. The origin may have been deleted since.
     pub origin: Option<crate::CloneOrigin>,
 }
 

@@ -81,21 +81,30 @@ impl Audit {
         Ok(stored)
     }
 
-    /// Reads `blocks` as a guest would.
+    /// Reads the blocks of `stored` as a guest would.
     fn compare_reads(
         &mut self,
         replica_id: ReplicaId,
         snapshot_id: Option<SnapshotId>,
-        blocks: &[u64],
+        stored: &BTreeMap<(u64, Lsn), Bytes>,
         expected: &Image,
     ) -> Result<(), Difference> {
+        let blocks = Vec::from_iter(stored.keys().map(|(block, _)| *block).collect::<BTreeSet<_>>());
         for run in blocks.chunk_by(|left, right| left + 1 == *right) {
             let blocks = run[0]..run[0] + run.len() as u64;
             let read = self.store.read_blocks_at(replica_id, snapshot_id, blocks.clone());
             let payload =
                 self.disk.run_until(&self.queue, read).map_err(|error| Difference::Detected(error.to_string()))?;
-            if payload.data != get_image_bytes(expected, blocks.clone()) {
-                return Err(Difference::Silent(format!("blocks={blocks:?} of snapshot_id={snapshot_id:?} read wrong")));
+            let mut read_blocks = blocks.zip(payload.data.chunks(BLOCK_SIZE));
+            if let Some((block, data)) =
+                read_blocks.find(|(block, data)| *data != get_image_bytes(expected, *block..block + 1))
+            {
+                let versions = stored.range((block, Lsn(0))..(block + 1, Lsn(0)));
+                let matches: Vec<_> = versions.map(|((_, stamp), version)| (stamp.0, version == data)).collect();
+                let expected_stamp = expected.get(&block).map(|version| version.0);
+                return Err(Difference::Silent(format!(
+                    "block={block} of snapshot_id={snapshot_id:?} reads wrong: expected_stamp={expected_stamp:?} matches={matches:?}"
+                )));
             }
         }
         Ok(())
@@ -138,9 +147,8 @@ impl Audit {
                 Err(Difference::Silent(format!("unexpected version={extra:?} at {last:?}")))
             });
         }
-        let blocks = Vec::from_iter(stored.keys().map(|(block, _)| *block).collect::<BTreeSet<_>>());
         for (snapshot_id, image) in views {
-            self.compare_reads(replica_id, snapshot_id, &blocks, image)?;
+            self.compare_reads(replica_id, snapshot_id, &stored, image)?;
         }
         Ok(last)
     }

@@ -211,6 +211,8 @@ impl Transaction<'_> {
         learner.session_id = None;
         if let SessionEndReason::DigestMismatch { regions } = reason {
             learner.recopy_regions = Some(regions.clone());
+            // The origin's copy on that server may be the damaged part, so no further learner starts from one.
+            record.config.origin = None;
             let replica = record.replicas.get_mut(&replica_id)?;
             replica.mismatch_count += 1;
             if replica.mismatch_count >= MAX_MISMATCH_COUNT {

@@ -18,6 +18,7 @@ define_tests!(
     keep_origin_until_clone_has_primary,
     seed_clone_on_returning_server,
     hold_repair_until_log_catches_up,
+    copy_clone_whose_local_origin_is_damaged,
 );
 
 fn submit_change(simulation: &mut Simulation, kind: Kind, name: &str) -> AdminRequest {
@@ -256,6 +257,25 @@ fn seed_clone_on_returning_server(seed: u64) -> Outcome {
     simulation.wait_until_healthy(TIMEOUT)?;
     let counters = simulation.get_server_counters(c);
     assert!(counters.cloned_replicas == 1 && counters.base_lane_bytes_received < 2 * 4096, "{counters:?}");
+    simulation.finish().map(drop)
+}
+
+/// C's copy of the image has lost the stamps of more regions than a learner may have mismatches, and C is the only target.
+fn copy_clone_whose_local_origin_is_damaged(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    (config.store.replica_delta_limit, config.store.checkpoint_interval) = (1, SETTLE_DURATION);
+    let (mut simulation, _, [_, _, c]) = start_cluster(config)?;
+    simulation.change_snapshots(0, Kind::Create, "image")?;
+    simulation.run_for(4 * SETTLE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| !simulation.list_members(0).contains(&c))?;
+    let clone = simulation.clone_volume(0, "image")?;
+    assert!(simulation.corrupt_table(c, 0));
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "the clone is healthy", |simulation| simulation.is_healthy(clone))?;
+    assert!(
+        simulation.get_server_counters(c).cloned_replicas == 1 && simulation.get_count("server.digest_mismatches") > 0
+    );
     simulation.finish().map(drop)
 }
 
