@@ -85,6 +85,7 @@ impl Engine {
         let (metadata, update, dirty_stripes, (reset_count, end_sequence)) = replica.update_state(|state| {
             state.checkpoint_pin = state.first_change.map(|(position, _)| position);
             state.first_change.take_if(|_| state.metadata.coverage == coverage);
+            state.capture_count += 1;
             let metadata = Box::new(ReplicaMetadata { coverage, ..state.metadata.clone() });
             let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes);
             (metadata, update, take(&mut state.dirty_stripes), (state.reset_count, state.next_sequence))

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 use tervol_protocol::{HEAD_LAYER, Lsn, ReplicaId, StampSet, Timestamp};
@@ -20,6 +19,7 @@ use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
 use crate::region::Retention;
 use crate::signal::{RunCounter, Signal};
 use crate::wal::{EntryId, WalEntry, WalTicket};
+use crate::writeback::DirtyBlock;
 
 pub(crate) struct Replica {
     /// Names the files and the WAL entries. It equals the public ID, unless a retired replica had that at the creation.
@@ -68,7 +68,9 @@ pub(crate) struct ReplicaState {
     pub unmarked_redirects: VecDeque<(Region, Option<WalTicket>)>,
 
     /// Block data that is not yet written.
-    pub dirty_blocks: BTreeMap<Address, Bytes>,
+    pub dirty_blocks: BTreeMap<Address, DirtyBlock>,
+    /// One more than the number of checkpoints that have captured the state.
+    pub capture_count: u64,
     /// The stripes that got dirty blocks since the start of the last checkpoint.
     pub dirty_stripes: RoaringBitmap,
     /// The WAL head and the time at the first change since the start of the last checkpoint.
@@ -140,7 +142,8 @@ impl Drop for StripeLock<'_> {
 
 impl ReplicaState {
     pub fn new(metadata: ReplicaMetadata) -> Self {
-        let mut state = Self { is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
+        let mut state =
+            Self { capture_count: 1, is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
         state.update_catalog();
         state
     }

@@ -11,23 +11,33 @@ use crate::geometry::{Address, locate_address};
 use crate::replica::Replica;
 use crate::scheduler::IoClass;
 
+pub(crate) struct DirtyBlock {
+    pub data: Bytes,
+    /// `ReplicaState::capture_count` when a record wrote it, or zero if it came from a peer.
+    pub capture_count: u64,
+}
+
 /// A stripe is the unit of writeback: one chunk, or 256 consecutive slots.
 pub(crate) fn get_stripe(address: Address) -> u32 {
     (address / BLOCKS_PER_REGION) as u32
 }
 
 impl Engine {
-    /// Writes the blocks of `stripe` that are dirty now, without a flush, and returns their number.
+    /// Writes the dirty blocks of `stripe` without a flush, and returns their number.
+    ///
+    /// Skips those that a record has written since the last checkpoint's capture, even if that leaves the captured version
+    /// unwritten: a recovery from that checkpoint applies the record again. A hot block is thus never written back.
     pub async fn write_back_stripe(&self, replica: &Replica, stripe: u32, class: IoClass) -> usize {
         let _lock = replica.lock_stripe(stripe).await;
         let first_address = u64::from(stripe) * BLOCKS_PER_REGION;
-        let blocks: Vec<(Address, Bytes)> = {
-            let dirty_blocks = &replica.state.borrow().dirty_blocks;
-            let blocks = dirty_blocks.range(first_address..first_address + BLOCKS_PER_REGION);
-            blocks.map(|(address, data)| (*address, data.clone())).collect()
+        let (blocks, dirty_count): (Vec<(Address, Bytes)>, _) = {
+            let state = replica.state.borrow();
+            let blocks = state.dirty_blocks.range(first_address..first_address + BLOCKS_PER_REGION);
+            let due_blocks = blocks.clone().filter(|(_, dirty)| dirty.capture_count < state.capture_count);
+            (due_blocks.map(|(address, dirty)| (*address, dirty.data.clone())).collect(), blocks.count())
         };
         if blocks.is_empty() {
-            return 0;
+            return dirty_count;
         }
         let (runs, max_length) =
             (blocks.chunk_by(|(left, _), (right, _)| left + 1 == *right), self.get_background_page_count());
@@ -36,11 +46,11 @@ impl Engine {
         let mut state = replica.state.borrow_mut();
         state.unflushed_segments.insert(locate_address(first_address).0);
         for (address, written_data) in &blocks {
-            if state.dirty_blocks.get(address).is_some_and(|data| data.as_ptr() == written_data.as_ptr()) {
+            if state.dirty_blocks.get(address).is_some_and(|dirty| dirty.data.as_ptr() == written_data.as_ptr()) {
                 state.dirty_blocks.remove(address);
             }
         }
-        blocks.len()
+        dirty_count
     }
 
     async fn write_run(&self, replica: &Replica, class: IoClass, run: &[(Address, Bytes)]) {

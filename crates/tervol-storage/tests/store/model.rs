@@ -152,7 +152,8 @@ impl Content {
         let mut live = BTreeMap::from_iter(blocks.clone().map(|block| ((HEAD_LAYER, block), (Lsn(0), None))));
         for (&(block, stamp), data) in self.versions.range((blocks.start, Lsn(0))..(blocks.end, Lsn(0))) {
             if let Some(layer) = self.state.catalog.find_layer(stamp) {
-                live.extract_if((HEAD_LAYER, block)..=(HEAD_LAYER, block), |_, _| true).for_each(drop);
+                live.extract_if((HEAD_LAYER, block)..=(HEAD_LAYER, block), |_, (stamp, _)| *stamp == Lsn(0))
+                    .for_each(drop);
                 live.insert((layer, block), (stamp, data.as_ref()));
             }
         }
