@@ -96,6 +96,10 @@ impl<'a> Generator<'a> {
         self.choose_range(start)
     }
 
+    fn choose_snapshot(&mut self) -> SnapshotId {
+        SnapshotId(self.choose_below(3))
+    }
+
     pub fn choose_peer(&mut self) -> (NodeId, usize) {
         let index = 1 + self.choose_index(2);
         (NodeId::Server(ServerId::from_name(SERVER_NAMES[index])), index)
@@ -124,12 +128,15 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_record(&mut self, lsn: u64) -> Arc<Record> {
-        let body = match self.choose_index(9) {
+        let body = match self.choose_index(13) {
             0..3 => RecordBody::Write { first_block: self.choose_block(), payload: self.generate_payload(2) },
             3 => RecordBody::Trim { blocks: self.generate_list(Self::choose_blocks) },
             4 => RecordBody::Attach { generation: AttachmentGeneration(self.choose_near(1)) },
             5 => RecordBody::EpochStart,
             6 => RecordBody::Omitted,
+            7 | 8 => RecordBody::CreateSnapshot { id: self.choose_snapshot() },
+            9 => RecordBody::DeleteSnapshot { id: self.choose_snapshot() },
+            10 => RecordBody::Rollback { id: self.choose_snapshot() },
             _ => RecordBody::Digest {
                 audience: [DigestAudience::Members, DigestAudience::Learner(SessionId(self.revision))]
                     [self.choose_index(2)],
@@ -262,6 +269,19 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_reader_request(&mut self) -> ReaderRequest {
+        let offset = self.choose_block().wrapping_mul(BLOCK_BYTES);
+        let (offset, length) = (self.choose_near(offset), self.choose_near(BLOCK_BYTES));
+        let operation = match self.choose_index(4) {
+            0 => Operation::Read { offset, length },
+            1 => Operation::GetAllocation { offset, length },
+            2 => Operation::GetChanges { offset, length, base_id: self.choose_snapshot() },
+            _ => Operation::Trim { offset, length },
+        };
+        let tag = ReaderTag { reader_id: 1, sequence: 1 };
+        ReaderRequest { volume_id: VOLUME_ID, snapshot_id: self.choose_snapshot(), tag, operation }
+    }
+
     fn generate_fence<Body>(&mut self, follower_index: usize, body: Body) -> Fenced<Body> {
         let id =
             SessionId(self.choose_near(if self.learner_index == Some(follower_index) { self.revision } else { 0 }));
@@ -306,6 +326,7 @@ impl<'a> Generator<'a> {
                 };
                 (NodeId::Controller, Message::ControlCommand(Box::new(command)))
             }
+            (6 | 7, _) => (NodeId::Gateway(GatewayId(1)), Message::ReaderRequest(self.generate_reader_request())),
             (3, _) | (6.., false) => {
                 let body = self.generate_primary_message();
                 (peer, Message::Primary(self.generate_fence(0, body)))
@@ -325,6 +346,8 @@ impl<'a> Generator<'a> {
         let primary_index = self.choose_index(2);
         self.learner_index =
             Some(self.choose_index(4)).filter(|index| *index != primary_index && *index < 3 && !is_new);
+        let actions = [SnapshotAction::Create, SnapshotAction::Delete, SnapshotAction::Rollback];
+        let action = actions.get(self.choose_index(4)).map(|create_action| create_action(self.choose_snapshot()));
         let get_location = |index: usize| ReplicaLocation {
             replica_id: ReplicaId(index as u64),
             server_id: ServerId::from_name(SERVER_NAMES[index]),
@@ -340,8 +363,8 @@ impl<'a> Generator<'a> {
             standby: None,
             recovery: None,
             retiring_member: None,
-            snapshot_operation: None,
-            readers: Vec::new(),
+            snapshot_operation: action.map(|action| SnapshotOperation { id: Revision(1), action }),
+            readers: vec![GatewayId(1)],
             origin: None,
             cluster_id: Default::default(),
             volume_id: VOLUME_ID,

@@ -11,7 +11,7 @@ static ALLOCATOR: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::Syste
 #[test]
 fn survive_arbitrary_messages() {
     let seed_count = std::env::var("TERVOL_SEED_COUNT").map_or(5000, |count| count.parse().unwrap());
-    let mut totals = [0; 5];
+    let mut totals = [0; 6];
     for seed in 0..seed_count {
         let mut input = vec![0; 4000];
         StdRng::seed_from_u64(seed).fill_bytes(&mut input);
@@ -19,6 +19,7 @@ fn survive_arbitrary_messages() {
         let counters = counters.unwrap_or_else(|_| panic!("failed with seed={seed}"));
         let counts = [
             counters.guest_writes,
+            counters.snapshot_reads,
             counters.log_truncations,
             counters.rebuilds_started,
             counters.base_lane_bytes_received,
