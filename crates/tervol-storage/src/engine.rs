@@ -222,7 +222,7 @@ impl Engine {
     }
 
     async fn acquire_permit(&self, class: IoClass, direction: Direction, transfer_bytes: usize) -> Permit {
-        let permit = self.scheduler.acquire_permit(class, transfer_bytes).await;
+        let permit = self.scheduler.acquire_permit(class, direction, transfer_bytes).await;
         if matches!(class, IoClass::Bulk | IoClass::Writeback) {
             // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
             let is_paced =
@@ -309,7 +309,7 @@ impl Engine {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let _permit = self.scheduler.acquire_permit(IoClass::Compute, 0).await;
+        let _permit = self.scheduler.acquire_permit(IoClass::Compute, Direction::Read, 0).await;
         self.require_success(self.disk.compute(job).await).await
     }
 

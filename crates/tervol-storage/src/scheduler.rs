@@ -6,16 +6,19 @@ use std::rc::Rc;
 
 use futures::channel::oneshot;
 
+use crate::pacer::Direction;
+
 /// A small transfer costs as much as one of this size.
 const MIN_COST_BYTES: usize = 64 << 10;
 /// Four small writes or one large one. See `journal/storage-engine.md` for the effect on WAL latency.
 const SHALLOW_WRITEBACK_BYTES: usize = 256 << 10;
-const SHALLOW_BULK_BYTES: usize = 512 << 10;
+/// The bulk limits apply to reads and to writes separately.
+const SHALLOW_BULK_BYTES: usize = 256 << 10;
 const DEEP_BYTES: usize = 2 << 20;
-/// A learner writes and reads back at once.
-const DEEP_BULK_BYTES: usize = 8 << 20;
+const DEEP_BULK_BYTES: usize = 6 << 20;
 const GUEST_BYTES: usize = 32 << 20;
 const COMPUTE_JOB_COUNT: usize = 4;
+const BULK_WRITE_INDEX: usize = 4;
 
 /// WAL writes have no class: they are never queued.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,12 +32,19 @@ pub(crate) enum IoClass {
 }
 
 pub(crate) struct Scheduler {
-    semaphores: [Rc<Semaphore>; 4],
+    /// By class, and last for bulk writes, which must not wait behind reads that the pacer holds back.
+    semaphores: [Rc<Semaphore>; 5],
 }
 
 impl Scheduler {
     pub fn new() -> Self {
-        let capacities = [GUEST_BYTES, SHALLOW_WRITEBACK_BYTES, SHALLOW_BULK_BYTES, COMPUTE_JOB_COUNT * MIN_COST_BYTES];
+        let capacities = [
+            GUEST_BYTES,
+            SHALLOW_WRITEBACK_BYTES,
+            SHALLOW_BULK_BYTES,
+            COMPUTE_JOB_COUNT * MIN_COST_BYTES,
+            SHALLOW_BULK_BYTES,
+        ];
         Self {
             semaphores: capacities.map(|bytes| Rc::new(Semaphore { capacity: bytes.into(), ..Semaphore::default() })),
         }
@@ -44,8 +54,13 @@ impl Scheduler {
     pub fn update_capacities(&self, is_foreground_idle: bool, is_wal_filling: bool) {
         let writeback_bytes = if is_foreground_idle || is_wal_filling { DEEP_BYTES } else { SHALLOW_WRITEBACK_BYTES };
         let bulk_bytes = if is_foreground_idle { DEEP_BULK_BYTES } else { SHALLOW_BULK_BYTES };
-        for (class, capacity) in [(IoClass::Writeback, writeback_bytes), (IoClass::Bulk, bulk_bytes)] {
-            let semaphore = &self.semaphores[class as usize];
+        let capacities = [
+            (IoClass::Writeback as usize, writeback_bytes),
+            (IoClass::Bulk as usize, bulk_bytes),
+            (BULK_WRITE_INDEX, bulk_bytes),
+        ];
+        for (index, capacity) in capacities {
+            let semaphore = &self.semaphores[index];
             if semaphore.capacity.replace(capacity) < capacity {
                 semaphore.grant_permits();
             }
@@ -53,8 +68,10 @@ impl Scheduler {
     }
 
     /// Permits of one class are granted in request order.
-    pub async fn acquire_permit(&self, class: IoClass, transfer_bytes: usize) -> Permit {
-        let (semaphore, cost) = (&self.semaphores[class as usize], transfer_bytes.max(MIN_COST_BYTES));
+    pub async fn acquire_permit(&self, class: IoClass, direction: Direction, transfer_bytes: usize) -> Permit {
+        let index =
+            if (class, direction) == (IoClass::Bulk, Direction::Write) { BULK_WRITE_INDEX } else { class as usize };
+        let (semaphore, cost) = (&self.semaphores[index], transfer_bytes.max(MIN_COST_BYTES));
         if semaphore.waiters.borrow().is_empty() && semaphore.has_capacity(cost) {
             return semaphore.create_permit(cost);
         }

@@ -56,6 +56,7 @@ pub(crate) struct BaseLane {
     write_progress_time: Timestamp,
     is_congestion_unreported: bool,
     last_sequence: u64,
+    last_read_bytes: u64,
     window: NetworkWindow,
     next_send_time: Timestamp,
     unreceived_bytes: u64,
@@ -84,6 +85,7 @@ impl BaseLane {
             is_congestion_unreported: false,
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
+            last_read_bytes: REGION_BYTES,
             window: NetworkWindow::new(now),
             next_send_time: now,
             unreceived_bytes: 0,
@@ -184,7 +186,12 @@ impl BaseLane {
 
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
     fn start_reads(&mut self, context: &mut Context) {
-        while self.buffers.len() < MAX_BUFFERED_REGIONS && self.next_region < END_REGION {
+        // Reads far ahead of the network would only delay the read-backs that other rebuilds to this server wait for.
+        let ahead_bytes =
+            2 * REGION_BYTES + 4 * self.window.get_window_bytes(context.server.settings.is_pacing_enabled);
+        let max_buffer_count =
+            MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
+        while self.buffers.len() < max_buffer_count && self.next_region < END_REGION {
             let Some(region) = context.io.find_allocated_region(self.next_region) else {
                 self.next_region = END_REGION;
                 return;
@@ -222,6 +229,7 @@ impl BaseLane {
         }
         match (self.buffers.iter_mut().find(|buffer| buffer.region == region && buffer.unsent.is_none()), output) {
             (Some(buffer), JobOutput::Versions { versions, end_block }) => {
+                self.last_read_bytes = versions::get_size_bytes(&versions);
                 buffer.unsent = Some(versions);
                 buffer.continuation_block = Some(end_block).filter(|block| block / BLOCKS_PER_REGION == region);
             }

@@ -11,6 +11,9 @@ use crate::follower::Upstream;
 use crate::replica::LocalState;
 use crate::{Context, Counters, Job, JobTag};
 
+/// Each checkpoint flushes the disk several times, which delays the guests' writes.
+const MIN_CHECKPOINT_BYTES: u64 = 2 << 20;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// Waits until the reset is durable.
@@ -102,7 +105,7 @@ impl Learner {
                 context.io.set_coverage(local.coverage.clone());
                 // An interruption then costs at most 1% of the volume, or ten timeouts of copying.
                 let unsaved_bytes = (local.coverage.verified_region - self.checkpoint_region) * REGION_BYTES;
-                let is_due = unsaved_bytes >= local.config.size_bytes / 100
+                let is_due = unsaved_bytes >= MIN_CHECKPOINT_BYTES.max(local.config.size_bytes / 100)
                     || context.server.now - self.checkpoint_time > 10 * context.server.failure_timeout;
                 if is_due && self.checkpoint_count == 0 {
                     self.start_checkpoint(local, context);

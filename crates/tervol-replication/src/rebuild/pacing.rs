@@ -34,9 +34,10 @@ const MIN_BOTTLENECK_UTILIZATION: f64 = 0.92;
 const DECREASE_FRACTION: f64 = 0.15;
 /// Growth per interval as a fraction of the bulk rate. It is least after a decrease, and then accelerates.
 const MIN_GROWTH: f64 = 0.001;
-const UNCONFIRMED_GROWTH: f64 = 0.01;
+const UNCONFIRMED_GROWTH: f64 = 0.006;
 const MAX_GROWTH: f64 = 0.25;
-const GROWTH_ACCELERATION: f64 = 1.05;
+const GROWTH_ACCELERATION: f64 = 1.04;
+const MIN_GROWTH_UTILIZATION: f64 = 0.8;
 
 /// Bytes per second.
 #[derive(Clone, Copy, Default)]
@@ -147,11 +148,12 @@ impl LinkPacer {
         self.history.push_back(Usage { total: bytes.total / seconds, bulk: bytes.bulk / seconds });
         let (recent, sustained) = (self.compute_recent_usage(PEAK_INTERVAL_COUNT), self.compute_recent_usage(10));
         if std::mem::take(&mut self.has_delayed_chunk) {
-            // A rate that was never used is no evidence that the link can carry it.
-            let max_rate = 1.5 * self.compute_peak_rate() + 2.0 * MIN_BULK_RATE;
-            let grown_rate = self.drain_rate + self.growth * sustained.bulk.max(recent.bulk).max(MIN_BULK_RATE);
-            self.drain_rate = grown_rate.min(max_rate).max(recent.total.min(sustained.total));
-            self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
+            self.drain_rate = self.drain_rate.max(recent.total.min(sustained.total));
+            // A rate that is not used is no evidence that the link can carry a higher one.
+            if recent.total >= MIN_GROWTH_UTILIZATION * self.drain_rate {
+                self.drain_rate += self.growth * recent.bulk.max(self.drain_rate / 2.0);
+                self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
+            }
         }
     }
 
@@ -161,7 +163,8 @@ impl LinkPacer {
             return;
         }
         self.decrease_time = now;
-        let (recent, peak_rate) = (self.compute_recent_usage(2), self.compute_peak_rate());
+        let recent = self.compute_recent_usage(2);
+        let peak_rate = self.compute_peak_rate().max(recent.total);
         let rate = self.drain_rate.min(peak_rate);
         let is_bottleneck = recent.total >= MIN_BOTTLENECK_UTILIZATION * rate;
         if is_bottleneck {
