@@ -57,7 +57,7 @@ impl View {
             let Some(&last_region) = regions.last() else { break };
             let contents = self.load_regions(&regions, IoClass::Bulk, CachePolicy::Refresh).await;
             let catalog = self.catalog.clone();
-            let summarize = move |(region, content)| summarize_region(region, &content, &catalog, watermark);
+            let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark);
             let summarize_all = || regions.into_iter().zip(contents).map(summarize).collect();
             let summaries: Vec<_> = self.check_deletion(self.engine.compute(summarize_all).await)?;
 
@@ -123,10 +123,11 @@ fn index_versions(known_versions: &[BlockVersions]) -> KnownBlocks {
 
 fn summarize_region(
     region: Region,
-    content: &RegionContent,
+    mut content: RegionContent,
     catalog: &SnapshotCatalog,
     watermark: Lsn,
 ) -> Result<RegionSummary, ReadError> {
+    content.own.hide_restored_versions();
     let live = content.list_live_versions(catalog, &ALL_INDEXES);
     check_lost_blocks(region, &live)?;
     let (mut input, mut data_versions) = (region.to_le_bytes().to_vec(), Vec::new());

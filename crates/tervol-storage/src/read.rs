@@ -51,8 +51,10 @@ impl View {
     /// Reads no table page if the deltas decide all of `blocks`, which lie in one region.
     pub async fn find_visible_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Vec<BlockEntry> {
         let (region, indexes) = (get_region(blocks.start), get_indexes(blocks));
-        let entries = self.find_cached_region(region).find_visible_versions(stamps, &indexes);
-        if entries.iter().all(|entry| entry.kind != BlockKind::Lost) {
+        let content = self.find_cached_region(region);
+        let entries = content.find_visible_versions(stamps, &indexes);
+        // A mark stands in for a page that is lost, not for one that is only missing from the cache.
+        if !content.own.has_unmerged_marks() && entries.iter().all(|entry| entry.kind != BlockKind::Lost) {
             return entries;
         }
         self.load_region(region, IoClass::Guest, CachePolicy::Use).await.find_visible_versions(stamps, &indexes)

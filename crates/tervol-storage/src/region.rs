@@ -113,6 +113,30 @@ impl StoredRegion {
         self.iter_sets().flat_map(|set| &set.tombstones).filter(|tombstone| tombstone.stamp == Lsn(0))
     }
 
+    /// Returns whether some deltas claim to be all live versions of their blocks.
+    pub fn has_unmerged_marks(&self) -> bool {
+        self.deltas.as_deref().is_some_and(VersionSet::has_restoration_marks)
+    }
+
+    /// Leaves only the deltas of the blocks that they have marked as restored.
+    ///
+    /// A rebuild marks a block with the first version that it receives, so only the proof shows that the deltas are complete. If
+    /// the page is readable again, its versions must not make up for missing ones: they could be lost again later.
+    pub fn hide_restored_versions(&mut self) {
+        let (TablePage::Loaded(page), true) = (&self.page, self.has_unmerged_marks()) else { return };
+        let is_restored = Self { page: TablePage::Absent, deltas: self.deltas.clone() }.find_restored_blocks();
+        let mut page = VersionSet::clone(page);
+        page.data_versions.retain(|version| !is_restored[usize::from(version.index)]);
+        let split_tombstone = |tombstone: &Tombstone| {
+            let (indexes, stamp) = (tombstone.intersect_indexes(&ALL_INDEXES), tombstone.stamp);
+            indexes
+                .filter(|index| !is_restored[*index])
+                .map(move |index| Tombstone::new(index..index + 1, stamp, false))
+        };
+        page.tombstones = page.tombstones.iter().flat_map(split_tombstone).collect();
+        self.page = TablePage::Loaded(Arc::new(page));
+    }
+
     fn find_restored_blocks(&self) -> [bool; REGION_BLOCK_COUNT] {
         let mut is_restored = [false; REGION_BLOCK_COUNT];
         for index in self.iter_restoration_marks().flat_map(|mark| mark.intersect_indexes(&ALL_INDEXES)) {
@@ -230,6 +254,10 @@ impl LiveVersions {
 }
 
 impl RegionContent {
+    pub fn is_any_page_lost(&self) -> bool {
+        self.own.is_page_lost() || self.sources.iter().any(|(source, _)| source.is_page_lost())
+    }
+
     /// Fills the unwritten `entries` from the sources. Their restoration marks do not count: a peer supplies only the
     /// versions that are live in the source, and a clone may need others.
     fn inherit_versions(&self, entries: &mut [BlockEntry], indexes: &Range<usize>) {

@@ -57,6 +57,10 @@ impl VersionSet {
         *self == Self::default()
     }
 
+    pub fn has_restoration_marks(&self) -> bool {
+        self.tombstones.iter().any(|tombstone| tombstone.stamp == Lsn(0))
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 160;
         OVERHEAD_BYTES + size_of_val(&self.data_versions[..]) + size_of_val(&self.tombstones[..])

@@ -90,6 +90,12 @@ impl ReplicaState {
                 });
             }
         }
+        if later.has_restoration_marks() {
+            // The marks promise that the deltas are complete, so none of them may move to the page.
+            map.pages.free_units(merged.pages.clone());
+            map.garbage_regions.insert(region);
+            return;
+        }
         let mut entry = map.get_entry(region);
         map.pages.free_units(entry.get_pages());
         map.pages.mark_used(merged.pages.clone());

@@ -67,6 +67,10 @@ impl Engine {
         loop {
             let view = View::capture(self, replica, get_blocks(region), false);
             let mut content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            if content.is_any_page_lost() {
+                // A transient error must not cost the region's proof.
+                content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            }
             let map = &replica.state.borrow().map;
             if map.get_entry(region).get_pages() == view.own.get_pages(region) || replica.is_deleted() {
                 content.own.deltas = map.deltas.get(region).cloned();
@@ -130,8 +134,8 @@ impl ReplicaState {
                     let version = NewVersion { index, stamp, checksum, is_logged: false };
                     data_versions.push((version, old_copy.map(|old| old.address), data));
                 }
-                // A restoration mark hides the source of a clone, so then even an equal tombstone is needed.
-                None if stamp > old_stamp || old_version.is_some_and(|old| old.depth > 0) => {
+                // A restoration mark needs all versions of its block in the deltas, even those that are stored.
+                None if stamp > old_stamp || stored.is_lost[index] || old_version.is_some_and(|old| old.depth > 0) => {
                     tombstones.entry(stamp).or_default().insert(index);
                 }
                 None => {}

@@ -190,3 +190,22 @@ fn compute_equal_digests_for_a_clone_and_its_rebuilt_copy() {
         assert_eq!(digest, copy_digest);
     }
 }
+
+#[test]
+fn fail_the_proof_if_a_rebuild_restored_only_some_versions_of_an_unreadable_page() {
+    let records = [create_write(1, 0..30), create_snapshot(2, 1), create_write(3, 0..3)];
+    let (mut driver, content) = (start_with_records(&records), Content::from_records(&records));
+    commit_record(&mut driver, &create_trim(4, 100..101));
+    driver.run_for(4 * SECOND);
+    let mut driver = restart_driver(driver);
+    let compute_digest = |driver: &Driver| driver.store.compute_digest(REPLICA, DigestScope::Barrier);
+    let complete_digest = driver.resolve_future(compute_digest(&driver)).unwrap();
+
+    driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::Read { .. }) { Fault::Fail } else { Fault::None };
+    driver.resolve_future(driver.store.merge_versions(REPLICA, content.read_versions(0..3, Lsn(1)..=Lsn(1)))).unwrap();
+    driver.select_fault = |_| Fault::None;
+    let (digest, read) = (compute_digest(&driver), driver.store.read_blocks(REPLICA, 0..3));
+    assert_ne!(driver.resolve_future(digest), Ok(complete_digest));
+    assert!(driver.resolve_future(read) == Ok(content.head.read_blocks(0..3)));
+}
