@@ -149,8 +149,10 @@ fn clear_a_clone_whose_source_has_a_damaged_index_log() {
 
 #[test]
 fn recover_a_clone_whose_checkpoint_precedes_the_commit_marker_of_its_snapshot() {
-    let records = [create_write(1, 0..2), create_snapshot(2, 1)];
-    let mut driver = start_with_records(&records);
+    let (records, mut driver) = ([create_write(1, 0..2), create_snapshot(2, 1)], start_with_records(&[]));
+    let ticket = records.iter().map(|record| driver.store.append(REPLICA, record.clone())).max();
+    driver.wait_for_ticket(ticket.unwrap());
+    driver.store.apply_through(REPLICA, Lsn(2));
     driver.select_fault =
         |operation| if operation.get_file() == Some(FileName::Wal) { Fault::Hang } else { Fault::None };
     driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
