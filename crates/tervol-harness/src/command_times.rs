@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 
 use crate::cluster::STEP_TIMEOUT;
-use crate::figures::Figures;
+
 use crate::process::{map_in_parallel, run_command};
 use crate::status::{Health, Role};
 use crate::{ClusterOptions, LocalCluster, wait_until};
@@ -83,22 +83,11 @@ pub struct CommandTimesArguments {
 }
 
 pub fn run_benchmark(arguments: &CommandTimesArguments) -> Result<()> {
-    for volume_count in &arguments.volumes {
-        let mut figures = Figures::default();
-        let result = measure_cluster(arguments, *volume_count, &mut |name, milliseconds| {
-            figures.add_figure(&format!("{name}_{volume_count}_ms"), milliseconds.round());
-        });
-        print!("{figures}");
-        result?;
-    }
-    Ok(())
+    arguments.volumes.iter().try_for_each(|volume_count| measure_cluster(arguments, *volume_count))
 }
 
-fn measure_cluster(
-    arguments: &CommandTimesArguments,
-    volume_count: usize,
-    add_figure: &mut dyn FnMut(&str, f64),
-) -> Result<()> {
+fn measure_cluster(arguments: &CommandTimesArguments, volume_count: usize) -> Result<()> {
+    let print_figure = |name: &str, milliseconds: f64| println!("{name}_{volume_count}_ms: {milliseconds:.0}");
     let extra_arguments = ["--wal-size", "64MiB", "--gateways", "2"].map(String::from).into();
     let cluster = LocalCluster::start(ClusterOptions {
         server_count: arguments.servers,
@@ -111,24 +100,28 @@ fn measure_cluster(
             cluster.run_tervol(&["volume", "create", &format!("volume-{index}"), "--size", "1GiB"]).map(drop)
         })
     })?;
-    let rounds = (0..arguments.rounds).map(|_| measure_round(&cluster, COMMANDS)).collect::<Result<Vec<_>>>()?;
+    let measure_round = |_| {
+        let backup = prepare_round(&cluster)?;
+        COMMANDS.iter().map(|(_, command)| measure_command(&cluster, command, &backup)).collect()
+    };
+    let rounds: Vec<Vec<f64>> = (0..arguments.rounds).map(measure_round).collect::<Result<_>>()?;
     for (index, (name, _)) in COMMANDS.iter().enumerate() {
         let mut times: Vec<_> = rounds.iter().map(|round| round[index]).collect();
         times.sort_by(f64::total_cmp);
-        add_figure(name, times[times.len() / 2]);
+        print_figure(name, times[times.len() / 2]);
     }
     if !arguments.skip_bulk {
-        BULK_COMMANDS
-            .iter()
-            .zip(measure_round(&cluster, BULK_COMMANDS)?)
-            .for_each(|((name, _), time)| add_figure(name, time));
+        let backup = prepare_round(&cluster)?;
+        for (name, command) in BULK_COMMANDS {
+            print_figure(name, measure_command(&cluster, command, &backup)?);
+        }
     }
     cluster.close();
     Ok(())
 }
 
-/// Returns each command's time in milliseconds, including the start of its process.
-fn measure_round(cluster: &LocalCluster, commands: &[(&str, &str)]) -> Result<Vec<f64>> {
+/// Returns the server that replaces `{backup}`.
+fn prepare_round(cluster: &LocalCluster) -> Result<String> {
     let backup = wait_until(STEP_TIMEOUT, || {
         let status = cluster.get_volume_status("subject")?;
         Role::Backup.find_server(&status).filter(|_| status.health == Health::Healthy).context("subject is not healthy")
@@ -137,11 +130,13 @@ fn measure_round(cluster: &LocalCluster, commands: &[(&str, &str)]) -> Result<Ve
     if image_path.exists() {
         std::fs::remove_file(image_path)?;
     }
-    let measure_command = |(_, arguments): &(&str, &str)| {
-        let mut command = cluster.create_tervol_command();
-        command.args(arguments.replace("{backup}", &backup).split(' ')).current_dir(cluster.get_scratch_directory());
-        let start_time = Instant::now();
-        run_command(&mut command).map(|_| start_time.elapsed().as_secs_f64() * 1e3)
-    };
-    commands.iter().map(measure_command).collect()
+    Ok(backup)
+}
+
+/// Returns milliseconds, including the start of the process.
+fn measure_command(cluster: &LocalCluster, arguments: &str, backup: &str) -> Result<f64> {
+    let mut command = cluster.create_tervol_command();
+    command.args(arguments.replace("{backup}", backup).split(' ')).current_dir(cluster.get_scratch_directory());
+    let start_time = Instant::now();
+    run_command(&mut command).map(|_| start_time.elapsed().as_secs_f64() * 1e3)
 }

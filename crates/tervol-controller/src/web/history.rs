@@ -12,7 +12,7 @@ use crate::StatusReader;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_CAPACITY: usize = 600;
-const MIN_WINDOW_SECONDS: f64 = 60.0;
+const MIN_WINDOW_SECONDS: f64 = 30.0;
 const LATENCY_LABELS: [&str; 4] = ["write p99", "write p50", "read p99", "read p50"];
 
 #[derive(Clone, Default)]
@@ -66,7 +66,7 @@ impl History {
 
     pub(super) fn render_plots(&self) -> Markup {
         let oldest_age = self.samples.front().map_or(0.0, |sample| self.get_age_seconds(sample));
-        let window_seconds = (oldest_age / MIN_WINDOW_SECONDS).ceil().max(1.0) * MIN_WINDOW_SECONDS;
+        let window_seconds = oldest_age.max(MIN_WINDOW_SECONDS);
         let rebuilds = self.samples.iter().flat_map(|sample| &sample.rebuilds);
         let volumes_by_session: BTreeMap<_, _> =
             rebuilds.map(|(session_id, volume, _)| (*session_id, volume)).collect();

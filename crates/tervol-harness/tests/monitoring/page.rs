@@ -42,8 +42,8 @@ fn follow_a_rebuild_in_chromium() -> Result<()> {
     let browser = Browser::start(&cluster)?;
     browser.open_url(&url)?;
     browser.wait_for_text("#verdict", "4 / 4servers online")?;
-    browser.wait_for_text(".rack:nth-child(2)", "server-3")?;
-    browser.wait_for_text(".rack:first-child h3", MARKUP_LABEL)?;
+    browser.wait_for_text(".rack:first-child", "server-3")?;
+    browser.wait_for_text(".rack:last-child h3", MARKUP_LABEL)?;
     assert!(browser.read_properties("img, script", "id")?.is_empty());
 
     let volumes = [cluster.create_volume("db", 64 << 20)?];
@@ -123,16 +123,16 @@ fn take_the_readme_screenshot() -> Result<()> {
         set_rack(&cluster, &format!("server-{}", index + 1), ["rack-a", "rack-b", "rack-c"][index / 4])?;
     }
     let names = "postgres web-1 web-2 mail git ci-cache wiki queue search builds logs ldap".split(' ').enumerate();
-    let volumes = names.map(|(index, name)| cluster.create_volume(name, (48 + 16 * (index as u64 % 4)) << 20));
+    let volumes = names.map(|(index, name)| cluster.create_volume(name, (72 + 6 * index as u64) << 20));
     let volumes = volumes.collect::<Result<Vec<_>>>()?;
     volumes.iter().try_for_each(|volume| volume.fill())?;
     cluster.run_tervol(&["rebuild", "limits", "--max-rate", "2MiB"])?;
     let (_proxy, url) = start_proxy(&cluster)?;
     let browser = Browser::start(&cluster)?;
     let _load = Load::start(&volumes, LoadOptions { requests_per_second: Some(600.0), ..LoadOptions::default() })?;
-    thread::sleep(Duration::from_secs(20));
+    thread::sleep(Duration::from_secs(12));
     cluster.kill_node(&cluster.find_server("postgres", Role::Primary)?)?;
-    thread::sleep(Duration::from_secs(22));
+    thread::sleep(Duration::from_secs(30));
     browser.open_url(&url)?;
     browser.save_screenshot(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/web-page.png").as_ref())?;
     println!("{}", cluster.run_tervol(&["status"])?);
