@@ -293,6 +293,8 @@ impl Replay<'_> {
                 self.damaged.insert(replica.id);
             }
         }
+        // The records that were just applied may have allocated regions, which the clones inherit.
+        self.link_clones(|_| true);
     }
 
     async fn load_redirected_records(&mut self) {
