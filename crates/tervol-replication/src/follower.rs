@@ -80,6 +80,10 @@ impl Follower {
         self.heartbeat_interval = None;
     }
 
+    pub fn is_quiescent(&self, server: &crate::ServerState) -> bool {
+        self.learner.is_none() && self.delegated_lane.is_none() && self.liveness.is_quiescent(server)
+    }
+
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
             && !std::mem::replace(&mut self.is_primary_disconnected, true)

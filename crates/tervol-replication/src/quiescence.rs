@@ -49,6 +49,12 @@ impl Liveness {
         self.find_next_period(server).map_or(self.receive_time, |start_time| start_time.min(server.now))
     }
 
+    /// Returns whether both ends use the slow period, and this one has heard the other within it.
+    pub fn is_quiescent(&self, server: &ServerState) -> bool {
+        self.find_next_period(server).is_some()
+            && server.now - self.receive_time < server.failure_timeout * PERIOD_TIMEOUTS
+    }
+
     pub fn get_primary_silence_start(&self, server: &ServerState) -> Timestamp {
         if self.receive_time - self.activity_time <= server.failure_timeout * BACKUP_IDLE_TIMEOUTS {
             return self.receive_time;

@@ -133,6 +133,14 @@ impl Replica {
         self.local.log.get_applied_state().catalog.find_snapshot(id).filter(|_| self.local.can_vote())
     }
 
+    /// Returns whether the replica has no timer that needs a resolution finer than a quarter of the failure timeout.
+    pub fn is_quiescent(&self, server: &ServerState) -> bool {
+        match &self.role {
+            Role::Primary(primary) => primary.is_quiescent(server),
+            Role::Follower(follower) => follower.is_quiescent(server),
+        }
+    }
+
     pub fn get_primary_report(&self, server: &ServerState) -> Option<VolumeReport> {
         let Role::Primary(primary) = &self.role else { return None };
         Some(primary.get_report(&self.local, server))

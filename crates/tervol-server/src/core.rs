@@ -139,7 +139,7 @@ impl RunningServer {
         let is_disk_stalled = status.stall_duration > timeout / 2;
         if now >= self.next_tick_time {
             self.next_tick_time = now + timeout / 20;
-            self.set.schedule_all();
+            self.set.schedule_tick();
         }
         if now >= self.next_heartbeat_time {
             let has_assignments = self.assignments.is_received();

@@ -9,6 +9,9 @@ use tervol_replication::{Context, JobOutput, Replica, ServerState};
 use crate::effects::{Effects, ReplicaEffects, ReplicaKey};
 use crate::telemetry::TelemetryCollector;
 
+/// Quiescent replicas are advanced at one tick in this many.
+const QUIESCENT_TICK_STRIDE: u64 = 5;
+
 pub(crate) struct ReplicaSet {
     pub server: ServerState,
     pub effects: Effects,
@@ -18,6 +21,9 @@ pub(crate) struct ReplicaSet {
     scheduled: BTreeSet<VolumeId>,
     /// Replicas that wait for a shared resource or a short timer.
     waiting: BTreeSet<VolumeId>,
+    /// Replicas that were not quiescent at the last tick for all.
+    active: Vec<VolumeId>,
+    tick_count: u64,
 }
 
 impl ReplicaSet {
@@ -29,6 +35,8 @@ impl ReplicaSet {
             replicas: FxHashMap::default(),
             scheduled: BTreeSet::new(),
             waiting: BTreeSet::new(),
+            active: Vec::new(),
+            tick_count: 0,
         }
     }
 
@@ -36,6 +44,7 @@ impl ReplicaSet {
         let mut io = ReplicaEffects { effects: &mut self.effects, key, now: self.server.now };
         let replica = create_replica(&mut Context { server: &mut self.server, io: &mut io });
         self.replicas.insert(key.volume_id, replica);
+        self.active.push(key.volume_id);
         self.scheduled.insert(key.volume_id);
     }
 
@@ -154,7 +163,17 @@ impl ReplicaSet {
         }
     }
 
-    pub fn schedule_all(&mut self) {
+    pub fn schedule_tick(&mut self) {
+        self.tick_count += 1;
+        if !self.tick_count.is_multiple_of(QUIESCENT_TICK_STRIDE) {
+            return self.scheduled.extend(&self.active);
+        }
+        self.active = self
+            .replicas
+            .iter()
+            .filter(|(_, replica)| !replica.is_quiescent(&self.server))
+            .map(|(id, _)| *id)
+            .collect();
         self.scheduled.extend(self.replicas.keys());
     }
 

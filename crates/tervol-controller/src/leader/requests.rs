@@ -37,7 +37,8 @@ impl Leader {
         let Some(server) = server.filter(|server| server.registration.boot_id == heartbeat.boot_id) else {
             return self.send_challenge(state, server_id, heartbeat.boot_id);
         };
-        if !heartbeat.has_assignments || heartbeat.config_fingerprint != server.load.config_fingerprint {
+        let fingerprints = (heartbeat.config_fingerprint, server.load.config_fingerprint);
+        if self.servers.poll_missed_update(now, server_id, fingerprints) || !heartbeat.has_assignments {
             self.send_assignments(state, server_id);
         }
         if let Some(telemetry) = &heartbeat.telemetry {

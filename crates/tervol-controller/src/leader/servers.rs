@@ -18,6 +18,8 @@ const MASS_OUTAGE_FRACTION: f64 = 0.1;
 const MASS_OUTAGE_SERVER_COUNT: usize = 8;
 /// Unchanged settings are repeated this rarely, because a reply costs the leader more than the heartbeat.
 const SETTINGS_TIMEOUTS: u32 = 10;
+/// How long a server's configs may differ from the committed ones while either keeps changing.
+const MISMATCH_TIMEOUTS: u32 = 30;
 /// How long placement avoids a server that was found slow.
 const SLOWNESS_TIMEOUTS: u32 = 600;
 
@@ -55,6 +57,8 @@ pub(super) struct ServerObservation {
     pub wal_position: u64,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
     sent_settings: Option<(RebuildSettings, Timestamp)>,
+    /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
+    mismatch: Option<((u64, u64), Timestamp)>,
     reserved_counts: [u64; 4],
 }
 
@@ -177,6 +181,23 @@ impl ServerTable {
         previous_availability != (server.is_online(), server.is_disk_full)
     }
 
+    /// Returns whether the server needs all its configs. `fingerprints` are the reported and the committed one.
+    ///
+    /// A heartbeat often crosses an update, and nearly always while the leader is behind. So on an unbroken connection,
+    /// a mismatch counts only if it repeats unchanged or persists.
+    pub fn poll_missed_update(&mut self, now: Timestamp, server_id: ServerId, fingerprints: (u64, u64)) -> bool {
+        let (server, timeout) =
+            (self.observations.entry(server_id).or_default(), self.failure_timeout * MISMATCH_TIMEOUTS);
+        let previous = server.mismatch.take();
+        if fingerprints.0 == fingerprints.1 {
+            return false;
+        }
+        let is_missed = !server.is_online()
+            || previous.is_some_and(|(previous, since)| previous == fingerprints || now - since >= timeout);
+        server.mismatch = (!is_missed).then(|| (fingerprints, previous.map_or(now, |(_, since)| since)));
+        is_missed
+    }
+
     /// Returns whether `settings` are to be sent to the server now.
     pub fn poll_settings_update(&mut self, now: Timestamp, server_id: ServerId, settings: RebuildSettings) -> bool {
         let (server, interval) =
@@ -219,6 +240,10 @@ impl ServerTable {
         let median_index = rates.len() / 2;
         self.typical_rebuild_rate = (!rates.is_empty()).then(|| *rates.select_nth_unstable(median_index).1);
         if now < self.grace_deadline {
+            // An outage also overloads the leader, and must not seem to end because of that.
+            if self.is_mass_outage(None, state) {
+                self.mass_outage_at = Some(now);
+            }
             return Vec::new();
         }
         let mut silent_servers = Vec::new();
@@ -230,19 +255,20 @@ impl ServerTable {
                 silent_servers.push(*server_id);
             }
         }
-        if self.is_mass_outage(now, state) {
+        if self.is_mass_outage(Some(now), state) {
             self.mass_outage_at = Some(now);
         }
         silent_servers
     }
 
-    /// Also counts the servers that are about to be lost, since one partition spreads over several sweeps.
-    fn is_mass_outage(&self, now: Timestamp, state: &ClusterState) -> bool {
+    /// With `now`, also counts the servers that are about to be lost, since one partition spreads over several sweeps.
+    fn is_mass_outage(&self, now: Option<Timestamp>, state: &ClusterState) -> bool {
         let (mut used_count, mut lost_count, mut lost_racks) = (0, 0, BTreeSet::new());
         for (record, server) in state.get_servers().values().zip(self.iter_observations()) {
             if !record.load.volumes.is_empty() && !matches!(record.mode, ServerMode::Maintenance | ServerMode::Removed)
             {
-                let is_silent = now - server.heard_at.unwrap_or(self.started_at) >= self.failure_timeout;
+                let is_silent =
+                    now.is_some_and(|now| now - server.heard_at.unwrap_or(self.started_at) >= self.failure_timeout);
                 used_count += 1;
                 if server.is_unreachable || is_silent {
                     lost_count += 1;

@@ -86,7 +86,8 @@ fn ignore_surrender_from_other_server_or_before_promotion() {
 fn resend_assignments_on_fingerprint_mismatch() {
     let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
     let config = fixture.get_config();
-    for (config_fingerprint, expected_count) in [(config.compute_fingerprint(), 0), (0, 1)] {
+    // A mismatch that changes is an update in flight. One that repeats is a lost update.
+    for (config_fingerprint, expected_count) in [(config.compute_fingerprint(), 0), (0, 0), (1, 0), (1, 1)] {
         fixture.sent.clear();
         fixture.send(
             primary,

@@ -383,6 +383,10 @@ impl Primary {
         }
     }
 
+    pub fn is_quiescent(&self, server: &ServerState) -> bool {
+        !self.peers.is_empty() && self.peers.iter().all(|peer| peer.link.liveness.is_quiescent(server))
+    }
+
     pub fn get_report(&self, local: &LocalState, server: &ServerState) -> VolumeReport {
         let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.failure_timeout);
         let unreachable = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.is_healthy_backup(server));
