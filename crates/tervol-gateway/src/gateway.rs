@@ -214,6 +214,11 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].get_generation())
     }
 
+    /// Returns the size up to which an attached client's requests are accepted.
+    pub fn find_size_bytes(&self, client_id: ClientId) -> Option<u64> {
+        Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
+    }
+
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
     pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
         self.readers.find_listing(client_id)

@@ -83,6 +83,8 @@ pub(crate) struct History {
     /// By volume, and by the least generation that sees the content.
     restarts: BTreeMap<(usize, AttachmentGeneration), Restart>,
     captures: Vec<Capture>,
+    /// The generations of standbys, each with the one that it took over with.
+    pub standbys: BTreeMap<AttachmentGeneration, Option<AttachmentGeneration>>,
     tick: u64,
 }
 
@@ -192,6 +194,15 @@ impl History {
         format!("{id} {kind:?} at {invocation_time:?}")
     }
 
+    /// Returns the generation that fences and is fenced. A standby's read has none, and its write that of the takeover.
+    fn find_fencing_generation(&self, operation: &GuestOperation) -> Option<AttachmentGeneration> {
+        match self.standbys.get(&operation.generation) {
+            Some(_) if matches!(operation.kind, OperationKind::Read | OperationKind::GetAllocation) => None,
+            Some(successor) => *successor,
+            None => Some(operation.generation),
+        }
+    }
+
     /// Checks that `volume` is linearizable per cell, and that no attachment has any effect after a later one served.
     pub fn check_volume(&self, volume: usize) -> Result<(), Violation> {
         let (mut first_generation, mut initial_blocks) = (AttachmentGeneration(0), &Image::new());
@@ -222,11 +233,10 @@ impl History {
             end_tick.map(|tick| (generations.end, tick)).into_iter().collect();
         let mut registers: BTreeMap<u64, (Vec<Option<OperationId>>, Vec<Access>)> = BTreeMap::new();
         for (_, operation) in iter_operations() {
-            if let Some(Response { result: Ok(()), tick }) = operation.response {
-                first_success_ticks
-                    .entry(operation.generation)
-                    .and_modify(|first| *first = tick.min(*first))
-                    .or_insert(tick);
+            if let Some(Response { result: Ok(()), tick }) = operation.response
+                && let Some(generation) = self.find_fencing_generation(operation)
+            {
+                first_success_ticks.entry(generation).and_modify(|first| *first = tick.min(*first)).or_insert(tick);
             }
             let written = (operation.kind == OperationKind::Write).then(|| operation.cells.clone());
             let observed = operation.observations.iter().filter(|(_, value)| *value != WriteId::ZERO);
@@ -252,14 +262,16 @@ impl History {
 
         for (id, operation) in iter_operations() {
             let invocation_tick = operation.invocation_tick;
-            let fence_tick = operation.response.and_then(|_| {
-                let later = first_success_ticks.range(AttachmentGeneration(operation.generation.0 + 1)..);
+            let generation = self.find_fencing_generation(operation);
+            let fence_tick = operation.response.and(generation).and_then(|generation| {
+                let later = first_success_ticks.range(AttachmentGeneration(generation.0 + 1)..);
                 later.map(|(_, tick)| *tick).min()
             });
             let fence_tick = fence_tick.unwrap_or(u64::MAX);
             let success_tick =
                 operation.response.filter(|response| response.result.is_ok()).map(|response| response.tick);
-            if fence_tick < invocation_tick {
+            let is_read = matches!(operation.kind, OperationKind::Read | OperationKind::GetAllocation);
+            if fence_tick < invocation_tick || generation.is_none() && !is_read {
                 match success_tick {
                     Some(_) => return Err(Violation::FencedOperationSucceeded { operation: id }),
                     None => continue,

@@ -38,6 +38,12 @@ pub(crate) struct Ledger {
     predecessors: BTreeMap<Epoch, Position>,
     /// The acknowledged write with the highest LSN.
     pub last_saved: Position,
+    /// Whether the last recovery plan stated that acknowledged writes may be lost.
+    pub is_loss_accepted: bool,
+    /// The acknowledgments of earlier epochs promise nothing, because such a plan was executed.
+    pub lost_before_epoch: Epoch,
+    /// The epoch of the last forced recovery and, until its election, a generation above those that it fenced.
+    pub recovery: Option<(Epoch, Option<tervol_protocol::AttachmentGeneration>)>,
     /// What the log starts from: empty, unless the volume is a clone.
     pub origin: SnapshotImage,
     /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.

@@ -6,6 +6,7 @@
 mod catalog;
 mod injection;
 mod snapshots;
+mod volumes;
 
 use std::time::Duration;
 
@@ -39,6 +40,7 @@ enum Action {
     StopStaleLeader,
     Activate(usize),
     DeleteVolume(String),
+    ConnectGuest(usize, usize),
     UseSnapshots,
     Submit(AdminRequest),
 }
@@ -209,6 +211,10 @@ impl<'a> FaultInjector<'a> {
             Action::UseSnapshots => self.use_snapshots(),
             Action::Submit(request) => _ = self.simulation.submit_admin_request(request),
             Action::Activate(server) => _ = self.simulation.request_server_mode(server, ServerMode::Active),
+            Action::ConnectGuest(volume, gateway) if self.simulation.is_volume_usable(volume) => {
+                self.simulation.migrate_guest(volume, gateway, false)
+            }
+            Action::ConnectGuest(..) => {}
             Action::StopStaleLeader => self.simulation.stop_stale_leader(),
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The checks that run while the cluster does: at every acknowledgment, election, promotion and server step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +21,6 @@ use crate::{Envelope, Violation};
 pub(super) struct Checker {
     pub ledgers: BTreeMap<VolumeId, Ledger>,
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
-    /// Volumes whose sole member has injected damage and that did not heal. The final checks cover all others.
-    pub unavailable_volume_ids: BTreeSet<VolumeId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
@@ -131,6 +129,10 @@ impl Simulation {
         else {
             return Ok(());
         };
+        if position.epoch < self.get_ledger(volume_id).lost_before_epoch {
+            self.count_state("writes_saved_by_lost_replicas");
+            return Ok(());
+        }
         let is_superseded = position.epoch < config.epoch;
         let is_audited = self.random.random_bool(self.config.audit_probability);
         self.count_state(if is_superseded { "writes_saved_by_superseded_primaries" } else { "saved_writes" });
@@ -190,6 +192,13 @@ impl Simulation {
             self.report_violation(violation);
         }
         let Some(previous) = change.previous_config else { return };
+        self.track_recovery(
+            &config,
+            if let Command::Elect { winner, .. } = command { Some(winner.position) } else { None },
+        );
+        if let Some(standby) = config.standby {
+            self.history.standbys.insert(standby.attachment.generation, standby.successor);
+        }
         if config.members.len() == 1 && previous.members.len() > 1 {
             self.count_state("single_member_sets");
         }

@@ -21,7 +21,7 @@ pub(super) struct ControllerGroup {
     applied_count: usize,
     term: u64,
     has_quorum: bool,
-    leader: Option<ControllerCore>,
+    pub leader: Option<ControllerCore>,
     /// A deposed leader that has not noticed, and the nodes that still talk to it. It commits and learns nothing.
     stale_leader: Option<(ControllerCore, BTreeSet<Address>)>,
     /// Entries in some controller's log, which the next leader may commit.
@@ -29,6 +29,10 @@ pub(super) struct ControllerGroup {
     last_commit_time: Duration,
     /// A server is, or may yet become, inactive.
     has_mode_request: bool,
+    /// A handoff may be pending.
+    pub has_handoff_request: bool,
+    /// From the last reply that had one.
+    pub recovery_plan_id: Option<u64>,
 }
 
 impl Simulation {
@@ -80,6 +84,10 @@ impl Simulation {
     /// Returns whether a leader accepted the request. Its reply is discarded.
     pub fn submit_admin_request(&mut self, request: AdminRequest) -> bool {
         trace!(self, "ADMIN {request:?}");
+        self.controllers.has_handoff_request |= matches!(
+            request,
+            AdminRequest::UpdateVolume { update: tervol_controller::VolumeUpdate::SetHandoff { .. }, .. }
+        );
         let now = self.get_local_time(Address::Controller);
         self.schedule_batch(Address::Controller);
         self.controllers.leader.as_mut().is_some_and(|leader| leader.submit_admin_request(now, request).is_ok())
@@ -225,7 +233,11 @@ impl Simulation {
         }
         let Some(leader) = &mut self.controllers.leader else { return deadline };
         let (leader_deadline, outputs) = advance_node(leader, now, &self.node_ids, inputs);
-        while leader.poll_admin_reply().is_some() {}
+        while let Some((_, reply)) = leader.poll_admin_reply() {
+            if let Ok(tervol_controller::AdminReply::Recovery(status)) = reply {
+                self.controllers.recovery_plan_id = Some(status.plan_id);
+            }
+        }
         let commands = leader.take_commands();
         self.propose_commands(commands);
         self.send_outputs(Address::Controller, outputs);

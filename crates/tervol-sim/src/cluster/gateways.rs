@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tervol_gateway::{ClientId, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput, IoRequest};
-use tervol_protocol::{AttachmentGeneration, BootId, NodeId, Timestamp};
+use tervol_protocol::{AttachmentGeneration, BootId, Timestamp};
 
 use super::{Input, Simulation, advance_node, get_volume_name};
 use crate::content::{find_cell, generate_content, get_cell_bytes};
@@ -158,10 +158,12 @@ impl Simulation {
         operations.filter(|operation| self.history.get_operation(**operation).client == client).count()
     }
 
-    /// Ignores the operations on unavailable volumes.
     pub(super) fn has_pending_operations(&self) -> bool {
-        let mut operations = self.gateways.iter().flat_map(|gateway| &gateway.pending_operations);
-        operations.any(|operation| !self.is_unavailable(self.history.get_operation(*operation).client.volume))
+        self.gateways.iter().any(|gateway| !gateway.pending_operations.is_empty())
+    }
+
+    pub(super) fn find_size_bytes(&self, client: Client) -> Option<u64> {
+        self.gateways[client.gateway].core.as_ref()?.find_size_bytes(client.id)
     }
 
     pub(super) fn submit_operation(&mut self, client: Client, kind: OperationKind, cells: Range<u64>) -> OperationId {
@@ -211,10 +213,11 @@ impl Simulation {
         let crate::history::GuestOperation { client, kind, .. } = *self.history.get_operation(operation);
         let (is_allowed, name) = match error {
             IoError::Fenced => {
-                let own = (self.node_ids[&Address::Gateway(client.gateway)], self.get_generation(client));
-                let holder = self.find_volume_config(client.volume).and_then(|config| config.attachment);
-                let is_current =
-                    holder.is_some_and(|holder| own == (NodeId::Gateway(holder.gateway_id), holder.generation));
+                let generation = self.get_generation(client);
+                let generation = self.history.standbys.get(&generation).copied().flatten().unwrap_or(generation);
+                let config = self.find_volume_config(client.volume);
+                let is_current = config
+                    .is_some_and(|config| config.iter_attachments().any(|holder| holder.generation == generation));
                 self.gateways[client.gateway].clients.remove(&client.id);
                 (!is_current, "fenced_operations")
             }

@@ -23,7 +23,7 @@ impl Simulation {
         self.is_config_healthy(self.get_volume_config(volume))
     }
 
-    fn is_config_healthy(&self, config: &VolumeConfig) -> bool {
+    pub(super) fn is_config_healthy(&self, config: &VolumeConfig) -> bool {
         let is_member_healthy = |location| {
             self.is_registered(self.find_server(location))
                 && self.inspect_location(location).is_some_and(|replica| {
@@ -35,20 +35,15 @@ impl Simulation {
         let find_report = || self.inspect_location(config.find_primary_location()?)?.primary_report;
         config.learners.is_empty()
             && config.snapshot_operation.is_none()
+            && config.pending_size_bytes.is_none()
             && config.members.len() == REPLICA_COUNT
             && config.members.iter().all(|member| member.has_vote && is_member_healthy(&member.location))
             && find_report().is_some_and(|report| report.is_serving && report.unreachable_members.is_empty())
     }
 
-    /// Includes the volumes that were created during the run, and excludes `unavailable_volume_ids`.
-    fn iter_configs(&self) -> impl Iterator<Item = &VolumeConfig> {
-        let configs = self.get_cluster_state().get_volumes().values().map(|record| &record.config);
-        configs.filter(|config| !self.checker.unavailable_volume_ids.contains(&config.volume_id))
-    }
-
-    pub(super) fn is_unavailable(&self, volume: usize) -> bool {
-        self.find_volume_config(volume)
-            .is_some_and(|config| self.checker.unavailable_volume_ids.contains(&config.volume_id))
+    /// Includes the volumes that were created during the run.
+    pub(super) fn iter_configs(&self) -> impl Iterator<Item = &VolumeConfig> {
+        self.get_cluster_state().get_volumes().values().map(|record| &record.config)
     }
 
     fn inspect_location(&self, location: &ReplicaLocation) -> Option<ReplicaSnapshot> {
@@ -62,23 +57,6 @@ impl Simulation {
 
     fn are_volumes_healthy(&self) -> bool {
         self.iter_configs().all(|config| self.is_config_healthy(config))
-    }
-
-    /// Returns whether each unhealthy volume has shrunk to one member whose disk has injected damage. No fault is
-    /// injected into a sole member, but damage can stay latent until its replica becomes one.
-    fn is_sole_member_damaged(&self) -> bool {
-        let is_damaged = |config: &VolumeConfig| {
-            let [member] = &config.members[..] else { return false };
-            let (server, ledger) =
-                (&self.servers[self.find_server(&member.location)], &self.checker.ledgers[&config.volume_id]);
-            let audit = Audit::open(server.disk.content.clone(), &self.config.store);
-            let result = audit.and_then(|mut audit| audit.compare_replica(member.location.replica_id, ledger));
-            let mut flipped_files = server.disk.flipped_offsets.iter().map(|(file, _)| file);
-            let has_flipped_bit = flipped_files.any(|file| file.get_replica_id() == Some(member.location.replica_id));
-            server.is_corrupted && (matches!(result, Err(Difference::Detected(_))) || result.is_ok() && has_flipped_bit)
-        };
-        let mut unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config)).peekable();
-        unhealthy.peek().is_some() && unhealthy.all(is_damaged)
     }
 
     /// Like `wait_until` for a costly predicate, which it evaluates once per `interval`.
@@ -214,15 +192,9 @@ impl Simulation {
     pub fn finish(&mut self) -> Result<Statistics, Violation> {
         self.check_history()?;
         self.end_faults();
+        // Damage can stay latent until its replica is the only one. Then only the operator can accept its loss.
         match self.wait_until_stable() {
-            Err(Violation::Timeout { .. }) if self.is_sole_member_damaged() => {
-                self.count_state("runs_with_damaged_sole_member");
-                let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
-                self.checker.unavailable_volume_ids = unhealthy.map(|config| config.volume_id).collect();
-                self.statistics
-                    .add_count("healthy_volumes_in_runs_with_damaged_sole_member", self.iter_configs().count() as u64);
-                self.wait_until_stable()?;
-            }
+            Err(Violation::Timeout { .. }) if self.recover_damaged_volumes()? => self.wait_until_stable()?,
             result => result?,
         }
         self.stop_workload();
@@ -244,14 +216,21 @@ impl Simulation {
         let timeouts = (self.config.failure_timeout * HEALING_TIMEOUTS, self.config.failure_timeout / 4);
         self.poll_until(timeouts, "all guest requests complete", |simulation| !simulation.has_pending_operations())?;
         self.run_for(self.config.failure_timeout)?;
+        // A standby's first write would depend on the controllers.
+        if self.controllers.has_handoff_request {
+            let update = tervol_controller::VolumeUpdate::SetHandoff { gateway: None };
+            self.submit_admin_request(tervol_controller::AdminRequest::UpdateVolume {
+                name: super::get_volume_name(volume),
+                update,
+            });
+            self.run_for(self.config.failure_timeout)?;
+        }
         self.attach_volume(gateway, volume, true)
     }
 
     /// Reads every block that was ever written, and writes once more.
     fn read_back_volumes(&mut self) -> Result<(), Violation> {
-        for volume in
-            self.list_usable_volumes().into_iter().filter(|volume| !self.is_unavailable(*volume)).collect::<Vec<_>>()
-        {
+        for volume in self.list_usable_volumes() {
             let writes = self.history.iter_operations().map(|(_, operation)| operation);
             let writes =
                 writes.filter(|operation| operation.client.volume == volume && operation.kind == OperationKind::Write);
@@ -298,9 +277,6 @@ impl Simulation {
 
     fn are_files_reclaimed(&self) -> bool {
         let checker = &self.checker;
-        let is_exempt = |replica_id| {
-            checker.volume_ids.get(&replica_id).is_some_and(|id| checker.unavailable_volume_ids.contains(id))
-        };
         self.servers.iter().enumerate().filter(|(_, server)| server.core.is_some()).all(|(index, server)| {
             let locations = self.iter_configs().filter_map(|config| self.find_member_location(config, index));
             // A clone keeps the files of its ancestors.
@@ -319,7 +295,7 @@ impl Simulation {
                 .list_files()
                 .into_iter()
                 .filter_map(|file| file.get_replica_id())
-                .all(|id| assigned.contains(&id) || is_exempt(id) || is_shared(id))
+                .all(|id| assigned.contains(&id) || is_shared(id))
         })
     }
 

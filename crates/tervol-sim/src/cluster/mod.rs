@@ -14,6 +14,7 @@ mod controllers;
 mod gateways;
 mod healing;
 mod messages;
+mod recovery;
 mod servers;
 mod snapshot_reads;
 mod snapshots;

@@ -231,6 +231,11 @@ impl Simulation {
         !offsets.is_empty()
     }
 
+    /// Makes the checks tolerate damage on the server's disk.
+    pub fn tolerate_corruption(&mut self, server: usize) {
+        self.servers[server].is_corrupted = true;
+    }
+
     /// Flips a bit in a random file, except in the last WAL batches, where damage is an undetectable rollback.
     pub fn corrupt_random_page(&mut self, server: usize) {
         let disk = &mut self.servers[server].disk;

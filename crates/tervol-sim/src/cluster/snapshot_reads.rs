@@ -67,10 +67,7 @@ impl Simulation {
     }
 
     pub(super) fn has_pending_readers(&self) -> bool {
-        self.gateways
-            .iter()
-            .flat_map(|gateway| gateway.readers.values())
-            .any(|reader| !self.is_unavailable(reader.volume))
+        self.gateways.iter().any(|gateway| !gateway.readers.is_empty())
     }
 
     /// A listing may be stale, so a snapshot that is not found proves nothing.

@@ -161,7 +161,14 @@ impl Simulation {
             && self.workload.burst_request_count < config.burst_request_limit;
         let max_delay = match usable_clients.choose(&mut self.random) {
             Some(&client) => {
-                let (kind, cells) = self.sample_operation();
+                let (kind, mut cells) = self.sample_operation();
+                // The space of a resize is used as soon as the gateway accepts it.
+                if let Some(size_bytes) = self.find_size_bytes(client).filter(|size| *size > self.config.volume_bytes)
+                    && self.random.random_bool(0.2)
+                {
+                    self.count_state("operations_in_added_space");
+                    cells = get_block_cells(size_bytes / BLOCK_BYTES - 1..size_bytes / BLOCK_BYTES);
+                }
                 self.submit_operation(client, kind, cells);
                 self.workload.guests[volume].remaining_burst -= usize::from(is_burst);
                 self.workload.burst_request_count += usize::from(is_burst);

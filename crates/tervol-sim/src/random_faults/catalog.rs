@@ -37,11 +37,13 @@ pub(super) enum Fault {
     Drain,
     ModeChange,
     Rebalance,
+    VolumeUpdate,
+    DoubleLoss,
     SnapshotUse,
 }
 
 /// Each fault with its weight when it is enabled.
-pub(super) const FAULTS: [(Fault, u32); 32] = [
+pub(super) const FAULTS: [(Fault, u32); 34] = [
     (Fault::Crash, 12),
     (Fault::PowerLoss, 12),
     (Fault::ClusterPowerLoss, 2),
@@ -73,6 +75,8 @@ pub(super) const FAULTS: [(Fault, u32); 32] = [
     (Fault::Drain, 12),
     (Fault::ModeChange, 4),
     (Fault::Rebalance, 2),
+    (Fault::VolumeUpdate, 12),
+    (Fault::DoubleLoss, 2),
     (Fault::SnapshotUse, 30),
 ];
 

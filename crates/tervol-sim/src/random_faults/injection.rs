@@ -86,7 +86,9 @@ impl FaultInjector<'_> {
             Fault::LastingFailure if self.damaged_server.is_none() => {
                 self.check_progress_under_fault(target, &others)?
             }
-            Fault::ShortRollback | Fault::LastingFailure => return Ok(()),
+            Fault::DoubleLoss if self.damaged_server.is_none() => self.lose_two_replicas(volume)?,
+            Fault::VolumeUpdate => self.update_volume(volume),
+            Fault::DoubleLoss | Fault::ShortRollback | Fault::LastingFailure => return Ok(()),
             Fault::Handover => {
                 let target = choose(&mut self.random, &self.simulation.list_members(volume));
                 self.simulation.request_handover(volume, target);

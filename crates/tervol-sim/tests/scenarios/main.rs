@@ -26,6 +26,7 @@ mod moves;
 mod mutations;
 mod old_disks;
 mod proof;
+mod recovery;
 mod regressions;
 mod snapshots;
 mod stale_sessions;

@@ -1,0 +1,104 @@
+//! Forced recovery, and the replicas and gateways of the lost history.
+
+use tervol_controller::api::WriteLoss;
+use tervol_protocol::{BLOCK_BYTES, Message, RepairMessage};
+use tervol_sim::{Address, CrashKind, RuleAction, SimulationConfig, WriteId};
+
+use crate::support::*;
+
+define_tests!(
+    c7_lost_replicas_return_after_recovery,
+    repair_reply_of_lost_history_is_refused,
+    sole_survivor_discards_damage
+);
+
+/// C has missed writes when A and B are cut off. They go on saving writes, with stamps that C reuses, and return.
+pub fn c7_lost_replicas_return_after_recovery(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    (config.server_count, config.gateway_count) = (3, 2);
+    let (mut simulation, old_client, [a, b, c]) = start_cluster(config)?;
+    let (expected, old_replica_id) = (simulation.read_block(old_client, 0)?, simulation.find_replica_id(a, 0));
+    for inside in [Address::Server(a), Address::Server(b), Address::Gateway(0)] {
+        for outside in [Address::Server(c), Address::Controller, Address::Gateway(1)] {
+            simulation.cut_both_directions(inside, outside);
+        }
+    }
+    simulation.write_blocks(old_client, [0, 1, 2].repeat(10))?;
+    simulation.run_for(TIMEOUT / 10)?;
+    let plan = simulation.recover_volume("volume-0")?.expect("two replicas are lost");
+    assert_eq!((plan.write_loss, plan.dropped_replicas.len()), (WriteLoss::Recent, 2));
+    simulation.write_block(old_client, 3)?;
+
+    simulation.end_faults();
+    let client = simulation.attach_volume(1, 0, false)?;
+    let new_write = simulation.write_block(client, 1)?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_ne!(simulation.find_replica_id(a, 0), old_replica_id);
+    simulation.move_primary(a)?;
+    for (block, expected) in [(0, expected), (1, vec![new_write]), (2, vec![WriteId::ZERO]), (3, vec![WriteId::ZERO])] {
+        assert_eq!(simulation.read_block(client, block)?, expected);
+    }
+    let operation = simulation.submit_read(old_client, get_block_bytes(0));
+    simulation.run_for(SETTLE_DURATION)?;
+    assert_eq!(simulation.get_result(operation), Some(Err(tervol_gateway::IoError::Fenced)));
+    simulation.finish().map(drop)
+}
+
+/// While C repairs a block after the recovery, it gets an answer from A's former replica, which has other data under
+/// the same stamp.
+pub fn repair_reply_of_lost_history_is_refused(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    (config.server_count, config.audit_probability) = (3, 0.0);
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    let expected = simulation.read_block(client, 0)?;
+    let old_replica_id = simulation.get_replica(a).replica_id;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.recover_volume("volume-0")?.expect("two replicas are lost");
+    simulation.end_faults();
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    simulation.run_for(TIMEOUT)?;
+
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(c)
+            && matches!(envelope.message, Message::Repair(RepairMessage::Reply { .. }))
+    });
+    assert!(simulation.corrupt_block(c, 0, 0));
+    let read = simulation.submit_read(client, get_block_bytes(0));
+    simulation.wait_for_held_message(rule)?;
+    simulation.disable_rule(rule);
+    let mut envelope = simulation.get_held_messages(rule)[0].clone();
+    let Message::Repair(RepairMessage::Reply { replica_id, versions, .. }) = &mut envelope.message else {
+        unreachable!("the rule holds replies")
+    };
+    (*replica_id, versions.payload) =
+        (old_replica_id, tervol_protocol::Payload::new(vec![0xee; BLOCK_BYTES as usize].into()));
+    simulation.deliver_message(envelope);
+    simulation.wait_for_success(TIMEOUT, read)?;
+    assert_eq!(simulation.get_read_values(read), expected);
+    simulation.finish().map(drop)
+}
+
+/// A outlives B and C, so no write is lost, but its damaged block stops every rebuild.
+pub fn sole_survivor_discards_damage(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let expected = simulation.read_block(client, INITIAL_BLOCKS[2])?;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.recover_volume("volume-0")?, None);
+    [b, c].into_iter().for_each(|server| simulation.wipe_disk(server));
+    assert!(simulation.corrupt_block(a, 0, INITIAL_BLOCKS[1]));
+    simulation.tolerate_corruption(a);
+    simulation.end_faults();
+    simulation.run_for(TIMEOUT / 4)?;
+    assert_eq!(simulation.list_members(0), [a]);
+
+    let plan = simulation.recover_volume("volume-0")?.expect("the survivor is damaged");
+    assert_eq!(plan.write_loss, WriteLoss::None);
+    assert_eq!(plan.damaged_byte_ranges, [get_block_bytes(INITIAL_BLOCKS[1])]);
+    simulation.run_for(SETTLE_DURATION)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[1])?, [WriteId::ZERO]);
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, expected);
+    simulation.finish().map(drop)
+}
