@@ -109,6 +109,8 @@ fn finish_with_new_session(scenario: Scenario, old: &OldSession) -> Result<()> {
 #[test]
 fn refuse_old_session_after_primary_failover() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
+    // The learner then replies to both other members.
+    scenario.run_tervol(&["rebuild", "limits", "--base-source", "backup"])?;
     let old_primary = &scenario.primary;
     let old = restart_finished_rebuild(&scenario, |_| {
         scenario.kill_node(old_primary)?;
