@@ -388,7 +388,7 @@ async fn check_role_and_authority_of_clients() {
     let foreign_credentials =
         CertificateAuthority::generate().unwrap().issue_credentials(&Identity::new("admin", Role::Admin), &[]);
     let foreign_client = cluster.build_client(&foreign_credentials.unwrap()).with_leader_timeout(Duration::ZERO);
-    assert!(matches!(foreign_client.get_status().await, Err(ClientError::NoLeader { .. })));
+    assert!(matches!(foreign_client.get_status().await, Err(ClientError::Tls { .. })));
 
     let admin_tls = cluster.issue_credentials("admin", Role::Admin).build_client_config(Role::Controller);
     let http = reqwest::Client::builder().tls_backend_preconfigured(admin_tls).no_proxy().build().unwrap();

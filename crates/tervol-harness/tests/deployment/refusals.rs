@@ -219,6 +219,15 @@ fn end_guest_access_with_grant() -> Result<()> {
     let exports = tervol_harness::process::run_command(list.args(["--list", "--no-content", &web.uri]))?;
     assert!(exports.contains("export=\"web-1\"") && !exports.contains("export=\"db\""), "{exports}");
 
+    for name in ["db", "web-1"] {
+        run_line(&cluster, &format!("snapshot create {name} first"))?;
+        run_line(&cluster, &format!("volume clone {name} first clone-{name}"))?;
+        for command in [format!("snapshot uri {name} first"), format!("volume uri clone-{name}")] {
+            let result = tervol_nbd::client::NbdClient::connect(&run_line(&cluster, &command)?);
+            assert_eq!(result.is_ok(), name == "web-1", "{command}");
+        }
+    }
+
     // `cluster up` grants all volumes only to new gateways.
     cluster.start_all_nodes()?;
     assert_error(db.connect().map(drop), "not granted");
