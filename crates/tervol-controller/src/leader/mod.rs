@@ -149,6 +149,8 @@ impl Leader {
             && let Some(pending) = tracker.pending.take_if(|pending| pending.command == *command)
         {
             self.servers.release(&pending.reservations);
+            // A command without effect frees its slots too.
+            self.is_admission_due = true;
             self.dirty_volumes.insert(volume_id);
         }
         if let Command::SetServerMode { server_id, .. } = command {

@@ -1,5 +1,5 @@
-use tervol_controller::AdminRequest;
 use tervol_controller::api::{EventKind, Health, RebuildLimits, ReplicaState};
+use tervol_controller::{AdminRequest, Command};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -178,6 +178,48 @@ fn admit_fewest_survivors_first_within_slots() {
     assert_eq!(list_rebuilding(&fixture).len(), 3);
     set_target_slots(&mut fixture, None);
     assert_eq!(list_rebuilding(&fixture), names);
+}
+
+/// A new leader proposes a session that, as its log later shows, has already run. That frees the only slot.
+#[test]
+fn admit_next_rebuild_after_a_session_proposal_has_no_effect() {
+    let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(3);
+    let limits = RebuildLimits {
+        target_slots: Some(1),
+        base_source: tervol_controller::api::BaseSource::Primary,
+        ..RebuildLimits::default()
+    };
+    fixture.execute(AdminRequest::SetRebuildLimits(limits)).unwrap();
+    fixture.create_volume("waiting").unwrap();
+    fixture.kill_server(dead);
+    fixture.run_for(TIMEOUT * 6);
+    let get_waiting = |fixture: &Fixture| fixture.core.get_state().find_volume("waiting").unwrap().config.clone();
+    let propose_members = |fixture: &mut Fixture, config: &VolumeConfig, members, proof| {
+        let VolumeConfig { volume_id, epoch, config_version, .. } = *config;
+        let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof };
+        fixture.commit(Command::ProposeMembers { sender: config.find_primary_location().unwrap().server_id, proposal });
+    };
+    for config in [fixture.get_config(), get_waiting(&fixture)] {
+        let survivors = config.iter_locations().filter(|location| location.server_id != dead);
+        propose_members(&mut fixture, &config, survivors.map(|location| location.replica_id).collect(), None);
+    }
+    fixture.replace_leader();
+    fixture.get_server(dead).is_running = true;
+    for server_id in [primary, backup, dead] {
+        fixture.deliver(NodeId::Server(server_id), ControlRequest::Heartbeat(fixture.build_heartbeat(server_id)));
+    }
+    fixture.core.advance(fixture.now);
+    let is_session = |command: &Command| matches!(command, Command::StartSession { .. });
+    let late_command = fixture.core.take_commands().into_iter().find(is_session).unwrap();
+    let Command::StartSession { volume_id, config_version, replica_id, .. } = late_command else { unreachable!() };
+    assert_eq!(volume_id, fixture.get_config().volume_id);
+    let source = fixture.get_config().members.iter().map(|member| member.location.replica_id).next_back();
+    fixture.commit(Command::StartSession { volume_id, config_version, replica_id, source });
+    let (config, proposal) = (fixture.get_config(), fixture.build_proposal(&[primary, backup, dead]));
+    propose_members(&mut fixture, &config, proposal.members, proposal.proof);
+    assert_eq!(get_waiting(&fixture).learners[0].session_id, None);
+    fixture.commit(late_command);
+    assert!(get_waiting(&fixture).learners[0].session_id.is_some());
 }
 
 #[test]

@@ -159,9 +159,14 @@ impl<'a> ActiveFaults<'a> {
                 cluster.start_node(server)?;
             }
             FaultKind::BitFlip => {
-                // A trim may have freed the last blocks, but it does not shorten the file.
-                let offsets: Vec<_> = (0..8).map(|_| self.random.random_range(0..VOLUME_BYTES / 2)).collect();
-                cluster.flip_bits(server, ".data.0", &offsets)?;
+                for path in cluster.list_files(server, ".data.0")? {
+                    // A clone's file may be short or empty, or be removed at any time.
+                    let length = std::fs::metadata(&path).map_or(0, |metadata| metadata.len()).min(VOLUME_BYTES / 2);
+                    let offsets: Vec<_> = (0..length.min(8)).map(|_| self.random.random_range(0..length)).collect();
+                    let result =
+                        cluster.flip_bits(server, &path.file_name().unwrap_or_default().to_string_lossy(), &offsets);
+                    result.or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+                }
             }
             _ => unreachable!("kind={kind:?} does not target a server"),
         }
