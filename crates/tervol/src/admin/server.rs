@@ -9,6 +9,7 @@ use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// A target may be missing only because a server restarts.
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const TABLE_HEADER: &str = "NAME\tSTATE\tMODE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES";
@@ -86,12 +87,14 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
 pub async fn rebalance_cluster(client: &Client) -> Result<()> {
     let spinner = create_spinner("");
     loop {
+        let start_time = Instant::now();
         let RebalanceStatus { move_count, handover_count } = client.api.run_rebalance_round().await?;
         if move_count + handover_count == 0 {
             return Ok(());
         }
         spinner.set_message(format!("{move_count} moves and {handover_count} handovers in progress"));
-        tokio::time::sleep(POLL_INTERVAL).await;
+        // Only a round starts further moves, so the pause limits their rate. It leaves the leader 80% of its time.
+        tokio::time::sleep((start_time.elapsed() * 4).clamp(MIN_ROUND_INTERVAL, POLL_INTERVAL)).await;
     }
 }
 
