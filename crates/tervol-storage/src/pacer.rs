@@ -14,6 +14,8 @@ use tervol_protocol::Timestamp;
 /// The lowest bulk rate of each direction in bytes per second. Latency at this rate counts as unloaded, so a disk
 /// that is slow for another reason raises the baseline instead of starving a rebuild.
 const MIN_RATE: f64 = 6e6;
+
+const INITIAL_RATE: f64 = 18e6;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers the resolution of the event loop's timer.
 const BURST_DURATION: Duration = Duration::from_millis(2);
@@ -32,8 +34,9 @@ const SLOW_TIME_FRACTION: f64 = 0.005;
 const SLOW_TIME_BURST_SECONDS: f64 = 0.012;
 const DECREASE_FACTOR: f64 = 0.8;
 /// Growth of the rate's logarithm per second: fast when far from the rate before the last decrease.
-const FAST_GROWTH: f64 = 2.0;
-const SLOW_GROWTH: f64 = 0.04;
+const FAST_GROWTH: f64 = 1.5;
+const SLOW_GROWTH: f64 = 0.03;
+const MIN_GROWTH_UTILIZATION: f64 = 0.7;
 /// The peak rate falls by this factor per interval. It bridges the gaps between sessions.
 const PEAK_DECAY: f64 = 0.98;
 
@@ -131,6 +134,8 @@ struct BulkLimiter {
     /// What bulk I/O may add to the average rate of the other transfers.
     rate: f64,
     peak_rate: f64,
+    /// In this interval. Such transfers say nothing about what guests tolerate.
+    has_unpaced_transfer: bool,
     /// The rate before the last decrease.
     congested_rate: f64,
     bulk: RateMeter,
@@ -152,11 +157,14 @@ impl BulkLimiter {
             self.rate = (DECREASE_FACTOR * self.congested_rate).max(MIN_RATE);
             return;
         }
-        let is_near_congestion = (0.75..1.1).contains(&(self.rate / self.congested_rate));
-        let growth = if is_near_congestion { SLOW_GROWTH } else { FAST_GROWTH };
-        // A rate that was never used is no evidence that the disk can take it.
-        let max_rate = (1.5 * self.peak_rate).max(3.0 * MIN_RATE);
-        self.rate = (self.rate * (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp()).clamp(MIN_RATE, max_rate);
+        // A rate that is not used is no evidence that the disk can take a higher one.
+        if !std::mem::take(&mut self.has_unpaced_transfer) && self.bulk.rate >= MIN_GROWTH_UTILIZATION * self.rate {
+            let is_near_congestion = (0.75..1.1).contains(&(self.rate / self.congested_rate));
+            let growth = if is_near_congestion { SLOW_GROWTH } else { FAST_GROWTH };
+            self.rate *= (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp();
+        }
+
+        self.rate = self.rate.max(if self.congested_rate > 0.0 { MIN_RATE } else { INITIAL_RATE });
     }
 }
 
@@ -181,6 +189,7 @@ impl DiskPacer {
     ) -> Timestamp {
         let limiter = &mut self.limiters[direction as usize];
         limiter.bulk.interval_bytes += byte_count as u64;
+        limiter.has_unpaced_transfer |= !is_paced;
         let rate = is_paced.then_some(limiter.get_total_rate());
         limiter.schedule.reserve_transfer(now, byte_count, rate)
     }

@@ -31,10 +31,12 @@ const DECREASE_INTERVAL: Duration = Duration::from_millis(150);
 /// A server that carried less than this fraction of its peak rate was not the bottleneck of a congested lane.
 const MIN_BOTTLENECK_UTILIZATION: f64 = 0.92;
 /// The part of the bulk rate that a bottleneck gives up.
-const DECREASE_FRACTION: f64 = 0.15;
+const DECREASE_FRACTION: f64 = 0.2;
+/// Each search for the limit ends in a queue, so the rate stays constant for this long after a decrease.
+const HOLD_DURATION: Duration = Duration::from_secs(6);
 /// Growth per interval as a fraction of the bulk rate. It is least after a decrease, and then accelerates.
-const MIN_GROWTH: f64 = 0.001;
-const UNCONFIRMED_GROWTH: f64 = 0.006;
+const MIN_GROWTH: f64 = 0.006;
+
 const MAX_GROWTH: f64 = 0.25;
 const GROWTH_ACCELERATION: f64 = 1.04;
 const MIN_GROWTH_UTILIZATION: f64 = 0.8;
@@ -60,11 +62,13 @@ pub(crate) struct LinkPacer {
     guaranteed_time: Timestamp,
     request_time: Option<Timestamp>,
     decrease_time: Timestamp,
+    hold_end_time: Timestamp,
     /// The lanes that wait for their turn, and when each last asked.
     waiters: VecDeque<(VolumeId, Timestamp)>,
     interval_start_time: Timestamp,
     interval_bytes: Usage,
     has_delayed_chunk: bool,
+    has_unpaced_chunk: bool,
     history: VecDeque<Usage>,
 }
 
@@ -100,6 +104,7 @@ impl LinkPacer {
         self.waiters.retain(|waiter| now - waiter.1 < WAITER_TIMEOUT);
         if !is_paced {
             self.waiters.clear();
+            self.has_unpaced_chunk = true;
             return true;
         }
         (is_free || self.guaranteed_time <= now) && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
@@ -148,13 +153,15 @@ impl LinkPacer {
         self.history.push_back(Usage { total: bytes.total / seconds, bulk: bytes.bulk / seconds });
         let (recent, sustained) = (self.compute_recent_usage(PEAK_INTERVAL_COUNT), self.compute_recent_usage(10));
         if std::mem::take(&mut self.has_delayed_chunk) {
-            self.drain_rate = self.drain_rate.max(recent.total.min(sustained.total));
+            let min_rate = if self.has_unpaced_chunk { recent.total } else { sustained.total - sustained.bulk };
+            self.drain_rate = self.drain_rate.max(min_rate);
             // A rate that is not used is no evidence that the link can carry a higher one.
-            if recent.total >= MIN_GROWTH_UTILIZATION * self.drain_rate {
+            if recent.total >= MIN_GROWTH_UTILIZATION * self.drain_rate && now >= self.hold_end_time {
                 self.drain_rate += self.growth * recent.bulk.max(self.drain_rate / 2.0);
                 self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
             }
         }
+        self.has_unpaced_chunk = false;
     }
 
     /// A lane through this link saw a standing queue, which may be at its other end.
@@ -173,7 +180,8 @@ impl LinkPacer {
             self.drain_rate = (rate - decrease).max(rate.min(peak_rate - 1.5 * decrease)).max(MIN_BULK_RATE);
             // Noise can look like a queue, but it rarely does so twice at the same rate.
             let is_confirmed = (rate / std::mem::replace(&mut self.congested_rate, rate) - 1.0).abs() < 0.1;
-            self.growth = if is_confirmed { MIN_GROWTH } else { UNCONFIRMED_GROWTH };
+            self.hold_end_time = now + if is_confirmed { HOLD_DURATION } else { HOLD_DURATION / 6 };
+            self.growth = MIN_GROWTH;
         }
     }
 }
@@ -202,3 +210,6 @@ impl RateLimiter {
         self.next_send_time
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,107 @@
+//! A pacer and a lane's window against a model of one link: a FIFO queue with a fixed rate.
+
+use tervol_protocol::ChunkReceipt;
+
+use super::*;
+use crate::rebuild::window::NetworkWindow;
+
+const STEP: Duration = Duration::from_micros(20);
+const PATH_DELAY: Duration = Duration::from_micros(200);
+const GUEST_MESSAGE_BYTES: u64 = 4096;
+
+struct Outcome {
+    bulk_rate: f64,
+    guest_p90_delay: Duration,
+}
+
+/// Runs for 40 s and measures the last 20 s. `get_link_rate` receives the time in seconds.
+fn run_link(guest_rate: f64, get_link_rate: impl Fn(f64) -> f64) -> Outcome {
+    let (mut now, mut link_free_time, mut next_guest_time) = <(Timestamp, Timestamp, Timestamp)>::default();
+    let (mut pacer, mut window) = (LinkPacer::default(), NetworkWindow::new(now));
+    let mut in_flight = VecDeque::<(Timestamp, Timestamp, u64)>::new();
+    let (mut bulk_bytes, mut guest_delays, mut random_state) = (0, Vec::new(), 1_u64);
+    while now.0 < Duration::from_secs(40) {
+        now = now + STEP;
+        let is_measured = now.0 > Duration::from_secs(20);
+        let mut transmit = |byte_count: u64| {
+            let seconds = (byte_count + MESSAGE_OVERHEAD_BYTES) as f64 / get_link_rate(now.0.as_secs_f64());
+            link_free_time = link_free_time.max(now) + Duration::from_secs_f64(seconds);
+            link_free_time
+        };
+        while next_guest_time <= now {
+            random_state = random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let gap_factor = 2.0 * (random_state >> 40) as f64 / f64::from(1 << 24);
+            next_guest_time =
+                next_guest_time + Duration::from_secs_f64(gap_factor * GUEST_MESSAGE_BYTES as f64 / guest_rate);
+            pacer.enqueue_bytes(now, GUEST_MESSAGE_BYTES);
+            let delay = transmit(GUEST_MESSAGE_BYTES) - now;
+            guest_delays.extend(is_measured.then_some(delay));
+        }
+        while let Some((send_time, arrival_time, byte_count)) =
+            in_flight.pop_front_if(|chunk| chunk.1 + PATH_DELAY <= now)
+        {
+            let arrival_microseconds = arrival_time.0.as_micros() as u64;
+            let receipt =
+                ChunkReceipt { sequence: 0, arrival_microseconds, hold_microseconds: 0, has_guest_traffic: true };
+            if window.handle_receipt(now, send_time, byte_count, receipt) {
+                pacer.handle_congestion(now);
+            }
+            bulk_bytes += byte_count * u64::from(is_measured);
+        }
+        let chunk_bytes = window.get_chunk_bytes(true);
+        while in_flight.iter().map(|chunk| chunk.2).sum::<u64>() + chunk_bytes <= window.get_window_bytes(true)
+            && pacer.poll_turn(now, VolumeId(1), true)
+        {
+            pacer.record_chunk(now, chunk_bytes);
+            in_flight.push_back((now, transmit(chunk_bytes), chunk_bytes));
+        }
+    }
+    guest_delays.sort_unstable();
+    Outcome { bulk_rate: bulk_bytes as f64 / 20.0, guest_p90_delay: guest_delays[guest_delays.len() * 9 / 10] }
+}
+
+fn check_spare_capacity_use(guest_rate: f64, final_link_rate: f64, outcome: Outcome) {
+    let Outcome { bulk_rate, guest_p90_delay } = outcome;
+    let description = format!("link_rate={final_link_rate} bulk_rate={bulk_rate} guest_p90_delay={guest_p90_delay:?}");
+    assert!(bulk_rate > 0.7 * (final_link_rate - guest_rate), "{description}");
+    assert!(guest_p90_delay < Duration::from_millis(2), "{description}");
+}
+
+#[test]
+fn use_the_spare_capacity_without_a_standing_queue() {
+    for link_rate in [25e6, 125e6, 1250e6] {
+        check_spare_capacity_use(12e6, link_rate, run_link(12e6, |_| link_rate));
+    }
+}
+
+#[test]
+fn follow_a_change_of_capacity() {
+    for (initial_rate, final_rate) in [(100e6, 25e6), (25e6, 100e6)] {
+        let outcome = run_link(12e6, |seconds| if seconds < 8.0 { initial_rate } else { final_rate });
+        check_spare_capacity_use(12e6, final_rate, outcome);
+    }
+}
+
+#[test]
+fn keep_a_minimum_share_of_a_link_that_guests_fill() {
+    let bulk_rate = run_link(24e6, |_| 25e6).bulk_rate;
+    assert!(bulk_rate > 0.3e6, "bulk_rate={bulk_rate}");
+}
+
+#[test]
+fn serve_waiting_lanes_in_turn() {
+    let (mut pacer, mut chunk_counts) = (LinkPacer::default(), [0_u32; 3]);
+    for millisecond in 0..1000 {
+        let now = Timestamp(Duration::from_millis(millisecond));
+        for (index, chunk_count) in chunk_counts.iter_mut().enumerate() {
+            while pacer.poll_turn(now, VolumeId(index as u64), true) {
+                pacer.record_chunk(now, 1 << 20);
+                *chunk_count += 1;
+            }
+        }
+    }
+    assert!(
+        chunk_counts.iter().all(|count| *count > 0 && count.abs_diff(chunk_counts[0]) <= *count / 20),
+        "{chunk_counts:?}"
+    );
+}
