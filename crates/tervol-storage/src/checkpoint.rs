@@ -104,7 +104,7 @@ impl Engine {
                 .update_state(|state| (take(&mut state.unflushed_segments), take(&mut state.has_unflushed_pages)));
             let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id: replica.id, segment });
             let files = data_files.chain(has_pages.then_some(FileName::Table { replica_id: replica.id }));
-            join_all(files.map(|file| self.flush_file(file))).await;
+            join_all(files.map(|file| self.flush_file(replica, file))).await;
         };
         let ((), extent) = futures::join!(write_data, self.write_index_update(replica, update));
         if replica.is_deleted() {

@@ -285,15 +285,16 @@ impl Engine {
             let _permit = self.acquire_permit(class, Direction::Write, length).await;
             self.has_written.set(true);
             let operation = DiskOperation::Write { file, offset, data: build_data(), is_durable: false };
-            self.disk.execute(operation).await.map(drop)
+            replica.ignore_error_if_deleted(self.disk.execute(operation).await.map(drop))
         };
         self.retry_until_space(Some(replica), write_data).await;
     }
 
     /// A failed flush is fatal even without space: the kernel may have dropped the data.
-    pub async fn flush_file(&self, file: FileName) {
+    pub async fn flush_file(&self, replica: &Replica, file: FileName) {
         if self.open_files.borrow().contains(&file) {
-            self.require_success(self.disk.execute(DiskOperation::Flush { file }).await).await;
+            let result = self.disk.execute(DiskOperation::Flush { file }).await.map(drop);
+            self.require_success(replica.ignore_error_if_deleted(result)).await;
         }
     }
 

@@ -195,7 +195,7 @@ impl Engine {
         }
         writer.write_frame().await;
         if writer.extent.length > writer.extent.checkpoint_offset {
-            self.flush_file(writer.extent.get_file(replica.id)).await;
+            self.flush_file(replica, writer.extent.get_file(replica.id)).await;
         }
         writer.extent
     }

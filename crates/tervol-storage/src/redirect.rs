@@ -166,7 +166,7 @@ impl Engine {
             ))
         });
         let has_succeeded = match join_all(writes).await.into_iter().collect() {
-            Err::<(), StoreError>(error) if error.is_out_of_space() => false,
+            Err::<(), StoreError>(error) if error.is_out_of_space() || replica.is_deleted() => false,
             result => {
                 self.require_success(result).await;
                 true

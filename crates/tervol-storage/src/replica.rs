@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 use tervol_protocol::{HEAD_LAYER, Lsn, ReplicaId, StampSet, Timestamp};
 
+use crate::StoreError;
 use crate::apply::PendingRecord;
 use crate::block_map::BlockMap;
 use crate::engine::Engine;
@@ -103,6 +104,11 @@ impl Replica {
     /// Returns whether the replica was deleted, even if its clones still use its files.
     pub fn is_gone(&self) -> bool {
         self.is_deleted() || self.state.borrow().metadata.is_retired
+    }
+
+    /// The removal of another replica with the same ID may take the files of a deleted one while its tasks still run.
+    pub fn ignore_error_if_deleted(&self, result: Result<(), StoreError>) -> Result<(), StoreError> {
+        if self.is_deleted() { Ok(()) } else { result }
     }
 
     /// Changes the state in a way that other tasks may wait for.
