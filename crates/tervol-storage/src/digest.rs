@@ -13,7 +13,7 @@ use crate::scheduler::IoClass;
 use crate::view::{CachePolicy, LoadedBlocks, View};
 
 /// Bounds the data that one digest holds in memory.
-const CONCURRENT_JOB_COUNT: usize = 4;
+const CONCURRENT_BLOCK_COUNT: usize = 4 * REGION_BLOCK_COUNT;
 
 /// Data by block index and stamp, which together identify it.
 type KnownBlocks = FxHashMap<(u64, Lsn), Bytes>;
@@ -66,9 +66,10 @@ impl View {
                 hasher.update(metadata_hash.as_ref().map_or(&[], |hash| hash.as_bytes()));
                 jobs.extend(data_versions.chunks(REGION_BLOCK_COUNT).map(|versions| (region, versions.to_vec())));
             }
+            let max_job_size = jobs.iter().map(|(_, versions)| versions.len()).max().unwrap_or(1);
             let view = &*self;
             let hash_data = |(region, versions)| view.hash_data(region, versions, known_blocks);
-            let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_JOB_COUNT);
+            let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_BLOCK_COUNT / max_job_size);
             while let Some(result) = results.next().await {
                 data_hasher.update(view.check_deletion(result)?.as_bytes());
             }

@@ -7,7 +7,9 @@ use tervol_protocol::{
 };
 
 use crate::ReadError;
-use crate::geometry::{REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions, intersect_region};
+use crate::geometry::{
+    Extent, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions, intersect_region,
+};
 use crate::region::{BlockEntry, BlockKind, LiveVersions};
 use crate::scheduler::IoClass;
 use crate::view::{CachePolicy, LoadedBlocks, View};
@@ -48,24 +50,54 @@ impl LoadedBlocks {
 }
 
 impl View {
-    /// Reads no table page if the deltas decide all of `blocks`, which lie in one region.
-    pub async fn find_visible_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Vec<BlockEntry> {
-        let (region, indexes) = (get_region(blocks.start), get_indexes(blocks));
-        let content = self.find_cached_region(region);
-        let entries = content.find_visible_versions(stamps, &indexes);
+    /// Returns `None` if that needs a table page that is not cached. `blocks` lie in one region.
+    fn find_cached_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Option<Vec<BlockEntry>> {
+        let content = self.find_cached_region(get_region(blocks.start));
+        let entries = content.find_visible_versions(stamps, &get_indexes(blocks));
         // A mark stands in for a page that is lost, not for one that is only missing from the cache.
-        if !content.own.has_unmerged_marks() && entries.iter().all(|entry| entry.kind != BlockKind::Lost) {
+        (!content.own.has_unmerged_marks() && entries.iter().all(|entry| entry.kind != BlockKind::Lost))
+            .then_some(entries)
+    }
+
+    pub async fn load_visible_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Vec<BlockEntry> {
+        if let Some(entries) = self.find_cached_versions(stamps, blocks) {
             return entries;
         }
-        self.load_region(region, IoClass::Guest, CachePolicy::Use).await.find_visible_versions(stamps, &indexes)
+        let content = self.load_region(get_region(blocks.start), IoClass::Guest, CachePolicy::Use).await;
+        content.find_visible_versions(stamps, &get_indexes(blocks))
+    }
+
+    /// Loads a table page and, so that a cache miss adds no latency, at the same time the data in the region's home.
+    async fn load_uncached_blocks(&self, stamps: &StampSet, blocks: &Range<u64>) -> (Vec<BlockEntry>, LoadedBlocks) {
+        let home = self.own.directory.get(get_region(blocks.start)).filter(|entry| stamps.contains(entry.home_stamp));
+        let guess_entries =
+            |home: Extent| get_indexes(blocks).map(move |index| BlockEntry::new_data(home.get_address(index)));
+        let guesses: Vec<_> = home.and_then(|entry| entry.get_home()).into_iter().flat_map(guess_entries).collect();
+        let (entries, guessed_blocks) =
+            futures::join!(self.load_visible_versions(stamps, blocks), self.load_blocks(&guesses, IoClass::Guest));
+        let get_location = |entry: &BlockEntry| (entry.kind, entry.depth, entry.address);
+        if entries.iter().map(get_location).eq(guesses.iter().map(get_location)) {
+            return (entries, guessed_blocks);
+        }
+        let loaded_blocks = self.load_blocks(&entries, IoClass::Guest).await;
+        (entries, loaded_blocks)
     }
 
     pub async fn read_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+        let get_block = |position| blocks.start + position as u64;
         let mut entries = Vec::new();
-        for region in get_regions(&blocks) {
-            entries.extend(self.find_visible_versions(stamps, &intersect_region(&blocks, region)).await);
+        if get_regions(&blocks).len() != 1 {
+            for region in get_regions(&blocks) {
+                entries.extend(Box::pin(self.load_visible_versions(stamps, &intersect_region(&blocks, region))).await);
+            }
+        } else if let Some(cached_entries) = self.find_cached_versions(stamps, &blocks) {
+            entries = cached_entries;
+        } else {
+            // Boxed, so that the future of a cached read stays small.
+            let (entries, loaded_blocks) = Box::pin(self.load_uncached_blocks(stamps, &blocks)).await;
+            return loaded_blocks.verify(&entries, get_block);
         }
-        self.load_blocks(&entries, IoClass::Guest).await.verify(&entries, |position| blocks.start + position as u64)
+        self.load_blocks(&entries, IoClass::Guest).await.verify(&entries, get_block)
     }
 
     /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All

@@ -38,6 +38,10 @@ impl BlockEntry {
         Self { index: index as u8, ..Self::default() }
     }
 
+    pub fn new_data(address: Address) -> Self {
+        Self { address, kind: BlockKind::Data, ..Self::default() }
+    }
+
     pub fn has_data(&self) -> bool {
         self.kind == BlockKind::Data
     }

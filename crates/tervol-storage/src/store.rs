@@ -380,7 +380,7 @@ impl Store {
         let (view, stamps) = (self.capture_view(id, block..block + 1, false), self.find_stamps(id, None));
         async move {
             let view = view.ok()?;
-            let entry = view.find_visible_versions(&*stamps.ok()?, &(block..block + 1)).await[0];
+            let entry = view.load_visible_versions(&*stamps.ok()?, &(block..block + 1)).await[0];
             (entry.has_data() && view.find_dirty_data(&entry).is_none())
                 .then(|| view.locate_data(entry.depth, entry.address))
         }
