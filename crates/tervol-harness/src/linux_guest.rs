@@ -40,7 +40,8 @@ impl LinuxGuest {
         command.arg("-kernel").arg(image_directory.join("vmlinuz"));
         command.arg("-initrd").arg(image_directory.join("initramfs"));
         // By default, QEMU pauses the guest at some write errors, which would hide them from its log.
-        let options = "format=raw,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
+        let options =
+            "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
         command.args(["-drive", &format!("file={},{options}", uri.replace(',', ",,"))]).args(extra_arguments);
         let mut process = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         let console_input = process.stdin.take().expect("stdin is piped");

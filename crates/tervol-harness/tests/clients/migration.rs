@@ -16,8 +16,6 @@ use crate::failover::{ClientCluster, TIMEOUT, VOLUME, wait_for_progress};
 use crate::linux_guest::{check_workload, count_steps, create_file_system, start_workload};
 
 const DESTINATION: &str = "gateway-2";
-/// Only a named node can be reopened.
-const NODE_OPTION: &str = "drive.virtio0.node-name=disk";
 
 /// A connection to QEMU's machine protocol.
 struct Monitor(BufReader<UnixStream>);
@@ -61,10 +59,8 @@ fn start_qemu(
     let monitor_path: PathBuf = cluster.get_scratch_directory().join(name);
     let monitor_option = format!("unix:{},server=on,wait=off", monitor_path.display());
     let guest = match incoming {
-        Some(address) => {
-            LinuxGuest::spawn(uri.trim(), &["-set", NODE_OPTION, "-qmp", &monitor_option, "-incoming", address])?
-        }
-        None => LinuxGuest::boot(uri.trim(), &["-set", NODE_OPTION, "-qmp", &monitor_option])?,
+        Some(address) => LinuxGuest::spawn(uri.trim(), &["-qmp", &monitor_option, "-incoming", address])?,
+        None => LinuxGuest::boot(uri.trim(), &["-qmp", &monitor_option])?,
     };
     let mut monitor = Monitor(BufReader::new(wait_until(TIMEOUT, || Ok(UnixStream::connect(&monitor_path)?))?));
     monitor.execute_command("qmp_capabilities", json!({}))?;

@@ -49,13 +49,16 @@ impl Simulation {
     }
 
     /// Recovers the volumes that have not healed, which the controller permits only for damage or lost replicas.
-    /// Returns whether it recovered any, and none of them lacked a write.
+    /// Returns whether it recovered any, and lost no write unless a sole member's disk was damaged.
     pub(super) fn recover_damaged_volumes(&mut self) -> Result<bool, Violation> {
         let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
         let mut is_recovered = false;
         for name in unhealthy.map(|config| config.name.clone()).collect::<Vec<_>>() {
+            let members = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config.members;
+            let is_sole_member_damaged =
+                matches!(&members[..], [member] if self.servers[self.find_server(&member.location)].is_corrupted);
             let Some(plan) = self.recover_volume(&name)? else { continue };
-            if plan.write_loss != WriteLoss::None {
+            if plan.write_loss != WriteLoss::None && !is_sole_member_damaged {
                 return Ok(false);
             }
             is_recovered = true;
