@@ -305,7 +305,11 @@ impl History {
                 && let Some(index) = find_violation(accesses)
             {
                 let mut history = String::new();
-                for (id, access) in ids.iter().zip(accesses).skip(index.saturating_sub(10)).take(16) {
+                let mut entries: Vec<_> = ids.iter().zip(accesses).collect();
+                entries.sort_by_key(|(_, access)| access.invocation_tick);
+                let position =
+                    entries.partition_point(|(_, access)| access.invocation_tick < accesses[index].invocation_tick);
+                for (id, access) in entries.into_iter().skip(position.saturating_sub(10)).take(16) {
                     writeln!(history, "  {}: {access:?}", self.describe_operation(*id)).expect("a string has no limit");
                 }
                 return Err(Violation::NotLinearizable {

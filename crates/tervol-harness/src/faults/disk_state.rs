@@ -117,6 +117,15 @@ impl DiskState {
         fs::remove_file(self.directory.join(name))
     }
 
+    /// Atomic, and durable at once.
+    pub fn rename_file(&mut self, name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.directory.join(name), self.directory.join(new_name))?;
+        self.files.retain(|_, file| file.name != new_name);
+        self.files.values_mut().filter(|file| file.name == name).for_each(|file| file.name = new_name.to_owned());
+        self.unflushed_names.retain(|other| other != name && other != new_name);
+        Ok(())
+    }
+
     /// Forgets the open files, after the directory was replaced.
     pub fn close_files(&mut self) {
         self.files.clear();

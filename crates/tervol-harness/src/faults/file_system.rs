@@ -137,6 +137,21 @@ impl Filesystem for FileSystem {
         send_reply!(reply, self.lock_device().state.remove_file(&name.to_string_lossy()), |()| reply.ok());
     }
 
+    fn rename(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        name: &OsStr,
+        _: INodeNo,
+        new_name: &OsStr,
+        _: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let result = self.lock_device().state.rename_file(&name.to_string_lossy(), &new_name.to_string_lossy());
+        send_reply!(reply, result, |()| reply.ok());
+    }
+
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let result = get_attributes(&mut self.lock_device().state, inode);
         send_reply!(reply, result, |attributes| reply.attr(&CACHE_DURATION, &attributes));
