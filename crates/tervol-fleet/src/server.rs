@@ -115,6 +115,10 @@ impl SimulatedServer {
         self.watched_volumes.iter().filter_map(|volume_id| self.replicas.get(volume_id))
     }
 
+    pub fn list_used_bytes(&self) -> Vec<(VolumeId, u64)> {
+        self.replicas.keys().map(|volume_id| (*volume_id, VOLUME_BYTES / 2)).collect()
+    }
+
     pub fn advance_wal(&mut self) {
         self.registration.wal_position += BLOCK_BYTES;
     }

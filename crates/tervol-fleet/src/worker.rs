@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ControlRequest, Lane, Message, NodeId, Timestamp};
+use tervol_protocol::{ControlRequest, Heartbeat, Lane, Message, NodeId, Timestamp};
 use tervol_transport::{CertificateAuthority, Identity, Network, NetworkEvent, NetworkOptions, Role};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::watch;
@@ -138,7 +138,8 @@ async fn run_server(index: u32, options: NetworkOptions, shared: Rc<Shared>, mut
         if instant >= heartbeat_at {
             heartbeat_at = instant + FAILURE_TIMEOUT / 2;
             server.advance_wal();
-            requests.push(ControlRequest::Heartbeat(server.build_heartbeat(now, &shared.environment.borrow())));
+            let heartbeat = server.build_heartbeat(now, &shared.environment.borrow());
+            requests.push(ControlRequest::Heartbeat(Heartbeat { used_bytes: server.list_used_bytes(), ..heartbeat }));
         }
         for request in requests.drain(..) {
             network.send(NodeId::Controller, Lane::Foreground, Message::ControlRequest(Box::new(request)));

@@ -23,7 +23,7 @@ const MAX_SERVER_BYTES: u64 = 256 << 20;
 /// After this many ping intervals without a request, only one in `IDLE_PING_STRIDE` has a ping, as long as the primary
 /// answers. That spares its server most of the cost of an idle volume, and delays no request.
 const IDLE_TICK_COUNT: u64 = 15;
-const IDLE_PING_STRIDE: u64 = 10;
+const IDLE_PING_STRIDE: u64 = 20;
 
 /// What another process needs to continue an attachment.
 #[derive(serde::Serialize, serde::Deserialize)]

@@ -9,7 +9,7 @@ use tervol_protocol::Timestamp;
 use crate::ServerState;
 
 /// The heartbeat period of a quiescent volume.
-const PERIOD_TIMEOUTS: u32 = 2;
+const PERIOD_TIMEOUTS: u32 = 4;
 /// How long heartbeats must have been the only messages. A backup expects the slow period before its primary uses it.
 const PRIMARY_IDLE_TIMEOUTS: u32 = 3;
 const BACKUP_IDLE_TIMEOUTS: u32 = 1;

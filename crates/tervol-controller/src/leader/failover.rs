@@ -111,10 +111,17 @@ impl FailureDetector {
                 return Some(ElectionCause::SuspectedByBackups);
             }
         }
+        let online_count = iter_backups().filter(|backup| view.get_server(backup).is_online()).count();
+        let has_quorum = online_count >= compute_seal_quorum(view.config);
+        let server = view.get_server(primary);
+        // In a mass outage, the volumes with guests come first: their own peers complain.
+        let is_mass_outage = view.servers.mass_outage_at >= lost_since;
+        if server.is_unreachable && server.is_suspected && has_quorum && !is_mass_outage {
+            return Some(ElectionCause::SuspectedAndLost);
+        }
         // When much of the fleet is silent and no peer complains, the controller is the one that is cut off.
         let silent_since = lost_since?.max(view.servers.mass_outage_at.unwrap_or_default());
         let is_silent = view.has_passed(silent_since + view.options.failure_timeout * UNCONFIRMED_SILENCE_TIMEOUTS);
-        let online_count = iter_backups().filter(|backup| view.get_server(backup).is_online()).count();
-        (is_silent && online_count >= compute_seal_quorum(view.config)).then_some(ElectionCause::Silent)
+        (is_silent && has_quorum).then_some(ElectionCause::Silent)
     }
 }

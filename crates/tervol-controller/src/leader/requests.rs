@@ -82,6 +82,15 @@ impl Leader {
         }
     }
 
+    /// Idle volumes notice a silent primary late, so a suspicion of any volume counts against its primary's server.
+    fn suspect_server(&mut self, state: &ClusterState, config: &tervol_protocol::VolumeConfig) {
+        if let Some(primary) = config.find_primary_location()
+            && self.servers.record_suspicion(primary.server_id)
+        {
+            self.mark_server_dirty(state, primary.server_id);
+        }
+    }
+
     fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {
         let nonce = match self.servers.challenges.get(&server_id) {
             Some(&(challenged_boot_id, nonce)) if challenged_boot_id == boot_id => nonce,
@@ -134,6 +143,7 @@ impl Leader {
                     detector.request_election(epoch, ElectionCause::Resigned);
                 } else {
                     detector.record_suspicion(now, epoch, NodeId::Server(sender));
+                    self.suspect_server(state, config);
                 }
             }
             ControlRequest::SurrenderVote { volume_id, replica_id, revision }
@@ -197,9 +207,10 @@ impl Leader {
         };
         match request {
             ControlRequest::SuspectPrimary { volume_id, epoch } => {
-                if find_attached_config(volume_id)
-                    .is_some_and(|config| config.epoch == epoch && config.primary.is_some())
+                if let Some(config) =
+                    find_attached_config(volume_id).filter(|config| config.epoch == epoch && config.primary.is_some())
                 {
+                    self.suspect_server(state, config);
                     self.mark_dirty(volume_id).detector.record_suspicion(now, epoch, source);
                 } else {
                     self.outbox.send_volume(state, source, volume_id);

@@ -43,6 +43,8 @@ pub(super) struct ServerObservation {
     pub lost_since: Option<Timestamp>,
     /// The connection was reset or the server is silent.
     pub is_unreachable: bool,
+    /// A peer has suspected one of its primaries since the server was last heard.
+    pub is_suspected: bool,
     pub online_since: Timestamp,
     pub last_outage: Duration,
     slow_until: Option<Timestamp>,
@@ -81,6 +83,7 @@ impl ServerObservation {
         }
         self.heard_at = Some(now);
         self.is_unreachable = false;
+        self.is_suspected = false;
         self.is_disk_stalled = is_disk_stalled;
         if is_disk_stalled {
             self.lost_since.get_or_insert(now);
@@ -207,6 +210,12 @@ impl ServerTable {
             server.sent_settings = Some((settings, now));
         }
         is_due
+    }
+
+    /// Returns whether this is the first suspicion of a server that is already unreachable.
+    pub fn record_suspicion(&mut self, server_id: ServerId) -> bool {
+        let server = self.observations.entry(server_id).or_default();
+        !std::mem::replace(&mut server.is_suspected, true) && server.is_unreachable
     }
 
     pub fn mark_slow(&mut self, now: Timestamp, server_id: ServerId) {

@@ -28,6 +28,18 @@ fn replace_killed_primary_on_one_suspicion_without_waiting() {
 }
 
 #[test]
+fn replace_all_primaries_of_silent_server_on_suspicion_of_one() {
+    let (mut fixture, [primary, backup, _]) = Fixture::with_volume(3);
+    (0..5).for_each(|index| drop(fixture.create_volume(&format!("idle-{index}")).unwrap()));
+    let count_primaries = |fixture: &Fixture| fixture.core.get_state().get_servers()[&primary].load.primary_count;
+    fixture.get_server(primary).is_running = false;
+    fixture.run_for(TIMEOUT * 2);
+    assert_eq!(count_primaries(&fixture), 2);
+    fixture.suspect_primary(NodeId::Server(backup));
+    assert_eq!(count_primaries(&fixture), 0);
+}
+
+#[test]
 fn replace_primary_that_resigns_or_has_stalled_disk() {
     let (mut fixture, [primary, ..]) = Fixture::with_volume(3);
     fixture.suspect_primary(NodeId::Server(primary));

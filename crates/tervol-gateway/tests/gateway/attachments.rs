@@ -31,7 +31,7 @@ fn attached_volume_needs_no_controller() {
     let (mut scenario, _) = Scenario::create_attached();
     scenario.unreachable_nodes.push(NodeId::Controller);
     scenario.run_for(FAILURE_TIMEOUT * 20);
-    assert_eq!(scenario.sent_messages.len(), 5 * 3 + 9, "expected 5 pings per timeout for 3 timeouts, then 1 per 2");
+    assert_eq!(scenario.sent_messages.len(), 5 * 3 + 5, "expected 5 pings per timeout for 3 timeouts, then 1 per 4");
     scenario.gateway.describe_volume(scenario.now, "db");
     assert!(matches!(scenario.wait_for_event(), GuestEvent::Listed { result: Ok(volumes), .. } if volumes.len() == 1));
     let client_id = scenario.attach_volume("db", false).unwrap();
