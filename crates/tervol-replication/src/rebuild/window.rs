@@ -8,9 +8,10 @@ use tervol_protocol::{ChunkReceipt, Timestamp};
 
 pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_WINDOW_BYTES: u64 = 32 << 10;
-/// The window holds twice the bytes that the lane delivers in the least round trip plus this time.
+/// The window holds twice the bytes that the lane delivers in a typical round trip, or in the least one plus this time.
 const GUEST_QUEUE_TIME: Duration = Duration::from_millis(2);
 const IDLE_QUEUE_TIME: Duration = Duration::from_millis(10);
+const MAX_ROUND_TRIP_RATIO: u32 = 12;
 /// A guest request may wait for one chunk, so a chunk is what the lane delivers in this time, within the limits.
 const GUEST_CHUNK_TIME: Duration = Duration::from_micros(500);
 const MIN_CHUNK_BYTES: u64 = 8 << 10;
@@ -21,6 +22,8 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 /// Late thread wake-ups and the guests' own bursts delay only some.
 const STANDING_CHUNK_COUNT: u32 = 24;
 const MIN_QUEUE_DELAY: Duration = Duration::from_micros(1200);
+/// The delay must also be this multiple of the least round trip, because longer paths scatter more.
+const QUEUE_DELAY_RATIO: f64 = 3.0;
 const STANDING_DURATION: Duration = Duration::from_millis(30);
 /// The largest expected difference between the speeds of two servers' clocks.
 const MAX_CLOCK_DRIFT: f64 = 1e-4;
@@ -31,6 +34,7 @@ pub(crate) struct NetworkWindow {
     interval_start_time: Timestamp,
     interval_bytes: u64,
     min_round_trip: Duration,
+    mean_round_trip: Duration,
     /// The least difference between a chunk's arrival and send times, which are on different clocks.
     min_transit_seconds: f64,
     receipt_time: Timestamp,
@@ -46,6 +50,7 @@ impl NetworkWindow {
             interval_start_time: now,
             interval_bytes: 0,
             min_round_trip: Duration::from_millis(100),
+            mean_round_trip: Duration::ZERO,
             min_transit_seconds: f64::INFINITY,
             receipt_time: now,
             delayed_chunks: None,
@@ -53,9 +58,16 @@ impl NetworkWindow {
         }
     }
 
+    /// Round trips scatter widely on some networks. The limit keeps the lane's own queue from raising its window.
+    fn get_typical_round_trip(&self) -> Duration {
+        self.mean_round_trip.min(MAX_ROUND_TRIP_RATIO * self.min_round_trip)
+    }
+
     pub fn get_window_bytes(&self, is_pacing_enabled: bool) -> u64 {
         let queue_time = if self.has_guest { GUEST_QUEUE_TIME } else { IDLE_QUEUE_TIME };
-        let window_bytes = 2.0 * self.delivery_rate * (self.min_round_trip + queue_time).as_secs_f64();
+        let window_bytes = 2.0
+            * self.delivery_rate
+            * self.get_typical_round_trip().max(self.min_round_trip + queue_time).as_secs_f64();
         match is_pacing_enabled {
             true => (window_bytes as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES),
             false => MAX_WINDOW_BYTES,
@@ -81,7 +93,9 @@ impl NetworkWindow {
     ) -> bool {
         self.has_guest = receipt.has_guest_traffic;
         let hold_time = Duration::from_micros(receipt.hold_microseconds);
-        self.min_round_trip = self.min_round_trip.min((now - send_time).saturating_sub(hold_time));
+        let round_trip = (now - send_time).saturating_sub(hold_time);
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        self.mean_round_trip = (15 * self.mean_round_trip + round_trip) / 16;
         self.interval_bytes += byte_count;
         let elapsed = now - self.interval_start_time;
         if elapsed >= RATE_INTERVAL {
@@ -93,7 +107,7 @@ impl NetworkWindow {
         let transit_seconds = receipt.arrival_microseconds as f64 / 1e6 - send_time.0.as_secs_f64();
         let drift_seconds = MAX_CLOCK_DRIFT * (now - std::mem::replace(&mut self.receipt_time, now)).as_secs_f64();
         self.min_transit_seconds = transit_seconds.min(self.min_transit_seconds + drift_seconds);
-        let min_delay = MIN_QUEUE_DELAY.max(self.min_round_trip);
+        let min_delay = MIN_QUEUE_DELAY.max(self.min_round_trip.mul_f64(QUEUE_DELAY_RATIO));
         if transit_seconds - self.min_transit_seconds < min_delay.as_secs_f64() {
             self.delayed_chunks = None;
             return false;
