@@ -14,6 +14,11 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
+    /// Returns the dirty bitmaps that `Command::GetChanges` can query on the export.
+    fn list_bitmaps(&self, _name: &str) -> impl Future<Output = Result<Vec<Bitmap>, ExportError>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
     /// Returns the export's size in bytes, without opening it.
     fn describe_export(&self, name: &str) -> impl Future<Output = Result<u64, ExportError>> + Send;
 
@@ -32,6 +37,12 @@ pub trait Export: Send + 'static {
     /// Returns each submitted command's result once, in any order. After `Pending`, the next completion wakes the
     /// task, even if its command is submitted later.
     fn poll_completion(&mut self, context: &mut Context<'_>) -> Poll<(usize, CommandResult)>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bitmap {
+    pub name: String,
+    pub id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +80,12 @@ pub enum Command {
     GetAllocation {
         offset: u64,
         length: u32,
+    },
+    /// Answered with `CommandOutput::Allocation`, in which a dirty extent has data.
+    GetChanges {
+        offset: u64,
+        length: u32,
+        bitmap_id: u64,
     },
     Flush,
 }

@@ -201,7 +201,7 @@ impl NbdClient {
     }
 
     /// `build_options` returns, for the export's name, the options to send before NBD_OPT_GO.
-    fn connect_with_options(uri: &str, build_options: fn(&str) -> OptionList) -> Result<Self, ClientError> {
+    fn connect_with_options(uri: &str, build_options: impl FnOnce(&str) -> OptionList) -> Result<Self, ClientError> {
         let (endpoint, export) = parse_uri(uri).ok_or_else(|| ClientError::InvalidUri { uri: uri.to_owned() })?;
         let socket = open_socket(&endpoint).map_err(|source| ClientError::Connect { uri: uri.to_owned(), source })?;
         let mut reader = BufReader::with_capacity(BUFFER_CAPACITY, socket.clone());
@@ -228,16 +228,21 @@ impl NbdClient {
         self.receiver.receive_reply()?.into_result()
     }
 
-    /// Sends all `commands`, then waits for all their replies. The server must accept that many requests at once.
-    pub fn execute_commands<'a>(&mut self, commands: impl Iterator<Item = Command<'a>>) -> Result<(), ClientError> {
+    /// Sends all `commands`, then returns their data in order. The server must accept that many requests at once.
+    pub fn execute_commands<'a>(
+        &mut self,
+        commands: impl Iterator<Item = Command<'a>>,
+    ) -> Result<Vec<Vec<u8>>, ClientError> {
         let mut command_count = 0;
         for command in commands {
             self.sender.queue_request(command_count, command)?;
             command_count += 1;
         }
         self.sender.flush_requests()?;
-        let replies: Vec<_> = (0..command_count).map(|_| self.receiver.receive_reply()).collect::<Result<_, _>>()?;
-        replies.into_iter().try_for_each(|reply| reply.into_result().map(drop))
+        let mut replies: Vec<_> =
+            (0..command_count).map(|_| self.receiver.receive_reply()).collect::<Result<_, _>>()?;
+        replies.sort_unstable_by_key(|reply| reply.cookie);
+        replies.into_iter().map(Reply::into_result).collect()
     }
 
     pub fn read_at(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {

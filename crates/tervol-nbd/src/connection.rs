@@ -16,7 +16,7 @@ use crate::handshake::{Handshake, Step};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
 use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
-use crate::{Backend, Export, ExportError};
+use crate::{Backend, CommandOutput, CommandResult, Export, ExportError};
 
 /// The time that a client has to read one option's replies and send the next option.
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -110,6 +110,14 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
                 return Ok(None);
             }
             Step::List => handshake.answer_list(backend.list_exports().await),
+            Step::FindContexts(query) => {
+                let bitmaps = if query.can_match_bitmap() {
+                    backend.list_bitmaps(&query.export_name).await
+                } else {
+                    Ok(Vec::new())
+                };
+                handshake.answer_contexts(query, bitmaps);
+            }
             Step::Describe(query) => match backend.describe_export(&query.name).await {
                 Ok(size_bytes) => _ = handshake.answer_export(&query, size_bytes, backend.is_read_only(&query.name)),
                 Err(error) => handshake.refuse_export(&query, &error),
@@ -161,7 +169,8 @@ struct Transmission<S, E> {
     parser: RequestParser,
     replies: ReplyQueue,
     /// The keys are the commands' tags. Cookies are only echoed, so a client that reuses one harms nothing.
-    in_flight: Slab<Header>,
+    /// Each request has the index of the context that it is querying, if it is a BLOCK_STATUS.
+    in_flight: Slab<(Header, usize)>,
     memory_bytes: u64,
     request_limit: usize,
     is_disconnecting: bool,
@@ -172,8 +181,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         Self {
             stream,
             export,
-            parser: RequestParser::new(negotiated, input),
             replies: ReplyQueue::new(negotiated.has_structured_replies),
+            parser: RequestParser::new(negotiated, input),
             in_flight: Slab::new(),
             memory_bytes: 0,
             request_limit: MAX_CONNECTION_REQUESTS,
@@ -183,8 +192,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
 
     fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionError>> {
         while let Poll::Ready((tag, result)) = self.export.poll_completion(context) {
-            let header = self.in_flight.remove(tag);
-            self.replies.push_reply(header, result, header.get_memory_bytes());
+            self.complete_command(tag, result);
         }
         // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
         // executed later, when they could overwrite the writes of its next connection.
@@ -203,6 +211,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         } else {
             Poll::Pending
         }
+    }
+
+    fn complete_command(&mut self, tag: usize, result: CommandResult) {
+        let (header, context_index) = self.in_flight.remove(tag);
+        if let Ok(CommandOutput::Allocation(extents)) = &result {
+            let contexts = &self.parser.get_negotiated().contexts;
+            self.replies.push_status_chunk(header, contexts, context_index, extents);
+            if let Some(next_context) = contexts.get(context_index + 1) {
+                let tag = self.in_flight.insert((header, context_index + 1));
+                return self.export.submit_command(tag, next_context.build_command(header.offset, header.length));
+            }
+        }
+        self.replies.push_reply(header, result, header.get_memory_bytes());
     }
 
     fn get_request_count(&self) -> usize {
@@ -240,7 +261,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             match self.parser.parse_request()? {
                 Some(Request::Valid(header, command)) => {
                     self.memory_bytes += header.get_memory_bytes();
-                    self.export.submit_command(self.in_flight.insert(header), command);
+                    self.export.submit_command(self.in_flight.insert((header, 0)), command);
                 }
                 Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0),
                 Some(Request::Disconnect) => self.is_disconnecting = true,

@@ -3,10 +3,11 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
+use crate::context::MetaContext;
 use crate::handshake::{Handshake, Step};
 use crate::request::{Request, RequestParser};
 use crate::wire::Negotiated;
-use crate::{Command, MAX_PAYLOAD_BYTES, ProtocolError};
+use crate::{Bitmap, Command, MAX_PAYLOAD_BYTES, ProtocolError};
 
 pub(crate) const SIZE_BYTES: u64 = 1 << 40;
 
@@ -47,6 +48,9 @@ fn run_handshake(input: &[u8], fragment_bytes: usize) -> (Vec<u8>, Result<Option
             match handshake.parse_step(&mut buffer) {
                 Ok(None) => break,
                 Ok(Some(Step::Continue | Step::StartTls)) => {}
+                Ok(Some(Step::FindContexts(query))) => {
+                    handshake.answer_contexts(query, Ok(vec![Bitmap { name: "old".to_owned(), id: 1 }]))
+                }
                 Ok(Some(Step::List)) => handshake.answer_list(Ok(vec!["db".to_owned()])),
                 Ok(Some(Step::Describe(query))) => _ = handshake.answer_export(&query, SIZE_BYTES, false),
                 Ok(Some(Step::Open(query))) => {
@@ -67,7 +71,7 @@ fn parse_requests(mut input: &[u8], fragment_bytes: usize) -> (Vec<Request>, Opt
         size_bytes: SIZE_BYTES,
         is_read_only: false,
         has_structured_replies: true,
-        has_allocation_context: true,
+        contexts: vec![MetaContext::Allocation],
     };
     let mut parser = RequestParser::new(negotiated, BytesMut::new());
     let mut requests = Vec::new();

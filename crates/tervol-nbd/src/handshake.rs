@@ -2,10 +2,9 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use crate::ExportError;
-use crate::wire::{
-    ALLOCATION_CONTEXT_ID, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message,
-};
+use crate::context::{ContextQuery, MAX_SELECTED_CONTEXT_COUNT, MetaContext};
+use crate::wire::{MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message};
+use crate::{Bitmap, ExportError};
 
 const SERVER_MAGIC: u64 = u64::from_be_bytes(*b"NBDMAGIC");
 const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
@@ -55,7 +54,6 @@ const FLAG_SEND_FAST_ZERO: u16 = 1 << 11;
 
 /// Minimum, preferred and maximum.
 const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];
-const ALLOCATION_CONTEXT: &[u8] = b"base:allocation";
 
 /// What the driver must do after one option.
 #[derive(Debug, PartialEq, Eq)]
@@ -66,6 +64,8 @@ pub(crate) enum Step {
     StartTls,
     /// Call [`Handshake::answer_list`].
     List,
+    /// Call [`Handshake::answer_contexts`].
+    FindContexts(ContextQuery),
     /// Call [`Handshake::answer_export`] without opening the export.
     Describe(ExportQuery),
     /// Open the export, then call [`Handshake::answer_export`]. Success ends the handshake.
@@ -108,8 +108,8 @@ pub(crate) struct Handshake {
     tls: TlsState,
     client_flags: u32,
     has_structured_replies: bool,
-    /// The export for which `base:allocation` is selected.
-    allocation_export: Option<String>,
+    /// The selected contexts, which apply only to the named export.
+    selection: Option<(String, Vec<MetaContext>)>,
 }
 
 impl Handshake {
@@ -120,7 +120,7 @@ impl Handshake {
         output.put_u16((FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) as u16);
         let state = State::ClientFlags;
         let tls = TlsState::Unsupported;
-        Self { output, state, tls, client_flags: 0, has_structured_replies: false, allocation_export: None }
+        Self { output, state, tls, client_flags: 0, has_structured_replies: false, selection: None }
     }
 
     /// Returns a handshake whose steps are `Continue`, `Abort` or `StartTls` until the client has requested TLS.
@@ -173,7 +173,7 @@ impl Handshake {
         }
         if option == OPT_SET_META_CONTEXT {
             // Even a failed selection replaces the previous one.
-            self.allocation_export = None;
+            self.selection = None;
         }
         if length > MAX_OPTION_BYTES {
             input.advance(OPTION_HEADER_BYTES);
@@ -222,7 +222,7 @@ impl Handshake {
             OPT_SET_META_CONTEXT if !self.has_structured_replies => {
                 Some(self.refuse_option(option, REP_ERR_INVALID, "metadata contexts need structured replies"))
             }
-            OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => self.handle_context_option(option, &data),
+            OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => parse_context_query(option, &data).map(Step::FindContexts),
             _ => Some(self.refuse_option(option, REP_ERR_UNSUP, &format!("option={option} is not supported"))),
         };
         Ok(Some(step.unwrap_or_else(|| {
@@ -230,28 +230,25 @@ impl Handshake {
         })))
     }
 
-    /// Returns `None` if `data` is malformed. All exports have the same context, so the name is not looked up.
-    fn handle_context_option(&mut self, option: u32, mut data: &[u8]) -> Option<Step> {
-        let is_listing = option == OPT_LIST_META_CONTEXT;
-        let name = take_string(&mut data)?;
-        let query_count = data.try_get_u32().ok()?;
-        let mut is_matched = is_listing && query_count == 0;
-        for _ in 0..query_count {
-            let query = take_string(&mut data)?;
-            is_matched |= query.as_bytes() == ALLOCATION_CONTEXT || (is_listing && query == "base:");
+    pub fn answer_contexts(&mut self, query: ContextQuery, bitmaps: Result<Vec<Bitmap>, ExportError>) {
+        let option = if query.is_listing { OPT_LIST_META_CONTEXT } else { OPT_SET_META_CONTEXT };
+        let contexts = match bitmaps {
+            Ok(bitmaps) => query.find_contexts(&bitmaps),
+            Err(error) => return self.put_export_error(option, &error),
+        };
+        if !query.is_listing && contexts.len() > MAX_SELECTED_CONTEXT_COUNT {
+            let message = format!("context_count={} exceeds the limit of {MAX_SELECTED_CONTEXT_COUNT}", contexts.len());
+            self.refuse_option(option, REP_ERR_TOO_BIG, &message);
+            return;
         }
-        if !data.is_empty() {
-            return None;
-        }
-        if is_matched {
-            let context_id = if is_listing { 0 } else { ALLOCATION_CONTEXT_ID };
-            self.put_reply(option, REP_META_CONTEXT, &[&context_id.to_be_bytes(), ALLOCATION_CONTEXT]);
-            if !is_listing {
-                self.allocation_export = Some(name.to_owned());
-            }
+        for (number, (name, _)) in (1_u32..).zip(&contexts) {
+            let context_id = if query.is_listing { 0 } else { number };
+            self.put_reply(option, REP_META_CONTEXT, &[&context_id.to_be_bytes(), name.as_bytes()]);
         }
         self.put_reply(option, REP_ACK, &[]);
-        Some(Step::Continue)
+        if !query.is_listing {
+            self.selection = Some((query.export_name, contexts.into_iter().map(|(_, context)| context).collect()));
+        }
     }
 
     pub fn answer_list(&mut self, result: Result<Vec<String>, ExportError>) {
@@ -293,7 +290,7 @@ impl Handshake {
             size_bytes,
             is_read_only,
             has_structured_replies: self.has_structured_replies,
-            has_allocation_context: self.allocation_export.as_ref() == Some(&query.name),
+            contexts: self.selection.clone().filter(|(name, _)| *name == query.name).unwrap_or_default().1,
         }
     }
 
@@ -331,6 +328,13 @@ fn take_string<'a>(data: &mut &'a [u8]) -> Option<&'a str> {
     let length = data.try_get_u32().ok()? as usize;
     let bytes = data.split_off(..length).filter(|bytes| bytes.len() <= MAX_STRING_BYTES)?;
     str::from_utf8(bytes).ok()
+}
+
+fn parse_context_query(option: u32, mut data: &[u8]) -> Option<ContextQuery> {
+    let export_name = take_string(&mut data)?.to_owned();
+    let pattern_count = data.try_get_u32().ok()?;
+    let patterns = (0..pattern_count).map(|_| take_string(&mut data).map(str::to_owned)).collect::<Option<_>>()?;
+    data.is_empty().then_some(ContextQuery { export_name, is_listing: option == OPT_LIST_META_CONTEXT, patterns })
 }
 
 fn parse_export_query(option: u32, mut data: &[u8]) -> Option<ExportQuery> {

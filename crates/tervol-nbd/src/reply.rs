@@ -5,9 +5,10 @@ use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use crate::context::MetaContext;
 use crate::request::Header;
-use crate::wire::{ALLOCATION_CONTEXT_ID, truncate_message};
-use crate::{CommandOutput, CommandResult};
+use crate::wire::truncate_message;
+use crate::{CommandOutput, CommandResult, Extent};
 
 const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
@@ -16,9 +17,6 @@ const FLAG_DONE: u16 = 1 << 0;
 const TYPE_OFFSET_DATA: u16 = 1;
 const TYPE_BLOCK_STATUS: u16 = 5;
 const TYPE_ERROR: u16 = (1 << 15) + 1;
-
-const STATE_HOLE: u32 = 1 << 0;
-const STATE_ZERO: u32 = 1 << 1;
 
 /// Spare capacity for headers, so that most replies need no allocation.
 const HEADER_BUFFER_BYTES: usize = 4096;
@@ -29,7 +27,7 @@ struct UnsentReply {
     memory_bytes: u64,
 }
 
-/// Every reply is a single chunk, so DF always holds. Read data is referenced, not copied.
+/// Every read reply is a single chunk, so DF always holds. Read data is referenced, not copied.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     is_structured: bool,
@@ -62,7 +60,7 @@ impl ReplyQueue {
                 let length: usize = segments.iter().map(Bytes::len).sum();
                 assert_eq!(length, header.length as usize, "the backend returned data of another length");
                 if self.is_structured {
-                    self.put_chunk_header(header, TYPE_OFFSET_DATA, 8 + length);
+                    self.put_chunk_header(header, FLAG_DONE, TYPE_OFFSET_DATA, 8 + length);
                     self.tail.put_u64(header.offset);
                 } else {
                     self.put_simple_header(header, 0);
@@ -70,18 +68,11 @@ impl ReplyQueue {
                 self.push_tail();
                 segments.into_iter().for_each(|segment| self.push_segment(segment));
             }
-            Ok(CommandOutput::Allocation(extents)) => {
-                let extents = if header.is_one_extent_requested() { &extents[..1] } else { &extents[..] };
-                self.put_chunk_header(header, TYPE_BLOCK_STATUS, 4 + 8 * extents.len());
-                self.tail.put_u32(ALLOCATION_CONTEXT_ID);
-                for extent in extents {
-                    self.tail.put_u32(extent.length);
-                    self.tail.put_u32(if extent.has_data { 0 } else { STATE_HOLE | STATE_ZERO });
-                }
-            }
+            // `push_status_chunk` has encoded it.
+            Ok(CommandOutput::Allocation(_)) => {}
             Err(error) if self.is_structured => {
                 let message = truncate_message(&error.message);
-                self.put_chunk_header(header, TYPE_ERROR, 6 + message.len());
+                self.put_chunk_header(header, FLAG_DONE, TYPE_ERROR, 6 + message.len());
                 self.tail.put_u32(error.code as u32);
                 self.tail.put_u16(message.len() as u16);
                 self.tail.put_slice(message);
@@ -90,6 +81,18 @@ impl ReplyQueue {
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
         self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes });
+    }
+
+    /// Encodes the status in `contexts[index]`. [`Self::push_reply`] must follow the last context's chunk.
+    pub fn push_status_chunk(&mut self, header: Header, contexts: &[MetaContext], index: usize, extents: &[Extent]) {
+        let extents = if header.is_one_extent_requested() { &extents[..1] } else { extents };
+        let flags = if index + 1 == contexts.len() { FLAG_DONE } else { 0 };
+        self.put_chunk_header(header, flags, TYPE_BLOCK_STATUS, 4 + 8 * extents.len());
+        self.tail.put_u32(index as u32 + 1);
+        for extent in extents {
+            self.tail.put_u32(extent.length);
+            self.tail.put_u32(contexts[index].encode_state(extent));
+        }
     }
 
     /// Queues the result of [`Self::copy_output`], which counts as one reply.
@@ -138,9 +141,9 @@ impl ReplyQueue {
         self.tail.put_u64(header.cookie);
     }
 
-    fn put_chunk_header(&mut self, header: Header, chunk_type: u16, length: usize) {
+    fn put_chunk_header(&mut self, header: Header, flags: u16, chunk_type: u16, length: usize) {
         self.tail.put_u32(STRUCTURED_REPLY_MAGIC);
-        self.tail.put_u16(FLAG_DONE);
+        self.tail.put_u16(flags);
         self.tail.put_u16(chunk_type);
         self.tail.put_u64(header.cookie);
         self.tail.put_u32(length as u32);

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
+use crate::context::MAX_SELECTED_CONTEXT_COUNT;
 use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode};
 
@@ -43,8 +44,8 @@ impl Header {
         u64::from(match self.command_type {
             CMD_READ | CMD_WRITE => self.length,
             CMD_WRITE_ZEROES if self.flags & FLAG_NO_HOLE != 0 => self.length.min(MAX_PAYLOAD_BYTES),
-            // At worst, every 4 KiB is an extent of 16 bytes.
-            CMD_BLOCK_STATUS => self.length / 256,
+            // At worst, every 4 KiB is an extent of 8 bytes in each context.
+            CMD_BLOCK_STATUS => (self.length / 512 * MAX_SELECTED_CONTEXT_COUNT as u32).min(MAX_PAYLOAD_BYTES),
             _ => 0,
         })
     }
@@ -81,8 +82,8 @@ impl RequestParser {
         Self { negotiated, input, state: State::Header }
     }
 
-    pub fn get_negotiated(&self) -> Negotiated {
-        self.negotiated
+    pub fn get_negotiated(&self) -> &Negotiated {
+        &self.negotiated
     }
 
     pub fn is_discarding(&self) -> bool {
@@ -134,7 +135,9 @@ impl RequestParser {
                         (CMD_WRITE, Err(error)) => {
                             State::Discard { header, error, remaining_bytes: header.length as usize }
                         }
-                        (_, Ok(())) => return Ok(Some(Request::Valid(header, build_command(header)))),
+                        (_, Ok(())) => {
+                            return Ok(Some(Request::Valid(header, build_command(header, &self.negotiated))));
+                        }
                         (_, Err(error)) => return Ok(Some(Request::Invalid(header, error))),
                     };
                 }
@@ -180,7 +183,7 @@ impl RequestParser {
 
     fn validate_header(&self, header: Header) -> Result<(), CommandError> {
         let Header { flags, command_type, offset, length, .. } = header;
-        let Negotiated { size_bytes, is_read_only, has_structured_replies, has_allocation_context } = self.negotiated;
+        let Negotiated { size_bytes, is_read_only, has_structured_replies, ref contexts } = self.negotiated;
         let refuse = |code, message| Err(CommandError { code, message });
         // The protocol requires a server to accept FUA on every command.
         let valid_flags = FLAG_FUA
@@ -188,7 +191,7 @@ impl RequestParser {
                 CMD_READ if has_structured_replies => FLAG_DF,
                 CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM | CMD_DISC => 0,
                 CMD_WRITE_ZEROES => FLAG_NO_HOLE | FLAG_FAST_ZERO,
-                CMD_BLOCK_STATUS if has_allocation_context => FLAG_REQ_ONE,
+                CMD_BLOCK_STATUS if !contexts.is_empty() => FLAG_REQ_ONE,
                 _ => return refuse(ErrorCode::Invalid, format!("command={command_type} is unknown or not negotiated")),
             };
         if flags & !valid_flags != 0 {
@@ -223,14 +226,14 @@ impl RequestParser {
 }
 
 /// `header` is valid and has no payload.
-fn build_command(header: Header) -> Command {
+fn build_command(header: Header, negotiated: &Negotiated) -> Command {
     let Header { offset, length, .. } = header;
     match header.command_type {
         CMD_READ => Command::Read { offset, length },
         CMD_FLUSH => Command::Flush,
         CMD_WRITE_ZEROES if header.flags & FLAG_NO_HOLE != 0 => Command::WriteZeros { offset, length },
         CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim { offset, length },
-        CMD_BLOCK_STATUS => Command::GetAllocation { offset, length },
+        CMD_BLOCK_STATUS => negotiated.contexts[0].build_command(offset, length),
         command_type => unreachable!("command={command_type} passed validation"),
     }
 }

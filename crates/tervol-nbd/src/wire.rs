@@ -1,19 +1,20 @@
 //! Limits, negotiated features and errors shared by both phases of the protocol.
 
+use crate::context::MetaContext;
+
 /// Limit on the length of one read or write.
 pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
 /// The protocol's limit on export names and error messages.
 pub(crate) const MAX_STRING_BYTES: usize = 4096;
-/// The ID under which `base:allocation`, the only metadata context, is selected.
-pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// The outcome of the handshake.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Negotiated {
     pub size_bytes: u64,
     pub is_read_only: bool,
     pub has_structured_replies: bool,
-    pub has_allocation_context: bool,
+    /// The selected contexts. Their IDs count from 1.
+    pub contexts: Vec<MetaContext>,
 }
 
 /// A violation that has no error reply, so the connection is closed.

@@ -8,6 +8,8 @@ pub struct SnapshotStatus {
     pub name: String,
     /// Never reused within a cluster, unlike the name.
     pub snapshot_id: u64,
+    /// Random, and equal on the copies that streams create, so it identifies the content across clusters.
+    pub content_id: u64,
     /// The snapshot holds exactly the writes before this LSN.
     pub lsn: u64,
     pub size_bytes: u64,
@@ -20,6 +22,9 @@ pub struct SnapshotStatus {
 pub struct SnapshotRequest {
     /// The snapshot's name.
     pub name: String,
+    /// Only for the creation of an exact copy of another snapshot: that one's `content_id`.
+    #[serde(default)]
+    pub content_id: Option<u64>,
     /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
     #[serde(default)]
     pub idempotency_token: Option<u64>,

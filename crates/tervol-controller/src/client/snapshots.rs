@@ -15,7 +15,17 @@ impl ApiClient {
 
     /// Returns when the snapshot is durable on two replicas.
     pub async fn create_snapshot(&self, volume: &str, name: &str) -> Result<SnapshotStatus, ClientError> {
-        self.post_snapshot_request(volume, "/snapshots", name).await
+        self.post_snapshot_request(volume, "/snapshots", name, None).await
+    }
+
+    /// Like `create_snapshot`, for a volume whose content equals that of the snapshot with `content_id`.
+    pub async fn create_snapshot_copy(
+        &self,
+        volume: &str,
+        name: &str,
+        content_id: u64,
+    ) -> Result<SnapshotStatus, ClientError> {
+        self.post_snapshot_request(volume, "/snapshots", name, Some(content_id)).await
     }
 
     pub async fn delete_snapshot(&self, volume: &str, name: &str) -> Result<(), ClientError> {
@@ -26,7 +36,7 @@ impl ApiClient {
     }
 
     pub async fn roll_back_volume(&self, volume: &str, snapshot: &str) -> Result<(), ClientError> {
-        self.post_snapshot_request(volume, "/rollbacks", snapshot).await
+        self.post_snapshot_request(volume, "/rollbacks", snapshot, None).await
     }
 
     /// Returns when the volume called `name` has a primary.
@@ -41,8 +51,9 @@ impl ApiClient {
         volume: &str,
         suffix: &str,
         name: &str,
+        content_id: Option<u64>,
     ) -> Result<T, ClientError> {
-        let body = SnapshotRequest { name: name.into(), idempotency_token: Some(rand::random()) };
+        let body = SnapshotRequest { name: name.into(), content_id, idempotency_token: Some(rand::random()) };
         self.send_request(Method::POST, &format_volume_path(volume, suffix)?, |request| request.json(&body)).await
     }
 }

@@ -121,7 +121,8 @@ impl Leader {
             }
             AdminRequest::ChangeSnapshots { name, kind, request } => {
                 let token = request.idempotency_token.unwrap_or(request_id);
-                let command = SnapshotCommand { kind, snapshot_name: request.name, token };
+                let command =
+                    SnapshotCommand { kind, snapshot_name: request.name, content_id: request.content_id, token };
                 let (volume_id, detach_deadline) =
                     (find_volume(&name)?.config.volume_id, now + self.options.failure_timeout / 2);
                 (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)

@@ -118,8 +118,8 @@ impl Leader {
 }
 
 pub(super) fn describe_snapshot(snapshot: &SnapshotRecord) -> SnapshotStatus {
-    let SnapshotRecord { id, ref name, lsn, size_bytes, unix_milliseconds } = *snapshot;
-    SnapshotStatus { name: name.clone(), snapshot_id: id.0, lsn: lsn.0, size_bytes, unix_milliseconds }
+    let SnapshotRecord { id, content_id, ref name, lsn, size_bytes, unix_milliseconds } = *snapshot;
+    SnapshotStatus { name: name.clone(), snapshot_id: id.0, content_id, lsn: lsn.0, size_bytes, unix_milliseconds }
 }
 
 fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRecord>) -> ControlCommand {

@@ -36,6 +36,7 @@ pub struct SnapshotRegistry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotRecord {
     pub id: SnapshotId,
+    pub content_id: u64,
     pub name: String,
     pub lsn: Lsn,
     pub size_bytes: u64,
@@ -46,6 +47,7 @@ pub struct SnapshotRecord {
 pub struct SnapshotCommand {
     pub kind: SnapshotCommandKind,
     pub snapshot_name: String,
+    pub content_id: Option<u64>,
     /// Equal for all attempts of one request.
     pub token: u64,
 }
@@ -209,7 +211,18 @@ impl Transaction<'_> {
                 let creation = command.as_ref().filter(|_| action == SnapshotAction::Create(saved.id));
                 // Forced recovery from a stale replica revives the snapshots that were deleted since.
                 let name = creation.map_or(format!("recovered-{}", saved.id), |command| command.snapshot_name.clone());
-                SnapshotRecord { id: saved.id, name, lsn: saved.lsn, size_bytes: saved.size_bytes, unix_milliseconds }
+                // Without a requested value, the time keeps it apart from the snapshots of other clusters.
+                let content_id = creation
+                    .and_then(|command| command.content_id)
+                    .unwrap_or(unix_milliseconds.rotate_right(24) ^ saved.id.0);
+                SnapshotRecord {
+                    id: saved.id,
+                    content_id,
+                    name,
+                    lsn: saved.lsn,
+                    size_bytes: saved.size_bytes,
+                    unix_milliseconds,
+                }
             }));
         }
         let is_saved = |id| report.snapshots.iter().any(|saved| saved.id == id);

@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tervol_nbd::{Backend, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError};
-use tervol_protocol::{AttachError, LatencyKind, SNAPSHOT_SEPARATOR, VolumeSummary};
+use tervol_nbd::{
+    Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError,
+};
+use tervol_protocol::{AttachError, LatencyKind, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
 use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
@@ -40,6 +42,18 @@ impl Backend for VolumeBackend {
 
     fn is_read_only(&self, name: &str) -> bool {
         name.contains(SNAPSHOT_SEPARATOR)
+    }
+
+    /// A snapshot has a bitmap for each snapshot of its volume, in which the changes between the two are dirty.
+    async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
+        if !self.is_read_only(name) {
+            return Ok(Vec::new());
+        }
+        let export = self.open_export(name).await?;
+        let state = self.shared.lock_state();
+        let snapshots =
+            state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
+        Ok(snapshots.map(|snapshot| Bitmap { name: snapshot.name.clone(), id: snapshot.id.0 }).collect())
     }
 
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
@@ -107,6 +121,9 @@ impl Export for VolumeExport {
             Command::Trim { offset, length } => IoRequest::Trim { offset, length: length.into() },
             Command::WriteZeros { offset, length } => IoRequest::WriteZeros { offset, length: length.into() },
             Command::GetAllocation { offset, length } => IoRequest::GetAllocation { offset, length: length.into() },
+            Command::GetChanges { offset, length, bitmap_id } => {
+                IoRequest::GetChanges { offset, length: length.into(), base_id: SnapshotId(bitmap_id) }
+            }
             Command::Flush => IoRequest::Flush,
         };
         let latency_kind = match request {

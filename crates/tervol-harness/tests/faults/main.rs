@@ -4,6 +4,7 @@
 //! that are identical and correct when exported from their stopped servers.
 
 mod attachments;
+mod backup;
 mod clock;
 mod controllers;
 mod corruption;

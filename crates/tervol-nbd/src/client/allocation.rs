@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::ops::Range;
 
 use super::{ClientError, NbdClient, REQUEST_MAGIC, check_field, encode_string, read_array, read_u32, read_u64};
+use crate::context::{STATE_DIRTY, STATE_ZERO, format_bitmap_context};
 
 const OPTION_STRUCTURED_REPLY: u32 = 8;
 const OPTION_SET_META_CONTEXT: u32 = 10;
@@ -12,20 +13,29 @@ const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
 const FLAG_DONE: u16 = 1;
 const TYPE_BLOCK_STATUS: u16 = 5;
 const TYPE_ERROR_BIT: u16 = 1 << 15;
-const STATE_ZERO: u32 = 2;
+
 const MAX_QUERY_BYTES: u64 = 1 << 30;
 const MAX_CHUNK_LENGTH: u32 = 32 << 20;
 
-/// A connection that only queries the `base:allocation` context.
-pub struct AllocationClient(NbdClient);
+/// A connection that only queries one metadata context.
+pub struct AllocationClient(NbdClient, fn(u32) -> bool);
 
 impl AllocationClient {
     pub fn connect(uri: &str) -> Result<Self, ClientError> {
+        Self::select_context(uri, "base:allocation", |state| state & STATE_ZERO == 0)
+    }
+
+    /// On this connection, the ranges with data are those that are dirty in the bitmap.
+    pub fn connect_to_bitmap(uri: &str, bitmap_name: &str) -> Result<Self, ClientError> {
+        Self::select_context(uri, &format_bitmap_context(bitmap_name), |state| state & STATE_DIRTY != 0)
+    }
+
+    fn select_context(uri: &str, context: &str, has_data: fn(u32) -> bool) -> Result<Self, ClientError> {
         let build_options = |export: &str| {
-            let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string("base:allocation")];
+            let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string(context)];
             vec![(OPTION_STRUCTURED_REPLY, Vec::new()), (OPTION_SET_META_CONTEXT, selection.concat())]
         };
-        NbdClient::connect_with_options(uri, build_options).map(Self)
+        Ok(Self(NbdClient::connect_with_options(uri, build_options)?, has_data))
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -41,7 +51,7 @@ impl AllocationClient {
             // The first four bytes are the context ID.
             for mut descriptor in payload.get(4..).unwrap_or_default().chunks_exact(8) {
                 let end = range.end.min(offset + u64::from(read_u32(&mut descriptor)?));
-                if read_u32(&mut descriptor)? & STATE_ZERO == 0 && offset < end {
+                if self.1(read_u32(&mut descriptor)?) && offset < end {
                     ranges.push(offset..end);
                 }
                 offset = end;

@@ -60,7 +60,7 @@ impl<E: Export> IdleConnection<E> {
     pub fn save_state(&self) -> ConnectionState {
         let Transmission { parser, replies, .. } = &self.transmission;
         ConnectionState {
-            negotiated: parser.get_negotiated(),
+            negotiated: parser.get_negotiated().clone(),
             input: parser.copy_input(),
             output: replies.copy_output(),
         }

@@ -43,6 +43,7 @@ impl Disk {
     fn execute_command(&mut self, command: Command) -> CommandOutput {
         self.command_count += 1;
         match command {
+            Command::GetChanges { .. } => unreachable!("this backend lists no bitmap"),
             Command::Read { offset, length } => {
                 return CommandOutput::Data(vec![self.read_bytes(offset, length.into()).into()]);
             }

@@ -93,20 +93,43 @@ impl ExportCommand {
     }
 }
 
-/// Copies the export at `uri`, called `name` in messages, to the new file `output`, which appears only when complete.
-pub async fn export_image(name: &str, uri: String, output: &Path) -> Result<()> {
-    let (output_name, start_time) = (output.display(), Instant::now());
-    ensure!(output.symlink_metadata().is_err(), "output={output_name} already exists");
-    let directory = std::path::absolute(output)?.parent().context("the output is not a file")?.to_owned();
-    let temporary_file = tempfile::Builder::new().prefix(".tervol-export-").tempfile_in(&directory);
-    let (file, temporary_path) = temporary_file.with_context(|| format!("cannot create {output_name}"))?.into_parts();
+/// Copies the export at `uri`, called `name` in messages, to the new file `output`.
+async fn export_image(name: &str, uri: String, output: &Path) -> Result<()> {
+    let (pending_file, start_time) = (PendingFile::create(output)?, Instant::now());
+    let file = pending_file.clone_handle()?;
     let copy_image = move |uri: &str, size_bytes, bar: &ProgressBar| {
         Ok((size_bytes, transfer::copy_from_export(uri, size_bytes, &file, bar)?))
     };
     let (size_bytes, data_bytes) = run_transfer(format!("Exporting {name}"), uri, copy_image).await?;
-    temporary_path.persist_noclobber(output).with_context(|| format!("cannot create {output_name}"))?;
-    File::open(directory)?.sync_all()?;
-    print_summary(format!("Exported {name} to {output_name}"), size_bytes, data_bytes, start_time)
+    pending_file.persist()?;
+    print_summary(format!("Exported {name} to {}", output.display()), size_bytes, data_bytes, start_time)
+}
+
+/// A new file that appears under its name only when it is complete and durable.
+pub struct PendingFile {
+    file: tempfile::NamedTempFile,
+    directory: PathBuf,
+    path: PathBuf,
+}
+
+impl PendingFile {
+    pub fn create(path: &Path) -> Result<Self> {
+        ensure!(path.symlink_metadata().is_err(), "output={} already exists", path.display());
+        let directory = std::path::absolute(path)?.parent().context("the output is not a file")?.to_owned();
+        let file = tempfile::Builder::new().prefix(".tervol-export-").tempfile_in(&directory);
+        let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self { file, directory, path: path.to_owned() })
+    }
+
+    pub fn clone_handle(&self) -> Result<File> {
+        Ok(self.file.as_file().try_clone()?)
+    }
+
+    pub fn persist(self) -> Result<()> {
+        self.file.as_file().sync_all()?;
+        self.file.persist_noclobber(&self.path).with_context(|| format!("cannot create {}", self.path.display()))?;
+        Ok(File::open(self.directory)?.sync_all()?)
+    }
 }
 
 /// Runs the blocking `transfer` with the export's URI and size. Shows its progress, and fails on a termination signal.
@@ -170,7 +193,7 @@ pub async fn delete_volume(client: &Client, name: &str) -> Result<()> {
     Ok(client.api.delete_volume(name).await?)
 }
 
-fn print_summary(action: String, size_bytes: u64, data_bytes: u64, start_time: Instant) -> Result<()> {
+pub fn print_summary(action: String, size_bytes: u64, data_bytes: u64, start_time: Instant) -> Result<()> {
     let seconds = start_time.elapsed().as_secs_f64();
     let [size, data, rate] = [size_bytes, data_bytes, (data_bytes as f64 / seconds) as u64].map(format_bytes);
     print_line(format_args!("{action}: {size}, of which {data} is data, in {seconds:.1} s ({rate}/s)"))

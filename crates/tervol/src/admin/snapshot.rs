@@ -1,5 +1,9 @@
 //! `tervol snapshot`
 
+mod export;
+mod import;
+mod stream;
+
 use anyhow::Result;
 use tervol_controller::api::{ApiError, SnapshotStatus};
 use tervol_protocol::format_snapshot_name;
@@ -26,6 +30,10 @@ pub enum SnapshotCommand {
     Delete { volume: String, snapshot: String },
     /// Replace the content of a volume that is not attached with a snapshot's; all snapshots remain
     Rollback { volume: String, snapshot: String },
+    /// Write a snapshot, or its changes since another, as a checksummed stream
+    Export(export::ExportCommand),
+    /// Recreate a snapshot from a stream; a damaged or mismatched stream changes nothing
+    Import(import::ImportCommand),
     /// Print the URI of a snapshot's read-only NBD export, which does not attach the volume
     Uri {
         volume: String,
@@ -62,14 +70,19 @@ impl SnapshotCommand {
                 drop(spinner);
                 print_line(format_args!("Rolled {volume} back to {snapshot}"))
             }
+            Self::Export(command) => command.execute(client).await,
+            Self::Import(command) => command.execute(client).await,
             Self::Uri { volume, snapshot, arguments } => {
-                if api.list_snapshots(&volume).await?.iter().all(|status| status.name != snapshot) {
-                    return Err(ApiError::UnknownSnapshot { volume, name: snapshot }.into());
-                }
+                get_snapshot(client, &volume, &snapshot).await?;
                 arguments.print_uri(client, &format_snapshot_name(&volume, &snapshot))
             }
         }
     }
+}
+
+async fn get_snapshot(client: &Client, volume: &str, name: &str) -> Result<SnapshotStatus> {
+    let snapshot = client.api.list_snapshots(volume).await?.into_iter().find(|status| status.name == name);
+    Ok(snapshot.ok_or_else(|| ApiError::UnknownSnapshot { volume: volume.to_owned(), name: name.to_owned() })?)
 }
 
 fn format_snapshot_table(snapshots: &[SnapshotStatus]) -> String {

@@ -28,8 +28,9 @@ async fn list_snapshots(State(context): SharedContext, Path(name): Path<String>)
 async fn create_snapshot(
     State(context): SharedContext,
     Path(name): Path<String>,
-    Json(request): Json<SnapshotRequest>,
+    Json(mut request): Json<SnapshotRequest>,
 ) -> ApiResult {
+    request.content_id.get_or_insert_with(rand::random);
     execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Create, request }).await
 }
 
@@ -42,7 +43,7 @@ async fn delete_snapshot(
     Path((name, snapshot)): Path<(String, String)>,
     Query(query): Query<TokenQuery>,
 ) -> ApiResult {
-    let request = SnapshotRequest { name: snapshot, idempotency_token: query.idempotency_token };
+    let request = SnapshotRequest { name: snapshot, content_id: None, idempotency_token: query.idempotency_token };
     execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Delete, request }).await
 }
 

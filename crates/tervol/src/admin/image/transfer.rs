@@ -123,16 +123,21 @@ pub fn run_workers<Item, Connection>(
     })
 }
 
-/// Returns the runs of blocks in `data` that are not all zeros, each with its offset.
-fn list_data_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8])> {
+/// Splits `data` into runs of zero blocks and of other blocks. Returns (offset, run, whether it has data) for each.
+pub fn list_block_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8], bool)> {
     let has_data: Vec<_> = data.chunks(BLOCK_SIZE).map(|block| block != &[0; BLOCK_SIZE][..block.len()]).collect();
     let (mut runs, mut start) = (Vec::new(), 0);
     for run in has_data.chunk_by(PartialEq::eq) {
         let end = data.len().min(start + run.len() * BLOCK_SIZE);
-        runs.extend(run[0].then(|| (offset + start as u64, &data[start..end])));
+        runs.push((offset + start as u64, &data[start..end], run[0]));
         start = end;
     }
     runs
+}
+
+fn list_data_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8])> {
+    let runs = list_block_runs(offset, data).into_iter();
+    runs.filter_map(|(offset, run, has_data)| has_data.then_some((offset, run))).collect()
 }
 
 /// Copies the first `size_bytes` of `file` to an export that reads as zeros. Returns the bytes of data.
@@ -158,7 +163,7 @@ pub fn copy_from_export(uri: &str, size_bytes: u64, file: &File, bar: &ProgressB
         rustix::fs::fadvise(file, chunk.start, length, rustix::fs::Advice::DontNeed)?;
         Ok(runs.iter().map(|(_, data)| data.len() as u64).sum())
     })?;
-    file.sync_all()?;
+
     Ok(data_bytes)
 }
 

@@ -1,0 +1,173 @@
+//! `tervol snapshot export`: a snapshot, or its changes since another, as a stream.
+
+use std::io::{BufWriter, IsTerminal, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use tervol_controller::api::SnapshotStatus;
+use tervol_nbd::client::{AllocationClient, Command, NbdClient};
+use tervol_protocol::{BLOCK_BYTES, MAX_RANGE_BYTES, format_snapshot_name};
+
+use super::get_snapshot;
+use super::stream::{Change, Frame, Header, MAX_CHANGE_COUNT, SnapshotIdentity, StreamWriter};
+use crate::admin::Client;
+use crate::admin::image::transfer::{list_block_runs, run_workers, split_range};
+use crate::admin::image::{PendingFile, print_summary, run_transfer};
+
+/// In one frame, each block can be a change of its own.
+const BATCH_BYTES: u64 = MAX_CHANGE_COUNT as u64 * BLOCK_BYTES;
+/// A shorter changed range is read without asking whether it was trimmed.
+const MIN_ALLOCATION_QUERY_BYTES: u64 = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct ExportCommand {
+    volume: String,
+    snapshot: String,
+    /// The new file, or - for the standard output
+    output: PathBuf,
+    /// Export only the changes since this snapshot
+    #[arg(long, value_name = "SNAPSHOT")]
+    base: Option<String>,
+    /// A gateway of the client configuration [default: the first]
+    #[arg(long, value_name = "NAME")]
+    gateway: Option<String>,
+}
+
+impl ExportCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let (name, start_time) = (format_snapshot_name(&self.volume, &self.snapshot), Instant::now());
+        let (header, uri) =
+            (self.build_header(client).await?, client.format_volume_uri(&name, self.gateway.as_deref())?);
+        let (file, output): (_, Box<dyn Write + Send>) = if self.output == Path::new("-") {
+            ensure!(!std::io::stdout().is_terminal(), "the standard output is a terminal");
+            (None, Box::new(std::io::stdout()))
+        } else {
+            let file = PendingFile::create(&self.output)?;
+            let handle = file.clone_handle()?;
+            (Some(file), Box::new(handle))
+        };
+        let writer = Mutex::new(StreamWriter::start(BufWriter::new(output), &header)?);
+        let base_name = self.base.clone();
+        let transfer = move |uri: &str, size_bytes, bar: &ProgressBar| {
+            write_changes(uri, size_bytes, base_name.as_deref(), &writer, bar)?;
+            Ok((writer, bar.position()))
+        };
+        let (writer, data_bytes) = run_transfer(format!("Exporting {name}"), uri, transfer).await?;
+        // Each connection resolves the names by itself. A stream without its end is refused by every import.
+        ensure!(self.build_header(client).await? == header, "a snapshot was replaced during the export");
+        writer.into_inner().expect("no worker panicked").finish().context("cannot write the stream")?;
+        let Some(file) = file else { return Ok(()) };
+        file.persist()?;
+        print_summary(
+            format!("Exported {name} to {}", self.output.display()),
+            header.size_bytes,
+            data_bytes,
+            start_time,
+        )
+    }
+
+    async fn build_header(&self, client: &Client) -> Result<Header> {
+        let identify = |status: SnapshotStatus| SnapshotIdentity { name: status.name, content_id: status.content_id };
+        let target = get_snapshot(client, &self.volume, &self.snapshot).await?;
+        let (size_bytes, mut base) = (target.size_bytes, None);
+        if let Some(name) = &self.base {
+            let status = get_snapshot(client, &self.volume, name).await?;
+            ensure!(*name != target.name, "the base and the exported snapshot are both {name:?}");
+            let base_bytes = status.size_bytes;
+            ensure!(base_bytes <= size_bytes, "base {name:?} has size_bytes={base_bytes}, more than {size_bytes}");
+            base = Some(identify(status));
+        }
+        Ok(Header { base, target: identify(target), size_bytes })
+    }
+}
+
+/// Holds the ranges of a few windows at a time, so memory does not grow with the volume.
+fn write_changes(
+    uri: &str,
+    size_bytes: u64,
+    base_name: Option<&str>,
+    writer: &Mutex<StreamWriter<impl Write + Send>>,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let write_frame = |changes: &[Change]| {
+        let frame = Frame::encode(&changes)?;
+        writer.lock().expect("no worker panicked").write_frame(&frame).context("cannot write the stream")
+    };
+    let connect_queries = || {
+        let bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
+        Ok((AllocationClient::connect(uri)?, bitmap))
+    };
+    bar.set_length(0);
+    run_workers(split_range(0..size_bytes, MAX_RANGE_BYTES), connect_queries, |(allocation, bitmap), window| {
+        let (data_ranges, trims) = match bitmap {
+            Some(bitmap) => separate_trims(allocation, bitmap.list_data_ranges(window)?)?,
+            None => (allocation.list_data_ranges(window)?, Vec::new()),
+        };
+        trims.chunks(MAX_CHANGE_COUNT).try_for_each(write_frame)?;
+        bar.inc_length(count_bytes(&data_ranges));
+        let connect = || Ok(NbdClient::connect(uri)?);
+        run_workers(group_ranges(data_ranges).into_iter(), connect, |client, batch| {
+            let build_read = |range: &Range<u64>| Command::Read { offset: range.start, length: get_length(range) };
+            let results = client.execute_commands(batch.iter().map(build_read));
+            let results = results.with_context(|| format!("cannot read from offset={}", batch[0].start))?;
+            let runs = batch.iter().zip(&results).flat_map(|(range, data)| list_block_runs(range.start, data));
+            let changes = runs.filter_map(|(offset, data, has_data)| match has_data {
+                true => Some(Change::Write { offset, data }),
+                false => base_name.map(|_| Change::Trim { offset, length: data.len() as u32 }),
+            });
+            write_frame(&changes.collect::<Vec<_>>())?;
+            bar.inc(count_bytes(&batch));
+            Ok(())
+        })
+    })
+}
+
+/// Returns the parts of `changed_ranges` that must be read, and trims for the rest.
+fn separate_trims(
+    allocation: &mut AllocationClient,
+    changed_ranges: Vec<Range<u64>>,
+) -> Result<(Vec<Range<u64>>, Vec<Change<'static>>)> {
+    let (mut data_ranges, mut holes) = (Vec::new(), Vec::new());
+    for range in changed_ranges {
+        if range.end - range.start < MIN_ALLOCATION_QUERY_BYTES {
+            data_ranges.push(range);
+            continue;
+        }
+        let mut offset = range.start;
+        for data_range in allocation.list_data_ranges(range.clone())? {
+            holes.push(offset..data_range.start);
+            offset = data_range.end;
+            data_ranges.push(data_range);
+        }
+        holes.push(offset..range.end);
+    }
+    holes.retain(|hole| !hole.is_empty());
+    Ok((data_ranges, holes.iter().map(|hole| Change::Trim { offset: hole.start, length: get_length(hole) }).collect()))
+}
+
+/// Splits and groups block-aligned `ranges` into batches of at most `BATCH_BYTES`.
+fn group_ranges(ranges: Vec<Range<u64>>) -> Vec<Vec<Range<u64>>> {
+    let (mut batches, mut free_bytes) = (Vec::<Vec<_>>::new(), 0);
+    for piece in ranges.into_iter().flat_map(|range| split_range(range, BATCH_BYTES)) {
+        if piece.end - piece.start > free_bytes {
+            batches.push(Vec::new());
+            free_bytes = BATCH_BYTES;
+        }
+        free_bytes -= piece.end - piece.start;
+        batches.last_mut().expect("a batch has free bytes").push(piece);
+    }
+    batches
+}
+
+/// `range` lies within one window.
+fn get_length(range: &Range<u64>) -> u32 {
+    (range.end - range.start) as u32
+}
+
+fn count_bytes(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}

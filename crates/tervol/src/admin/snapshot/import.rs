@@ -1,0 +1,185 @@
+//! `tervol snapshot import`: checks a whole stream and the volume, then applies the stream and takes its snapshot.
+
+use std::fs::File;
+use std::io::{self, BufReader, Seek};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use tervol_controller::api::{ApiError, SnapshotStatus};
+use tervol_nbd::client::{AllocationClient, Command, NbdClient};
+use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name};
+
+use super::stream::{Change, Header, SnapshotIdentity, StreamReader};
+use crate::admin::Client;
+use crate::admin::image::transfer::{run_workers, split_range};
+use crate::admin::image::{delete_volume, print_summary, run_transfer, wait_until_detached};
+use crate::output::{create_progress_bar, print_line};
+
+#[derive(clap::Args)]
+pub struct ImportCommand {
+    /// A new volume for a full stream, and otherwise the volume that has the stream's base snapshot
+    volume: String,
+    /// A stream from `snapshot export`, or - for the standard input. A pipe is first copied to $TMPDIR or /var/tmp
+    input: PathBuf,
+    /// Roll the volume back to the stream's base, which discards the writes that no snapshot holds
+    #[arg(long)]
+    roll_back: bool,
+    /// A gateway of the client configuration [default: the first]
+    #[arg(long, value_name = "NAME")]
+    gateway: Option<String>,
+}
+
+impl ImportCommand {
+    pub async fn execute(self, client: &Client) -> Result<()> {
+        let (volume, input, start_time) = (&self.volume, self.input.display(), Instant::now());
+        let uri = client.format_volume_uri(volume, self.gateway.as_deref())?;
+        let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
+        let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
+        let name = format_snapshot_name(volume, &header.target.name);
+        let base = match &header.base {
+            Some(base) => {
+                let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
+                if let Some(copy) = find_content(&snapshots, &header.target) {
+                    return print_line(format_args!(
+                        "Already imported as {}",
+                        format_snapshot_name(volume, &copy.name)
+                    ));
+                }
+                Some(self.prepare_volume(client, &header, base, &snapshots).await.with_context(describe_refusal)?)
+            }
+            None => client.api.create_volume(volume, header.size_bytes).await.map(|_| None)?,
+        };
+        match self.apply_stream(client, uri, file, &header).await {
+            Ok(data_bytes) => {
+                print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
+            }
+            Err(error) => Err(error.context(match self.undo_import(client, base.as_deref()).await {
+                Ok(()) => format!("the import of {name} failed, and its writes were discarded"),
+                Err(cause) => format!("the import of {name} failed, and some of its writes remain ({cause:#})"),
+            })),
+        }
+    }
+
+    /// Makes every refusal before its first change. Returns the local name of the base, whose content the volume has.
+    async fn prepare_volume(
+        &self,
+        client: &Client,
+        header: &Header,
+        base: &SnapshotIdentity,
+        snapshots: &[SnapshotStatus],
+    ) -> Result<String> {
+        let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
+        let Some(SnapshotStatus { name: base_name, .. }) = find_content(snapshots, base) else {
+            bail!("no snapshot has content_id={} of the stream's base {:?}", base.content_id, base.name);
+        };
+        if snapshots.iter().any(|snapshot| snapshot.name == header.target.name) {
+            bail!(ApiError::SnapshotExists { volume: volume.clone(), name: header.target.name.clone() });
+        }
+        if snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            bail!(ApiError::TooManySnapshots { volume: volume.clone(), snapshot_limit: MAX_SNAPSHOT_COUNT });
+        }
+        let status = api.get_volume(volume).await?;
+        ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: volume.clone() });
+        ensure!(status.size_bytes <= size_bytes, "size_bytes={} exceeds the stream's {size_bytes}", status.size_bytes);
+        if self.roll_back {
+            api.roll_back_volume(volume, base_name).await?;
+        } else if self.has_changed(client, base_name).await? {
+            bail!("its content has changed since snapshot {base_name:?}: pass --roll-back to discard that");
+        }
+        if status.size_bytes < size_bytes {
+            api.resize_volume(volume, size_bytes).await?;
+        }
+        Ok(base_name.clone())
+    }
+
+    /// Only snapshots can be compared, so this takes a temporary one.
+    async fn has_changed(&self, client: &Client, base_name: &str) -> Result<bool> {
+        let (name, base_name) = (format!("import-check-{:08x}", rand::random::<u32>()), base_name.to_owned());
+        let uri = client.format_volume_uri(&format_snapshot_name(&self.volume, &name), self.gateway.as_deref())?;
+        client.api.create_snapshot(&self.volume, &name).await?;
+        let find_change = move |uri: &str, size_bytes, _: &ProgressBar| {
+            let has_changed = AtomicBool::new(false);
+            let connect = || Ok(AllocationClient::connect_to_bitmap(uri, &base_name)?);
+            run_workers(split_range(0..size_bytes, MAX_RANGE_BYTES), connect, |bitmap, window| {
+                has_changed.fetch_or(!bitmap.list_data_ranges(window)?.is_empty(), Ordering::Relaxed);
+                Ok(())
+            })?;
+            Ok(has_changed.into_inner())
+        };
+        let result = run_transfer(format!("Checking {}", self.volume), uri, find_change).await;
+        client.api.delete_snapshot(&self.volume, &name).await?;
+        result
+    }
+
+    /// Returns the bytes of the stream.
+    async fn apply_stream(&self, client: &Client, uri: String, file: File, header: &Header) -> Result<u64> {
+        let expected_header = header.clone();
+        let write_changes = move |uri: &str, _, bar: &ProgressBar| {
+            let header = process_stream(
+                &file,
+                bar,
+                || Ok(NbdClient::connect(uri)?),
+                |client, changes| {
+                    let commands = changes.into_iter().map(|change| match change {
+                        Change::Write { offset, data } => Command::Write { offset, data },
+                        Change::Trim { offset, length } => Command::Trim { offset, length },
+                    });
+                    Ok(client.execute_commands(commands).map(drop)?)
+                },
+            )?;
+            ensure!(header == expected_header, "the input was replaced during the import");
+            Ok(bar.position())
+        };
+        let data_bytes = run_transfer(format!("Importing {}", self.volume), uri, write_changes).await?;
+        client.api.create_snapshot_copy(&self.volume, &header.target.name, header.target.content_id).await?;
+        wait_until_detached(client, &self.volume).await;
+        Ok(data_bytes)
+    }
+
+    async fn undo_import(&self, client: &Client, base_name: Option<&str>) -> Result<()> {
+        let Some(base_name) = base_name else { return delete_volume(client, &self.volume).await };
+        client.api.detach_volume(&self.volume, true).await?;
+        Ok(client.api.roll_back_volume(&self.volume, base_name).await?)
+    }
+}
+
+fn find_content<'a>(snapshots: &'a [SnapshotStatus], identity: &SnapshotIdentity) -> Option<&'a SnapshotStatus> {
+    snapshots.iter().find(|snapshot| snapshot.content_id == identity.content_id)
+}
+
+/// Returns a seekable file with an intact stream.
+fn open_stream(path: &Path) -> Result<(File, Header)> {
+    let mut file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { path })?;
+    if !file.metadata()?.is_file() {
+        // /tmp is often in memory.
+        let directory = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
+        let mut copy = tempfile::tempfile_in(&directory)?;
+        io::copy(&mut file, &mut copy).with_context(|| format!("cannot copy the input to directory={directory:?}"))?;
+        file = copy;
+    }
+    let bar = create_progress_bar(format!("Checking {}", path.display()));
+    let result = process_stream(&file, &bar, || Ok(()), |(), _| Ok(()));
+    bar.finish_and_clear();
+    Ok((file, result?))
+}
+
+fn process_stream<Connection>(
+    mut file: &File,
+    bar: &ProgressBar,
+    connect: impl Fn() -> Result<Connection> + Sync,
+    process_changes: impl Fn(&mut Connection, Vec<Change>) -> Result<()> + Sync,
+) -> Result<Header> {
+    file.rewind()?;
+    bar.set_length(file.metadata()?.len());
+    let (frames, header) = StreamReader::start(BufReader::new(file))?;
+    run_workers(frames, connect, |connection, frame| {
+        let frame = frame?;
+        process_changes(connection, frame.decode_changes(header.size_bytes)?)?;
+        bar.inc(frame.get_length());
+        Ok(())
+    })?;
+    Ok(header)
+}
