@@ -195,7 +195,7 @@ impl Benchmark {
         let (mut sources, mut targets) = (BTreeSet::new(), BTreeSet::new());
         let is_replaced = |status: &ClusterStatus| {
             for volume in status.degraded_volumes.iter().filter(|volume| !volume.rebuilds.is_empty()) {
-                sources.extend(volume.primary.clone());
+                sources.extend(volume.rebuilds.iter().map(|rebuild| rebuild.source.clone()));
                 targets.extend(volume.rebuilds.iter().map(|rebuild| rebuild.server.clone()));
             }
             count_new(status, EventKind::Promotion) >= volumes.len() as u64 && status.health == Health::Healthy

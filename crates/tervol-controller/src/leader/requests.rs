@@ -44,8 +44,16 @@ impl Leader {
         if let Some(telemetry) = &heartbeat.telemetry {
             self.record_telemetry(state, server_id, telemetry);
         }
-        self.dirty_volumes.extend(self.servers.get_observation(server_id).reports.keys());
-        for report in &heartbeat.volumes {
+        // In a mass outage most volumes are reported twice per timeout, which alone would saturate the leader.
+        let reports = &self.servers.get_observation(server_id).reports;
+        let is_skipped = self.servers.mass_outage_at.is_some_and(|time| now - time < self.options.failure_timeout)
+            && reports.len() == heartbeat.volumes.len()
+            && heartbeat
+                .volumes
+                .iter()
+                .all(|report| report.rebuilds.is_empty() && reports.get(&report.volume_id) == Some(report));
+        self.dirty_volumes.extend(reports.keys().filter(|_| !is_skipped));
+        for report in heartbeat.volumes.iter().filter(|_| !is_skipped) {
             let record = state.get_volumes().get(&report.volume_id);
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;

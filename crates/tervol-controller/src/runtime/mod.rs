@@ -30,7 +30,6 @@ use tervol_protocol::{ServerId, Timestamp};
 use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkError, NetworkOptions};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, oneshot};
-use tokio::task::JoinSet;
 
 use self::database::Database;
 use self::enrollment::Enrollment;
@@ -51,6 +50,8 @@ const SNAPSHOT_TIMEOUTS: u32 = 600;
 const RETAINED_ENTRY_COUNT: u64 = 256;
 /// Applying an entry blocks one of them while the driver holds the core.
 const RAFT_THREAD_COUNT: usize = 2;
+/// A request blocks one of them while the driver holds the core, but does not wait for several turns of its loop.
+const API_THREAD_COUNT: usize = 3;
 const MAX_HANDSHAKE_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -161,12 +162,14 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let thread_count =
         std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_HANDSHAKE_THREAD_COUNT));
     let handshake_pool = ThreadPool::start("handshake", thread_count).map_err(RuntimeError::Thread)?;
+    let api_pool = ThreadPool::start("api", API_THREAD_COUNT).map_err(RuntimeError::Thread)?;
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members).await?;
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, failure_timeout)?;
     let address = config.api_listen_address;
-    let listener = TcpListener::bind(address).await.map_err(|error| RuntimeError::Listen { address, error })?;
+    let listener =
+        api_pool.run_task(TcpListener::bind(address)).await.map_err(|error| RuntimeError::Listen { address, error })?;
     let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller")
         .await?
         .with_credentials(config.credentials.clone());
@@ -193,8 +196,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         history: Mutex::default(),
     });
     let router = http_api::build_router().merge(raft_rpc::build_router(&context.name)).with_state(context.clone());
-    let mut server_task = JoinSet::new();
-    server_task.spawn(http_server::serve_connections(listener, config.credentials.clone(), router));
+    api_pool.spawn_task(http_server::serve_connections(listener, config.credentials.clone(), router));
 
     let result = tokio::select! {
         result = run_raft(&context, &config, &raft_pool, &database, network, metrics) => result,
@@ -206,7 +208,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     if let Some(raft) = context.raft.get() {
         raft.shutdown().await.map_err(RuntimeError::from_raft)?;
     }
-    tokio::join!(raft_pool.stop(failure_timeout), handshake_pool.stop(failure_timeout));
+    tokio::join!(raft_pool.stop(failure_timeout), handshake_pool.stop(failure_timeout), api_pool.stop(failure_timeout));
     result
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
 
 /// Dropping it cancels its tasks.
 pub(super) struct ThreadPool(Option<Runtime>);
@@ -13,13 +14,12 @@ impl ThreadPool {
     }
 
     /// The sockets and tasks that `future` creates belong to the pool too.
+    pub fn spawn_task<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+        self.0.as_ref().expect("the runtime exists until the drop").spawn(future)
+    }
+
     pub async fn run_task<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
-        self.0
-            .as_ref()
-            .expect("the runtime exists until the drop")
-            .spawn(future)
-            .await
-            .expect("the task does not panic")
+        self.spawn_task(future).await.expect("the task does not panic")
     }
 
     /// Returns when the tasks have released their sockets and files, or else after `timeout`.
