@@ -131,6 +131,10 @@ impl History {
         restarts.map(|(key, restart)| (key.1, restart))
     }
 
+    pub fn find_last_restart(&self, volume: usize) -> Option<AttachmentGeneration> {
+        self.iter_restarts(volume).last().map(|(generation, _)| generation)
+    }
+
     /// Iterates over the blocks that a clone or a rollback has brought into the volume.
     pub fn iter_inherited_blocks(&self, volume: usize) -> impl Iterator<Item = u64> {
         self.iter_restarts(volume).flat_map(|(_, restart)| restart.blocks.keys().copied())

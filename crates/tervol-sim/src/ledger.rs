@@ -76,7 +76,7 @@ impl Ledger {
     }
 
     /// Returns the position of `lsn` in the log that ends at `last`.
-    fn find_position(&self, last: Position, lsn: Lsn) -> Position {
+    pub fn find_position(&self, last: Position, lsn: Lsn) -> Position {
         let mut epoch = last.epoch;
         while let Some(predecessor) = self.predecessors.get(&epoch).filter(|predecessor| lsn <= predecessor.lsn) {
             epoch = predecessor.epoch;

@@ -153,14 +153,26 @@ impl Simulation {
             return Err(Violation::SnapshotDiffers { volume, difference });
         }
         let generation = AttachmentGeneration(operation.id.0);
+        // An operation that a forced recovery has overtaken applies to the recovered content.
+        let ledger = &self.checker.ledgers[&volume_id];
+        let find_recovery = |lsn| {
+            let is_later = ledger.recovery.is_some_and(|(epoch, _)| epoch <= ledger.find_position(position, lsn).epoch);
+            self.history.find_last_restart(volume).filter(|restart| is_later && *restart > generation)
+        };
         match operation.action {
             SnapshotAction::Create(id) => {
                 let image = model.snapshots.remove(&id).expect("the report equals the model");
-                let start_tick = self.checker.snapshots.start_ticks[&operation.id];
+                let (start_tick, generation) =
+                    (self.checker.snapshots.start_ticks[&operation.id], find_recovery(image.lsn).unwrap_or(generation));
                 self.history.record_snapshot(volume, generation, start_tick, Arc::clone(&image.blocks));
                 self.checker.snapshots.images.insert(id, image);
             }
-            SnapshotAction::Rollback(_) => self.history.record_rollback_end(volume, generation),
+            SnapshotAction::Rollback(_) => {
+                if let Some(recovery_generation) = find_recovery(position.lsn) {
+                    self.history.record_rollback_start(volume, recovery_generation, Arc::new(model.head));
+                }
+                self.history.record_rollback_end(volume, generation);
+            }
             SnapshotAction::Delete(_) | SnapshotAction::Synchronize => {}
         }
         Ok(())
