@@ -132,7 +132,7 @@ impl Follower {
                 return learner.handle_base_chunk(context, server_id, sequence, versions);
             }
             PrimaryMessage::BaseLaneCongested => {
-                return context.server.ingress_pacer.handle_congestion(context.server.now);
+                return context.server.ingress_pacer.handle_congestion(context.server.now, true);
             }
             PrimaryMessage::ServeBase(assignment) => {
                 DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server.now, *assignment)

@@ -167,6 +167,10 @@ impl Link {
         self.sent_appends.front().map(|append| server.now - append.send_time).unwrap_or_default()
     }
 
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
     pub fn get_lag_bytes(&self, log: &Log) -> u64 {
         log.count_bytes(self.acknowledged_lsn, log.get_commit_lsn())
     }

@@ -265,9 +265,10 @@ impl BaseLane {
                 let byte_count = self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum();
                 self.unreceived_bytes -= byte_count;
                 self.receipt_progress_time = server.now;
+                let is_learner_paced = receipt.has_guest_traffic;
                 receipt.has_guest_traffic |= server.has_guest_traffic();
                 if self.window.handle_receipt(server.now, send_time, byte_count, receipt) {
-                    server.egress_pacer.handle_congestion(server.now);
+                    server.egress_pacer.handle_congestion(server.now, is_learner_paced);
                     self.is_congestion_unreported = true;
                 }
             }

@@ -110,6 +110,10 @@ impl LinkPacer {
         (is_free || self.guaranteed_time <= now) && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
     }
 
+    pub fn is_queue_empty(&self, now: Timestamp) -> bool {
+        self.empty_time <= now
+    }
+
     pub fn record_chunk(&mut self, now: Timestamp, byte_count: u64) {
         self.enqueue_bytes(now, byte_count);
         self.interval_bytes.bulk += byte_count as f64;
@@ -164,8 +168,9 @@ impl LinkPacer {
         self.has_unpaced_chunk = false;
     }
 
-    /// A lane through this link saw a standing queue, which may be at its other end.
-    pub fn handle_congestion(&mut self, now: Timestamp) {
+    /// A lane through this link saw a standing queue, which may be at its other end. That is likely unless
+    /// `is_peer_paced`, because a learner without guests fills its own link.
+    pub fn handle_congestion(&mut self, now: Timestamp, is_peer_paced: bool) {
         if self.history.is_empty() || now - self.decrease_time < DECREASE_INTERVAL {
             return;
         }
@@ -176,11 +181,13 @@ impl LinkPacer {
         let is_bottleneck = recent.total >= MIN_BOTTLENECK_UTILIZATION * rate;
         if is_bottleneck {
             // The link did carry the peak rate, so further decreases wait until that has left the history.
-            let decrease = DECREASE_FRACTION * recent.bulk;
+            let decrease = DECREASE_FRACTION * recent.bulk / if is_peer_paced { 1.0 } else { 2.0 };
             self.drain_rate = (rate - decrease).max(rate.min(peak_rate - 1.5 * decrease)).max(MIN_BULK_RATE);
             // Noise can look like a queue, but it rarely does so twice at the same rate.
             let is_confirmed = (rate / std::mem::replace(&mut self.congested_rate, rate) - 1.0).abs() < 0.1;
-            self.hold_end_time = now + if is_confirmed { HOLD_DURATION } else { HOLD_DURATION / 6 };
+            if is_peer_paced {
+                self.hold_end_time = now + if is_confirmed { HOLD_DURATION } else { HOLD_DURATION / 6 };
+            }
             self.growth = MIN_GROWTH;
         }
     }

@@ -19,6 +19,7 @@ const MAX_UNVERIFIED_REGIONS: u64 = 256;
 const MIN_UNVERIFIED_REGIONS: u64 = 4;
 
 const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
+const BACKLOG_STEP_BYTES: u64 = 8 << 10;
 
 enum Phase {
     /// No base LSN is known to be at least every stamp on the learner until a record of this epoch commits.
@@ -311,9 +312,20 @@ impl Rebuild {
             let max_delay_bytes = (retention_bytes / 3).min(self.prover.total_region_count * REGION_BYTES / 16);
             sendable_lsn = self.coalescer.get_sendable_lsn(&local.log, context.server, link.sent_lsn, max_delay_bytes);
         }
-        // A backlog drains through the network window, unless it has grown so long that the guest is paced.
+        // A backlog, such as the writes that waited for overwrites, drains in small steps while the link is free.
+        // It is not held back once it has grown so long that the guest is paced.
+        let server = &*context.server;
+        let step_limit_bytes = match server.settings.is_pacing_enabled && server.has_guest_traffic() {
+            false => u64::MAX,
+            true if server.egress_pacer.is_queue_empty(server.now) => {
+                link.get_in_flight_bytes() + 2 * BACKLOG_STEP_BYTES
+            }
+            true => BACKLOG_STEP_BYTES,
+        };
         let backlog_window_bytes = match &self.phase {
-            Phase::Copying(copy) if !self.is_guest_limited => copy.progress.window_bytes.max(MIN_BACKLOG_WINDOW_BYTES),
+            Phase::Copying(copy) if !self.is_guest_limited => {
+                copy.progress.window_bytes.max(MIN_BACKLOG_WINDOW_BYTES).min(step_limit_bytes)
+            }
             _ => u64::MAX,
         };
         link.send_records(&local.log, context, sendable_lsn, backlog_window_bytes, |record| {

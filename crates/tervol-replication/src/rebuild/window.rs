@@ -21,7 +21,7 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 /// A queue is standing if it delays this many consecutive chunks, over this duration, each by `MIN_QUEUE_DELAY`.
 /// Late thread wake-ups and the guests' own bursts delay only some.
 const STANDING_CHUNK_COUNT: u32 = 24;
-const MIN_QUEUE_DELAY: Duration = Duration::from_micros(1200);
+const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
 /// The delay must also be this multiple of the least round trip, because longer paths scatter more.
 const QUEUE_DELAY_RATIO: f64 = 3.0;
 const STANDING_DURATION: Duration = Duration::from_millis(30);

@@ -44,7 +44,7 @@ fn run_link(guest_rate: f64, get_link_rate: impl Fn(f64) -> f64) -> Outcome {
             let receipt =
                 ChunkReceipt { sequence: 0, arrival_microseconds, hold_microseconds: 0, has_guest_traffic: true };
             if window.handle_receipt(now, send_time, byte_count, receipt) {
-                pacer.handle_congestion(now);
+                pacer.handle_congestion(now, true);
             }
             bulk_bytes += byte_count * u64::from(is_measured);
         }
