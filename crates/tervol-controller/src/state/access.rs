@@ -112,14 +112,6 @@ impl Transaction<'_> {
         Some(())
     }
 
-    pub(super) fn copy_grants(&mut self, source_name: &str, clone_name: &str) {
-        for grants in self.state.access.grants.values_mut() {
-            if grants.covers_volume(source_name) && !grants.covers_volume(clone_name) {
-                grants.names.insert(clone_name.to_owned());
-            }
-        }
-    }
-
     pub(super) fn remove_volume_grants(&mut self, volume_name: &str) {
         self.state.access.grants.retain(|_, grants| !(grants.names.remove(volume_name) && grants.is_empty()));
     }

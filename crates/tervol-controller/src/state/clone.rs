@@ -34,9 +34,9 @@ impl Transaction<'_> {
         if !(2..=servers.len()).contains(member_count) || servers.len() > REPLICA_COUNT {
             return None;
         }
-        let source_name = source.config.name.clone();
+
         let mut record = self.build_volume(name, size_bytes, *token, servers, *revision)?;
-        self.copy_grants(&source_name, name);
+
         record.config.origin = Some(*origin);
         // As a former member, an absent server gets the replacement delay to return and clone its own replica.
         for member in record.config.members.split_off(*member_count) {

@@ -222,10 +222,13 @@ fn end_guest_access_with_grant() -> Result<()> {
     for name in ["db", "web-1"] {
         run_line(&cluster, &format!("snapshot create {name} first"))?;
         run_line(&cluster, &format!("volume clone {name} first clone-{name}"))?;
-        for command in [format!("snapshot uri {name} first"), format!("volume uri clone-{name}")] {
-            let result = tervol_nbd::client::NbdClient::connect(&run_line(&cluster, &command)?);
-            assert_eq!(result.is_ok(), name == "web-1", "{command}");
-        }
+        let connect =
+            |command: String| anyhow::Ok(tervol_nbd::client::NbdClient::connect(&run_line(&cluster, &command)?)?);
+        assert_eq!(connect(format!("snapshot uri {name} first")).is_ok(), name == "web-1");
+        // The tenants that share a template must not reach each other's clones.
+        assert_error(connect(format!("volume uri clone-{name}")).map(drop), "not granted");
+        run_line(&cluster, &format!("grant add gateway-1 clone-{name}"))?;
+        connect(format!("volume uri clone-{name}"))?;
     }
 
     // `cluster up` grants all volumes only to new gateways.
