@@ -36,6 +36,7 @@ mod table_merge;
 mod version_merge;
 mod view;
 mod wal;
+mod wal_reader;
 mod writeback;
 
 pub use disk::*;

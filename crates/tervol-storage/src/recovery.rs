@@ -14,7 +14,8 @@ use crate::manifest::{
     ALLOWED_WAL_BYTES, COPIES, Manifest, ManifestContent, ManifestEntry, ReplicaMetadata, SLACK_SIZE, WalSegment,
 };
 use crate::replica::{Replica, ReplicaState};
-use crate::wal::{EntryId, WalBatch, WalEntry, WalTicket, get_batch_key};
+use crate::wal::{EntryId, WalEntry, WalTicket};
+use crate::wal_reader::WalReader;
 use crate::{DiskOperation, DiskQueue, FileName, StoreError, StoreOptions};
 
 /// A recovered store that has not changed the directory yet.
@@ -150,20 +151,8 @@ impl Replay<'_> {
 
     /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
     async fn replay_wal(&mut self) {
-        let (manifest, disk) = (self.manifest, &self.engine.disk);
-        let (tail, tail_offset) = (manifest.wal_tail, manifest.wal_tail % manifest.wal_bytes);
-        // `ring[position - tail]` is the byte at `position`.
-        let mut ring = Vec::with_capacity(manifest.wal_bytes as usize);
-        let mut is_damaged =
-            !disk.read_chunks(FileName::Wal, tail_offset, (manifest.wal_bytes - tail_offset) as usize, &mut ring).await;
-        is_damaged |= !disk.read_chunks(FileName::Wal, 0, tail_offset as usize, &mut ring).await;
-        let decode_batch = |boot_generation: u64, position: u64| {
-            let key = get_batch_key(manifest.disk_id, boot_generation, position);
-            key.decode::<WalBatch>(ring.get((position - tail) as usize..)?)
-                .ok()
-                .filter(|(batch, _)| batch.is_well_formed())
-        };
-
+        let (manifest, engine) = (self.manifest, self.engine);
+        let (mut reader, tail, mut is_damaged) = (WalReader::new(&engine.disk, manifest), manifest.wal_tail, false);
         let (mut segments, mut position) = (Vec::new(), tail);
         for (index, segment) in manifest.wal_segments.iter().enumerate() {
             let (boot_generation, is_last) = (segment.boot_generation, index + 1 == manifest.wal_segments.len());
@@ -172,7 +161,7 @@ impl Replay<'_> {
             }
             position = segment.positions.start.max(tail);
             while (is_last || position < segment.positions.end)
-                && let Some((batch, frame_size)) = decode_batch(boot_generation, position)
+                && let Some((batch, frame_size)) = reader.read_batch(boot_generation, position).await
             {
                 for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
                     self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
@@ -182,19 +171,13 @@ impl Replay<'_> {
             if position > segment.positions.start || segment.follows_damage {
                 segments.push(WalSegment { positions: segment.positions.start..position, ..segment.clone() });
             }
-            // A batch that was once durable cannot be a torn write.
-            let is_witness = |later_position| {
-                decode_batch(boot_generation, later_position)
-                    .is_some_and(|(batch, _)| batch.durable_position > position)
-            };
-            if position < segment.positions.end
-                || (is_last && (position..tail + manifest.wal_bytes).step_by(PAGE_SIZE).any(is_witness))
-            {
+            if position < segment.positions.end || is_last && reader.find_witness(boot_generation, position).await {
                 is_damaged = true;
                 break;
             }
         }
 
+        is_damaged |= reader.has_read_error;
         let boot_generation = self.engine.wal.borrow().boot_generation;
         if is_damaged {
             tracing::error!(position, "damaged WAL; all replicas are suspect until they pass a proof");

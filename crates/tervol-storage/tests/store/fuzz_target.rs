@@ -65,7 +65,7 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
     let body_length = body_length + encoded.len() - old_length;
     frame.splice(start..start + old_length, encoded);
     frame.resize(size, 0);
-    // Recovery reads the whole WAL into memory, and the fourth field of a manifest may legally make that 8 GiB.
+    // Recovery scans the whole WAL, and the fourth field of a manifest may legally make that 8 GiB.
     if matches!(file, FileName::Manifest { .. })
         && let Ok((_, _, _, wal_bytes)) = postcard::from_bytes::<(u64, DiskId, Vec<BootId>, u64)>(&frame[HEADER_SIZE..])
         && (16 << 20..=8 << 30).contains(&wal_bytes)
