@@ -23,7 +23,9 @@ const TARGET_COUNT: usize = 32;
 /// No replica moves between servers whose shares differ by less than this fraction of the mean.
 const TOLERANCE: f64 = 0.1;
 /// A round holds the core, so it examines at most this many replicas.
-const MAX_EXAMINED_COUNT: usize = 20_000;
+const MAX_EXAMINED_COUNT: usize = 5000;
+/// Failovers queue behind the elections of one round.
+const MAX_HANDOVER_COUNT: usize = 500;
 const HANDOVER_TIMEOUTS: u32 = 10;
 
 /// A server's load once the running moves have ended.
@@ -179,7 +181,11 @@ impl Leader {
             .map(|(server_id, server)| (*server_id, server.load.primary_count))
             .collect();
         let mut handover_counts = BTreeMap::<ServerId, usize>::new();
+        let mut handover_count = 0;
         for (&volume_id, record) in state.get_volumes() {
+            if handover_count == MAX_HANDOVER_COUNT {
+                break;
+            }
             let view = VolumeView::new(now, self.options, state, record, &self.servers);
             let Some(source_id) = record.find_primary_server().filter(|id| primary_counts.contains_key(id)) else {
                 continue;
@@ -194,11 +200,12 @@ impl Leader {
                 && self.is_movable(&view)
             {
                 *handover_counts.entry(source_id).or_default() += 1;
+                handover_count += 1;
                 primary_counts.extend([(source_id, primary_counts[&source_id] - 1), (target_id, target_count + 1)]);
                 let deadline = now + self.options.failure_timeout * HANDOVER_TIMEOUTS;
                 self.mark_dirty(volume_id).handover.request = Some((target_id, deadline));
             }
         }
-        handover_counts.values().sum()
+        handover_count
     }
 }
