@@ -88,6 +88,14 @@ impl ReplicaState {
                     let index = usize::from(version.index);
                     !merged_deltas.get_data_versions(&(index..index + 1)).contains(version)
                 });
+                // A logged delta must be newer than the page, but a merged version inherits the flag of the one it replaces.
+                let tombstone_stamps = merged.page.tombstones.iter().map(|tombstone| tombstone.stamp);
+                let page_stamp =
+                    merged.page.data_versions.iter().map(|version| version.stamp).chain(tombstone_stamps).max();
+                later
+                    .data_versions
+                    .iter_mut()
+                    .for_each(|version| version.is_logged &= Some(version.stamp) > page_stamp);
             }
         }
         if later.has_restoration_marks() {

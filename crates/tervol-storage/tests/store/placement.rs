@@ -90,3 +90,26 @@ fn clear_a_replica_whose_unapplied_redirected_write_is_damaged() {
     let replica = &restart_driver(restart_driver(driver)).recovery.replicas[0];
     assert!(replica.header.is_suspect && !replica.coverage.is_complete && replica.unapplied.is_empty());
 }
+
+/// A rebuild overwrites a logged version in place, while a table merge moves a later tombstone to the page.
+#[test]
+fn read_the_page_for_a_version_that_replaced_a_logged_one_during_a_table_merge() {
+    let mut driver = start_with_default_thresholds();
+    let snapshot = create_record(3, RecordBody::CreateSnapshot { id: SnapshotId(1) });
+    let records = [create_write(1, 5..6), create_write(2, 5..6), snapshot, create_trim(4, 5..6)];
+    commit_record(&mut driver, &records[0]);
+    let base = Content::from_records(&records[..3]);
+    driver.store.reset_replica(REPLICA, records[2].position, base.state.clone(), Coverage::new_complete());
+    write_checkpoint(&mut driver);
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: TABLE_FILE, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    commit_record(&mut driver, &records[3]);
+    driver.run_for(SECOND);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, base.read_versions(5..6, Lsn(2)..=Lsn(3)))).unwrap();
+    driver.select_fault = |_| Fault::None;
+    driver.run_for(SECOND);
+    write_checkpoint(&mut driver);
+    assert!(read_blocks(&mut restart_driver(driver), 5..6).unwrap().data == [0; BLOCK_SIZE][..]);
+}
