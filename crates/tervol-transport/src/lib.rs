@@ -16,6 +16,7 @@ mod metrics;
 mod network;
 mod offload;
 mod polling;
+mod receiver;
 mod record;
 mod sender;
 mod standby;

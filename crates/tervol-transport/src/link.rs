@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use crate::connection::Connection;
 use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::handshake::{Endpoint, Established, HandshakeError};
-use crate::offload::SendThreads;
+use crate::offload::TransferThreads;
 use crate::sender::SendQueue;
 
 /// Queued messages share their payloads with the sender's log or cache, so this is rarely additional memory.
@@ -148,10 +148,14 @@ impl Link {
     }
 
     /// Returns the count of bytes read. If that is `buffer.len()` or more, the caller must call again.
-    pub fn read_frames(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>) -> usize {
+    pub fn read_frames(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>, threads: &mut TransferThreads) -> usize {
+        // A bulk lane stays within the budget of the node's thread.
+        let mut threads = (self.lane == Lane::Foreground).then_some(threads);
         let mut context = Context::from_waker(&self.waker);
-        let results =
-            self.connections.iter_mut().map(|connection| connection.read_frames(&mut context, buffer, frames));
+        let results = self
+            .connections
+            .iter_mut()
+            .map(|connection| connection.receiver.read_frames(&mut context, buffer, frames, threads.as_deref_mut()));
         results.sum::<io::Result<usize>>().unwrap_or_else(|error| {
             if error.kind() == ErrorKind::InvalidData {
                 tracing::warn!(peer = self.peer_name, %error, "received invalid data");
@@ -163,7 +167,7 @@ impl Link {
 
     /// Returns how much of a partly received frame is still to come.
     pub fn get_missing_frame_bytes(&self) -> usize {
-        self.connections.iter().map(|connection| connection.decoder.get_missing_bytes()).sum()
+        self.connections.iter().map(|connection| connection.receiver.get_missing_bytes()).sum()
     }
 
     pub fn has_unsent_frames(&self) -> bool {
@@ -172,7 +176,7 @@ impl Link {
     }
 
     /// Returns the count of bytes written, or `None` if the link wakes when it can continue.
-    pub fn write_frames(&mut self, limit_bytes: usize, threads: &mut SendThreads) -> Option<usize> {
+    pub fn write_frames(&mut self, limit_bytes: usize, threads: &mut TransferThreads) -> Option<usize> {
         let mut context = Context::from_waker(&self.waker);
         match self.connections.first_mut()?.sender.poll_send(&mut context, &self.queue, limit_bytes, threads) {
             Poll::Ready(Ok(written_bytes)) => return Some(written_bytes),

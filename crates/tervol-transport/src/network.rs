@@ -1,4 +1,4 @@
-//! The message network of one node. Frame I/O runs inside the caller's task, except for large sends.
+//! The message network of one node. Frame I/O runs inside the caller's task, except for large frames.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -21,7 +21,7 @@ use crate::frame::Frame;
 use crate::handshake::{Endpoint, Established};
 use crate::link::Link;
 use crate::listener::{accept_connections, bind_listener};
-use crate::offload::SendThreads;
+use crate::offload::TransferThreads;
 use crate::polling::Poller;
 use crate::standby::maintain_connection;
 use crate::tls_stream::{build_acceptor_config, build_dialer_config};
@@ -107,7 +107,7 @@ pub struct Network {
     leader_queue_time: Option<Instant>,
     must_yield: bool,
     poller: Option<Poller>,
-    send_threads: SendThreads,
+    transfer_threads: TransferThreads,
     /// Queued or received since the bulk lanes were last served.
     foreground_bytes: usize,
     read_buffer: Vec<u8>,
@@ -162,7 +162,7 @@ impl Network {
             leader_queue_time: None,
             must_yield: false,
             poller: None,
-            send_threads: SendThreads::default(),
+            transfer_threads: TransferThreads::default(),
             foreground_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_frames: Vec::new(),
@@ -179,9 +179,9 @@ impl Network {
         self.poller = Poller::start(poll_duration);
     }
 
-    /// Lets `thread_count` threads encrypt and send large batches. `None` chooses by the number of cores.
+    /// Lets `thread_count` threads send and receive large batches. `None` chooses by the number of cores.
     pub fn enable_send_threads(&mut self, thread_count: Option<usize>) {
-        self.send_threads = SendThreads::start(thread_count);
+        self.transfer_threads = TransferThreads::start(thread_count);
     }
 
     /// A leader passes a number that is greater than that of every earlier leader. `None` closes all connections.
@@ -312,7 +312,7 @@ impl Network {
     fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
         self.links[index].is_write_scheduled = false;
         self.links[index]
-            .write_frames(limit_bytes, &mut self.send_threads)
+            .write_frames(limit_bytes, &mut self.transfer_threads)
             .inspect(|_| self.schedule_write(index))
             .unwrap_or(0)
     }
@@ -320,7 +320,11 @@ impl Network {
     fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {
         let link = &mut self.links[index];
         link.is_read_scheduled = false;
-        let read_bytes = link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_frames);
+        let read_bytes = link.read_frames(
+            &mut self.read_buffer[..limit_bytes],
+            &mut self.received_frames,
+            &mut self.transfer_threads,
+        );
         let source = link.peer;
         for Frame(message) in self.received_frames.drain(..) {
             let Some(message) = self.access.intercept_message(link, message) else { continue };

@@ -1,28 +1,34 @@
-//! Threads that encrypt and send for a node, so that its own thread is left for the core.
+//! Threads that encrypt, send, receive and decrypt for a node, so that its own thread is left for the core.
 //!
 //! A handover costs a wake-up, so small batches stay on the node's thread. See `journal/data-path.md`.
+
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// A primary sends each write to two backups.
-const THREAD_COUNT: usize = 2;
+/// A thread serves its other connections after this many bytes.
+pub(crate) const THREAD_BATCH_BYTES: usize = 256 << 10;
+/// After a large transfer, a thread waits this long for the next frame of a stream instead of sleeping.
+pub(crate) const THREAD_POLL_DURATION: Duration = Duration::from_micros(300);
+/// A primary receives each write and sends it to two backups.
+const THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 16;
 /// With fewer cores, the threads would only compete with the node's own.
 const MIN_CORE_COUNT: usize = 4;
 const MIN_BATCH_BYTES: usize = 256 << 10;
 
-struct SendThread {
+struct TransferThread {
     runtime: Handle,
     /// Its drop ends the thread.
     _stop_guard: oneshot::Sender<()>,
 }
 
-impl SendThread {
+impl TransferThread {
     fn start() -> std::io::Result<Self> {
         let (_stop_guard, stop_signal) = oneshot::channel();
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
-        std::thread::Builder::new().name("tervol-send".into()).spawn(move || {
+        std::thread::Builder::new().name("tervol-transfer".into()).spawn(move || {
             // The sockets stay registered with the node's runtime, so this one needs no I/O driver.
             let runtime = Builder::new_current_thread().build().expect("a runtime without drivers opens nothing");
             let _ = sender.send(runtime.handle().clone());
@@ -34,27 +40,31 @@ impl SendThread {
 
 /// The default has no threads.
 #[derive(Default)]
-pub(crate) struct SendThreads {
-    threads: Vec<SendThread>,
+pub(crate) struct TransferThreads {
+    threads: Vec<TransferThread>,
     next_index: usize,
 }
 
-impl SendThreads {
+impl TransferThreads {
     pub fn start(thread_count: Option<usize>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count =
-            thread_count.unwrap_or(if core_count < MIN_CORE_COUNT { 0 } else { THREAD_COUNT }).min(MAX_THREAD_COUNT);
-        let threads = (0..thread_count).map(|_| SendThread::start()).collect::<Result<_, _>>();
-        let threads = threads.inspect_err(|error| tracing::warn!(%error, "cannot start the send threads"));
+        let thread_count = thread_count
+            .unwrap_or(if core_count < MIN_CORE_COUNT { 0 } else { THREAD_COUNT.min(core_count / 2) })
+            .min(MAX_THREAD_COUNT);
+        let threads = (0..thread_count).map(|_| TransferThread::start()).collect::<Result<_, _>>();
+        let threads = threads.inspect_err(|error| tracing::warn!(%error, "cannot start the transfer threads"));
         Self { threads: threads.unwrap_or_default(), next_index: 0 }
     }
 
-    /// Returns the thread for a batch of `batch_bytes`, or `None` if the caller should send it.
-    pub fn select_thread(&mut self, batch_bytes: usize) -> Option<&Handle> {
+    /// Returns the thread for a batch of `batch_bytes` and one to assist it, or `None` if the caller should transfer it.
+    pub fn select_threads(&mut self, batch_bytes: usize) -> Option<[&Handle; 2]> {
         if batch_bytes < MIN_BATCH_BYTES {
             return None;
         }
         self.next_index = (self.next_index + 1).checked_rem(self.threads.len())?;
-        Some(&self.threads[self.next_index].runtime)
+        Some(
+            [0, self.threads.len() / 2]
+                .map(|offset| &self.threads[(self.next_index + offset) % self.threads.len()].runtime),
+        )
     }
 }

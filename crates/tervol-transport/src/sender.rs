@@ -1,25 +1,21 @@
 //! The sending direction of a connection: its queue, and the thread that currently serves it.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
+
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio::task::JoinHandle;
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::frame::Frame;
-use crate::offload::SendThreads;
+use crate::offload::{THREAD_BATCH_BYTES, THREAD_POLL_DURATION, TransferThreads};
 use crate::record::RecordSealer;
-
-/// A send thread serves its other connections after this many bytes.
-const THREAD_BATCH_BYTES: usize = 256 << 10;
-/// After a large write, the thread waits this long for the next frame of a stream instead of sleeping.
-const THREAD_POLL_DURATION: Duration = Duration::from_micros(300);
 
 #[derive(Default)]
 struct QueuedFrames {
@@ -56,7 +52,7 @@ impl SendQueue {
         Some((frame, frame_bytes))
     }
 
-    /// Moves the frames to a new queue, which the send thread of a dropped connection cannot reach.
+    /// Moves the frames to a new queue, which the transfer thread of a dropped connection cannot reach.
     pub fn take_frames(&self) -> Self {
         Self(Arc::new(Mutex::new(std::mem::take(&mut self.lock_frames()))))
     }
@@ -69,17 +65,22 @@ struct FrameWriter {
     sent_bytes: usize,
 }
 
-impl FrameWriter {
-    /// Encrypts about `limit_bytes` of `queue` unless ciphertext is pending, then writes with one system call.
-    fn poll_write(&mut self, context: &mut Context, queue: &SendQueue, limit_bytes: usize) -> Poll<io::Result<usize>> {
-        if self.sealer.output.is_empty() {
-            while self.sealer.get_unsent_bytes() < limit_bytes
-                && let Some((frame, frame_bytes)) = queue.pop_frame()
-            {
-                frame.encode(frame_bytes, &mut self.sealer);
-            }
-            self.sealer.seal_staged_bytes();
+/// Encrypts about `limit_bytes` of `queue`, unless ciphertext is pending.
+fn seal_frames(sealer: &mut RecordSealer, queue: &SendQueue, limit_bytes: usize) {
+    if sealer.output.is_empty() {
+        while sealer.get_unsent_bytes() < limit_bytes
+            && let Some((frame, frame_bytes)) = queue.pop_frame()
+        {
+            frame.encode(frame_bytes, sealer);
         }
+        sealer.seal_staged_bytes();
+    }
+}
+
+impl FrameWriter {
+    /// Writes a batch with one system call.
+    fn poll_write(&mut self, context: &mut Context, queue: &SendQueue, limit_bytes: usize) -> Poll<io::Result<usize>> {
+        seal_frames(&mut self.sealer, queue, limit_bytes);
         // Slack for the last frame and the record overhead, so that a batch of small frames takes one call.
         let unsent = &self.sealer.output[self.sent_bytes..];
         let unsent = &unsent[..unsent.len().min(2 * limit_bytes)];
@@ -95,14 +96,33 @@ impl FrameWriter {
         Poll::Ready(Ok(written_bytes))
     }
 
-    async fn drain_queue(mut self: Box<Self>, queue: SendQueue) -> io::Result<Box<Self>> {
-        let mut end_time = Instant::now();
+    /// While frames are queued behind a batch, `assistant` writes that batch and this thread encrypts the next.
+    async fn drain_queue(self: Box<Self>, queue: SendQueue, assistant: Handle) -> io::Result<Box<Self>> {
+        let Self { mut socket, mut sealer, mut sent_bytes } = *self;
+        let (mut end_time, mut spare_buffer, mut writes) = (Instant::now(), Vec::new(), JoinSet::new());
         loop {
-            match poll_fn(|context| self.poll_write(context, &queue, THREAD_BATCH_BYTES)).await? {
-                0 if Instant::now() >= end_time => return Ok(self),
-                0 => std::thread::yield_now(),
-                THREAD_BATCH_BYTES.. => end_time = Instant::now() + THREAD_POLL_DURATION,
-                _ => {}
+            seal_frames(&mut sealer, &queue, THREAD_BATCH_BYTES);
+            let (batch_bytes, start) = (sealer.output.len(), std::mem::take(&mut sent_bytes));
+            if batch_bytes == 0 && Instant::now() >= end_time {
+                return Ok(Box::new(Self { socket, sealer, sent_bytes }));
+            }
+            if batch_bytes == 0 {
+                std::thread::yield_now();
+            } else if queue.get_size_bytes() < THREAD_BATCH_BYTES {
+                socket.write_all(&sealer.output[start..]).await?;
+                sealer.output.clear();
+            } else {
+                let batch = std::mem::replace(&mut sealer.output, spare_buffer);
+                writes.spawn_on(
+                    async move { socket.write_all(&batch[start..]).await.map(|()| (socket, batch)) },
+                    &assistant,
+                );
+                seal_frames(&mut sealer, &queue, THREAD_BATCH_BYTES);
+                (socket, spare_buffer) = writes.join_next().await.expect("a write was spawned")??;
+                spare_buffer.clear();
+            }
+            if batch_bytes >= THREAD_BATCH_BYTES {
+                end_time = Instant::now() + THREAD_POLL_DURATION;
             }
             tokio::task::yield_now().await;
         }
@@ -125,24 +145,24 @@ impl Sender {
         self.writer.as_ref().is_some_and(|writer| !writer.sealer.output.is_empty())
     }
 
-    /// Writes a batch and returns its size, or lets a send thread drain `queue`.
+    /// Writes a batch and returns its size, or lets a transfer thread drain `queue`.
     pub fn poll_send(
         &mut self,
         context: &mut Context,
         queue: &SendQueue,
         limit_bytes: usize,
-        threads: &mut SendThreads,
+        threads: &mut TransferThreads,
     ) -> Poll<io::Result<usize>> {
         if let Some(task) = &mut self.thread_task {
             self.writer = Some(ready!(Pin::new(task).poll(context))??);
             self.thread_task = None;
         }
-        let Some(thread) = threads.select_thread(queue.get_size_bytes()) else {
+        let Some([thread, assistant]) = threads.select_threads(queue.get_size_bytes()) else {
             return self.writer.as_mut().expect("no task has the writer").poll_write(context, queue, limit_bytes);
         };
         // The task is polled only once more frames are queued, so its end does not normally wake this thread.
         let writer = self.writer.take().expect("no task has the writer");
-        self.thread_task = Some(thread.spawn(writer.drain_queue(queue.clone())));
+        self.thread_task = Some(thread.spawn(writer.drain_queue(queue.clone(), assistant.clone())));
         Poll::Pending
     }
 }

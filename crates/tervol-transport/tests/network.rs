@@ -244,10 +244,11 @@ async fn serve_only_numbers_as_metrics() {
 async fn preserve_order_between_the_node_and_its_send_threads() {
     let (_, mut first, mut second) = start_servers().await;
     first.network.enable_send_threads(Some(2));
+    second.network.enable_send_threads(Some(2));
     let mut expected = Vec::new();
     for sequence in 0..300 {
         // Large messages go to a thread. The small ones that follow join it or, once it is done, are sent directly.
-        let message = build_chunk(sequence, if sequence % 7 == 0 { 600_000 } else { sequence as usize * 100 });
+        let message = build_chunk(sequence, if sequence % 7 < 2 { 900_000 } else { sequence as usize * 100 });
         first.send_to(&second, Lane::Foreground, message.clone());
         first.network.flush();
         expected.push(NetworkEvent::Message { source: first.id, message });
