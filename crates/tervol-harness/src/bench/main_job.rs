@@ -229,6 +229,9 @@ fn measure_load(
             get_rebuilt_bytes(&limit.server) / (rate.0 as f64 - written_bytes as f64 / fault_time.as_secs_f64())
         });
         figures.add_figure("rebuild_time_over_disk_limit", rebuild_seconds / limit_seconds.fold(0.0, f64::max));
+        // Each byte is read at its source, and read back at its target for the proof.
+        let read_seconds = 2.0 * total_bytes / (rate.0 as f64 * (disk_limits.len() - 1) as f64);
+        figures.add_figure("rebuild_time_over_disk_read_limit", rebuild_seconds / read_seconds);
     }
     if !throttled_servers.is_empty() {
         figures.append_figures("", compare_with_link_limit(rebuild_seconds, &traffic, throttled_servers, arguments));

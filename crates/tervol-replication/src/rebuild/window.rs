@@ -25,6 +25,11 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
 /// The delay must also be this multiple of the least round trip, because longer paths scatter more.
 const QUEUE_DELAY_RATIO: f64 = 3.0;
 const STANDING_DURATION: Duration = Duration::from_millis(30);
+/// Delay at a rate this low has another cause, such as a busy CPU. The lane then tolerates more, instead of starving.
+const MAX_NOISE_RATE: f64 = 2.5e6;
+const MAX_NOISE_FACTOR: f64 = 32.0;
+/// Per `RATE_INTERVAL`.
+const NOISE_DECAY: f64 = 0.9995;
 /// The largest expected difference between the speeds of two servers' clocks.
 const MAX_CLOCK_DRIFT: f64 = 1e-4;
 
@@ -40,6 +45,8 @@ pub(crate) struct NetworkWindow {
     receipt_time: Timestamp,
     /// The send time of the first of the consecutive chunks that were delayed, and their count.
     delayed_chunks: Option<(Timestamp, u32)>,
+    /// Scales the delay that counts as a queue.
+    noise_factor: f64,
     has_guest: bool,
 }
 
@@ -54,6 +61,7 @@ impl NetworkWindow {
             min_transit_seconds: f64::INFINITY,
             receipt_time: now,
             delayed_chunks: None,
+            noise_factor: 1.0,
             has_guest: true,
         }
     }
@@ -101,6 +109,7 @@ impl NetworkWindow {
         if elapsed >= RATE_INTERVAL {
             let rate = std::mem::take(&mut self.interval_bytes) as f64 / elapsed.as_secs_f64();
             (self.delivery_rate, self.interval_start_time) = (rate.max(0.9 * self.delivery_rate), now);
+            self.noise_factor = (NOISE_DECAY * self.noise_factor).max(1.0);
         }
 
         // The one-way delay excludes the queues that receipts cross, which this lane does not fill.
@@ -108,13 +117,16 @@ impl NetworkWindow {
         let drift_seconds = MAX_CLOCK_DRIFT * (now - std::mem::replace(&mut self.receipt_time, now)).as_secs_f64();
         self.min_transit_seconds = transit_seconds.min(self.min_transit_seconds + drift_seconds);
         let min_delay = MIN_QUEUE_DELAY.max(self.min_round_trip.mul_f64(QUEUE_DELAY_RATIO));
-        if transit_seconds - self.min_transit_seconds < min_delay.as_secs_f64() {
+        if transit_seconds - self.min_transit_seconds < self.noise_factor * min_delay.as_secs_f64() {
             self.delayed_chunks = None;
             return false;
         }
         let (start_time, chunk_count) = self.delayed_chunks.get_or_insert((send_time, 0));
         *chunk_count += 1;
         let is_standing = *chunk_count >= STANDING_CHUNK_COUNT && send_time - *start_time >= STANDING_DURATION;
+        if is_standing && self.delivery_rate < MAX_NOISE_RATE {
+            self.noise_factor = (2.0 * self.noise_factor).min(MAX_NOISE_FACTOR);
+        }
         self.delayed_chunks.take_if(|_| is_standing).is_some()
     }
 }
