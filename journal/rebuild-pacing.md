@@ -9,7 +9,7 @@ its disk write. The main job showed two faults. The worst volume's p99 rose 4.5x
 "Short main job" below is `scripts/bench --volume-size 256MiB --no-fault-duration 10s --warmup 2s`. Steps 1 and 2 ran on
 an idle 32-core machine; the others on 8-core virtual machines whose no-fault p99 varied from 3 to 15 ms between runs.
 
-## The network
+## First design: a delay-based window per session
 
 | Step | Change | Result |
 |---|---|---|
@@ -23,9 +23,7 @@ an idle 32-core machine; the others on 8-core virtual machines whose no-fault p9
 
 Alternating with the baseline on the idle machine, step 7 gave p99 ratios of 1.26, 1.92 and 2.19 against 20.6, 9.4 and
 132, and full redundancy after 20.0, 17.3 and 17.5 s against 17.2, 18.0 and 17.0 s. That includes every other change
-since the baseline. In `docs/performance.md`, the main job, the local network storm, and `idle`, `uniform` at 1 GiB and
-`skewed` are from step 7; the local disk storms, the other experiments and the alternatives are from step 6, and the
-separate machines from step 5 or 6. All precede the bound on the copy's lead, described below.
+since the baseline.
 
 Wrong guesses:
 
@@ -34,8 +32,59 @@ Wrong guesses:
 - *The least round trip is the unloaded one.* On virtual machines a thread's wake-up varies by more than the target,
   and the guests' own requests queue too. Both counted as the lane's delay and held the window at its floor (step 3).
 - *One write per second is an idle guest.* It kept the tight target active 63% of the time.
-- *A smaller target lowers the typical p99.* Step 5 changed only the worst run, and cost 25% of the speed. It stays
-  because latency is the headline figure, but the evidence for it is one bad run in eight.
+- *A smaller target lowers the typical p99.* Step 5 changed only the worst run, and cost 25% of the speed.
+
+Storms missed both goals with it: 1.8 to 4.5 times the limit, with a worst p99 ratio of 2.0 to 6.6. The last commit
+with this design is 94a2e1e.
+
+## Second design: a virtual queue per link (chosen)
+
+A delay signal exists only once the link is saturated. A write crosses six queues (two directions each at the primary
+and a backup, the primary's twice), and a shaper that is saturated also has no burst allowance left. So the median rose
+fourfold even with a small window. But a server knows all of its own traffic. It can model its link's queue, drain the
+model a little slower than the link, and pass a chunk only while the model is empty. The learner does the same for its
+ingress by holding receipts back, which makes one controller per target. Delay only finds the drain rate.
+
+These are single runs of `network-storm` with 25 s without a fault, on 8-core virtual machines. "All" is the p99 of all
+writes during the storm over that before it; "worst" is the worst of the 50 volumes.
+
+| Step | Variant | p50, ms | p99, all | p99, worst | Time over the limit |
+|---|---|---|---|---|---|
+| | No rebuild to speak of (1 MB/s per server) | 0.8 to 1.0 | 1.4 | 2.2 | |
+| | The first design | 0.8 to 3.4 | 2.7 | 3.9 | 1.45 |
+| 8 | Virtual queues, a 64 KiB window, the backup as the source | 1.1 to 1.2 | 2.1 | 3.2 | 1.75 |
+| | The drain rate fixed at 22.5 of 25 MB/s | 1.0 to 1.1 | 1.6 | 2.7 | 1.66 |
+| | Fixed at 24 MB/s | 0.8 to 1.3 | 2.1 | 3.2 | 1.54 |
+| | The same with a 32 KiB window and 4 KiB chunks | 1.0 to 1.3 | 1.6 | 2.4 | 1.56 |
+| 9 | A 32 KiB window; the controller chooses the source | 1.3 to 2.1 | 1.8 | 2.4 | 1.42 |
+| | With 4 slots instead of 2 | 1.2 to 2.1 | 2.3 | 3.5 | 1.30 |
+| | With 3 slots and 4 KiB chunks | 1.0 to 2.1 | 1.9 | 2.6 | 1.39 |
+| | With Reno instead of BBR on the guests' connections too | 1.3 to 2.4 | 1.9 | 3.1 | 1.40 |
+| 10 | The rate grows only while it is used (four runs, with several margins) | 1.2 to 2.0 on the quiet machines | 1.5 to 2.0 | 1.9 to 4.0 | 1.28 to 1.41 |
+| 11 | A decrease lasts, and the rate then holds for 6 s; 0.6 ms counts as a queue | 1.4 to 1.7 | 1.5 | 2.2 | 1.57 |
+
+The first row matters: five servers carry the load of six, guests alone fill more than half of each link, and a volume
+with two replicas waits for both. That uses up most of the allowed factor of two before any rebuild runs.
+
+Wrong guesses and bugs:
+
+- *30 ms of delayed chunks is a standing queue.* At 1 MB/s that is four chunks, and late wake-ups did it on an empty
+  link. It now takes 24 chunks, and a lane that still sees queues below 2.5 MB/s raises its threshold. Before that,
+  rebuilds on busy one-core machines stayed at the minimum rate.
+- *The drain rate should never be below what the link just carried.* That undid every decrease within 50 ms (step 11).
+- *A window of twice the least round trip suffices.* Between separate machines the mean is several times the least, and
+  lanes spent 70% of their time waiting for the window. The storm took 2.45 times the limit.
+- *A lane that is behind its schedule needs the largest window.* With the gate slowing it at the start, it flooded the
+  link, and `uniform` took 1.33 times the optimum with 164 MiB of log. It gets that window only against a congested
+  log lane: 1.07 and 1 MiB.
+- *Only base lanes need pacing.* The 16 MiB of writes that wait for overwrites left at the link's full rate when the copy
+  ended.
+
+Neither end knows whose link is the bottleneck. Both hear of a queue, and one that is well below its own peak ignores
+it. A pure bandwidth estimate without a delay signal was rejected on paper: each end would pace at a fraction of what the
+other allowed, and both would spiral down. Socket priorities and kernel pacing were not built, because a FIFO shaper
+ignores the first and the second cannot see the guests' traffic. Bulk connections use Reno, so that BBR's own pacing is
+not taken for a queue; one pair of short main jobs took 24.5 s with BBR and 16.6 s with Reno.
 
 ## The disk
 
@@ -43,21 +92,48 @@ A network window cannot see a disk that guests share with a rebuild, so each sto
 of its own WAL writes (`pacer.rs`). Options that were rejected without building them:
 
 - A duty cycle. A disk with a throughput cap is fast until the cap, so even a small duty cycle exceeds it.
-- A floor as a share of the peak rate. Finding the peak is what hurts the guest. Instead the floor is 12 MB/s, and
+- A floor as a share of the peak rate. Finding the peak is what hurts the guest. Instead the floor is 6 MB/s per direction, and
   latency at the floor retrains the baseline, so an unrelated slowdown cannot starve a rebuild for good.
 
 | Step | Result |
 |---|---|
 | Slow means 1.5x the learned p99 | Disks limited to 80 MB/s, 12 volumes: p99 ratio 3.4, 3.7x the limit. On unlimited disks it held the short main job at 22 s |
 | Writeback spread over 1.5x the WAL's rate, together with network step 4 | The same disks: 1.6, 3.1x the limit (one run each) |
-| Slow means 3x (chosen) | Short main job from 21.6 s to 13.9 and 15.7 s |
+| Slow means 3x | Short main job from 21.6 s to 13.9 and 15.7 s |
 
 Pacing bulk reads risks a priority inversion: writeback waits for earlier readers of its blocks, and the WAL waits for
 writeback. So nothing is paced once the WAL is half full, and at most six digests wait for the primary's disk.
 
-The proof reads each byte on the primary and on the learner, in addition to the source's read. With equal read and
-write limits, reads are therefore the bottleneck, at three times the rebuilt bytes. Keeping base-lane data in memory for
-the primary's digest would remove one read, but only if the primary is the source. It was not built.
+Then, in single runs of `disk-storm`:
+
+| Step | Rebuild seconds | Time over the limit |
+|---|---|---|
+| One rate for both directions, lowered at each slow write | 18.9, 17.9 | 3.0, 2.7 |
+| A rate per direction that also counts the other transfers, and the primary's reads reused | 28.3 | 4.2 |
+| Only slow time beyond 0.5% lowers it, from the recent peak | 17.2 | 2.6 |
+| Separate permits for bulk reads and writes; two regions read ahead instead of eight | 15.4 | 2.2 |
+| The rate grows only while it is used | 13.6, and 18.2 on a slower machine | 2.2, 2.9 |
+
+The second row was a regression. Any disk has a slow write per second, each reset the rate to what was measured at that
+moment, and with four pacers in series some stage was always recovering.
+
+**Sessions that restarted without a fault** ended with `BaseLaneTimeout`, once each cause had its own reason. A
+learner's writes queued for more than 5 s behind reads that the pacer held back. On the slowest machine that happened
+seven times in one storm, and not at all with separate permits. A chunk also times out only while it is the oldest now.
+Two earlier restarts in an `overload-400` run left no log and did not recur, so the same cause is only likely.
+
+## The proof's reads
+
+Each byte was read three times: by the source, by the primary for its digest, and by the learner. A primary that is the
+source now keeps what it read until its digest has hashed it. The digest still covers the primary's own data, verified
+against its checksums, and the learner's read-back is unchanged. Rejected: comparing only stamps and CRCs with the
+primary when a backup sends, which would reduce "byte for byte" to 32 bits per block. So a backup as the source still
+costs three reads, and the controller uses one only to balance a storm. With one survivor nothing is kept, because the
+proof waits for the whole copy.
+
+An unthrottled idle rebuild went from 257 MB/s to 295 and 342 with the second design, and stayed at 292 with the reuse.
+The real limit was that digest records counted as guest requests, which kept bulk I/O at two transfers of 256 KiB.
+Without that, and with a deeper queue, it ran at 550 and 709 MB/s.
 
 ## The guest
 
@@ -75,18 +151,10 @@ watermarks, and the copy could lead the proof by 256 regions whatever the volume
 loaded machine is inferred, not observed. The lead is now 3% of the volume. It stays at 256 regions while the log lane
 delays the proof, so a skewed or overloaded rebuild of a small volume can still resend more than 5%.
 
-The bound costs speed on small volumes. On the 8-core machines, in single runs that did not alternate with the previous
-version: the short main job took 23, 26 and 28 s instead of 16 to 22, with p99 ratios of 1.0, 1.5 and 2.1; `idle` 44.9 s;
-`uniform` 1.11x the optimum; `skewed` 55 s; `idle-unthrottled` 271 MB/s; the network storm's worst p99 ratio was 3.25.
-`overload-400` still took 141 s, but with three sessions and 173 MiB of log; the two interruptions were not traced.
-
-## Open
-
-- Storms miss the time goal. Lanes keep one or two 16 KiB chunks in flight when round trips are long and scattered.
-  Untried: one window per target instead of per session, and steering by the guests' latency itself.
-- Admission counts source slots at the primary, although a backup now sends.
-- A 30-minute saturation run gave no result: the load generator keeps every sample, and the kernel killed it at 31 GiB
-  in about the 30th minute.
+The bound first made rebuilds of 256 MiB volumes a third slower, because regions that were only read ahead counted
+toward it. Now only sent regions do, and lanes wait for the proof during 2 to 9% of the short main job. The fault tests
+resent 0.4 to 2.9% of the volume. A least lead of 12 regions instead of 4 made `disk-storm` 6 to 8% faster, and was not
+kept.
 
 ## The alternatives
 
