@@ -87,15 +87,18 @@ fn lose_power_during_rebuild_and_backup_for_good() -> Result<()> {
     check_power_loss_during_rebuild(false)
 }
 
-#[test]
-fn recover_torn_wal_data_index_and_manifest() -> Result<()> {
+/// `redirect_threshold` applies from the first power loss on.
+fn check_torn_files(patterns: &[&'static str], redirect_threshold: &str) -> Result<()> {
     let cluster =
         FaultOptions { server_count: 3, wal_bytes: 8 * MIB, has_faulty_disks: true, ..FaultOptions::default() };
     let load = LoadOptions { requests_per_second: Some(800.0), ..Setup::default().load };
     let scenario = Scenario::start(Setup { cluster, load, ..Setup::default() })?;
     let servers = scenario.list_node_names("server")?;
+    servers
+        .iter()
+        .try_for_each(|server| scenario.set_config_value(server, "redirect_threshold", redirect_threshold))?;
     let mut seeds = 0..48;
-    for pattern in ["wal", ".data.", ".index.", "manifest"] {
+    for &pattern in patterns {
         let mut page_counts = BTreeMap::<String, u64>::new();
         let mut loss_count = 0;
         // All servers lose power while one of them writes the chosen file, until that has torn pages twice.
@@ -117,4 +120,14 @@ fn recover_torn_wal_data_index_and_manifest() -> Result<()> {
     // A torn write is not damage.
     assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
     scenario.finish()
+}
+
+#[test]
+fn recover_torn_wal_data_index_and_manifest() -> Result<()> {
+    check_torn_files(&["wal", ".data.", ".index.", "manifest"], "1MiB")
+}
+
+#[test]
+fn recover_torn_redirected_writes_and_table_pages() -> Result<()> {
+    check_torn_files(&[".table", ".data.0", "wal"], "12KiB")
 }
