@@ -28,3 +28,8 @@ data, so only changed ranges of 1 MiB or more are queried. Shorter ones are read
 Names are reused, and snapshot IDs and LSNs differ between clusters. A hash of the content would cost as much as the
 volume. Each snapshot therefore gets a random `content_id`, which its copies keep. The volume must also still equal the
 base; a temporary snapshot and its bitmap show that, instead of a silent rollback that would discard writes.
+
+## A wrong guess
+
+Exporting one changed block of a 16 TiB volume took 32 s on a busy machine, which suggested that 16,384 bitmap queries
+were too many. The import's check made the same queries in 0.8 s. The export started eight threads for each empty window.

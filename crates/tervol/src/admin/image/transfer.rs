@@ -103,22 +103,24 @@ pub fn split_range(range: Range<u64>, piece_bytes: u64) -> impl Iterator<Item = 
 }
 
 /// Processes `items` on several threads, each with its own connection. Stops at the first error.
-pub fn run_workers<Item, Connection>(
+pub fn run_workers<Item: Send, Connection>(
     items: impl Iterator<Item = Item> + Send,
     connect: impl Fn() -> Result<Connection> + Sync,
     process_item: impl Fn(&mut Connection, Item) -> Result<()> + Sync,
 ) -> Result<()> {
     let (items, has_failed) = (Mutex::new(items), AtomicBool::new(false));
     let take_item = || items.lock().expect("no worker panicked").next().filter(|_| !has_failed.load(Ordering::Relaxed));
-    let run_worker = || {
-        let Some(first_item) = take_item() else { return Ok(()) };
+    let run_worker = |first_item| {
         let mut connection = connect()?;
         let mut items = std::iter::once(first_item).chain(std::iter::from_fn(take_item));
         items.try_for_each(|item| process_item(&mut connection, item))
     };
     std::thread::scope(|scope| {
-        let spawn_worker = |_| scope.spawn(|| run_worker().inspect_err(|_| has_failed.store(true, Ordering::Relaxed)));
-        let workers: Vec<_> = (0..WORKER_COUNT).map(spawn_worker).collect();
+        let (run_worker, has_failed) = (&run_worker, &has_failed);
+        let spawn_worker =
+            |item| scope.spawn(move || run_worker(item).inspect_err(|_| has_failed.store(true, Ordering::Relaxed)));
+        // No thread starts without an item, so an empty call is cheap.
+        let workers: Vec<_> = std::iter::from_fn(take_item).take(WORKER_COUNT).map(spawn_worker).collect();
         workers.into_iter().try_for_each(|worker| worker.join().expect("no worker panicked"))
     })
 }
