@@ -11,7 +11,7 @@ const MIN_WINDOW_BYTES: u64 = 32 << 10;
 /// The window holds twice the bytes that the lane delivers in a typical round trip, or in the least one plus this time.
 const GUEST_QUEUE_TIME: Duration = Duration::from_millis(2);
 const IDLE_QUEUE_TIME: Duration = Duration::from_millis(10);
-const MAX_ROUND_TRIP_RATIO: u32 = 12;
+const MAX_ROUND_TRIP_RATIO: u32 = 3;
 /// A guest request may wait for one chunk, so a chunk is what the lane delivers in this time, within the limits.
 const GUEST_CHUNK_TIME: Duration = Duration::from_micros(500);
 const MIN_CHUNK_BYTES: u64 = 8 << 10;
@@ -23,7 +23,7 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const STANDING_CHUNK_COUNT: u32 = 24;
 const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
 /// The delay must also be this multiple of the least round trip, because longer paths scatter more.
-const QUEUE_DELAY_RATIO: f64 = 3.0;
+const QUEUE_DELAY_RATIO: f64 = 2.0;
 const STANDING_DURATION: Duration = Duration::from_millis(30);
 /// Delay at a rate this low has another cause, such as a busy CPU. The lane then tolerates more, instead of starving.
 const MAX_NOISE_RATE: f64 = 2.5e6;
