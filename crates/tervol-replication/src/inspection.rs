@@ -18,8 +18,8 @@ const REQUEST_TIMEOUTS: u32 = 5;
 /// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.
 #[derive(Clone, Debug)]
 pub enum InspectionRead {
-    /// From this block to the end of its region.
-    Region(u64),
+    /// All versions of blocks within one region.
+    Region(Range<u64>),
     Block(u64),
     Snapshot(SnapshotId, Range<u64>),
 }
@@ -81,10 +81,7 @@ impl Inspection {
         while self.read_count < MAX_READ_COUNT {
             let Some(read) = self.queued_reads.pop_front().or_else(|| self.take_region(context)) else { return };
             let job = match read.clone() {
-                InspectionRead::Region(block) => Job::ReadVersions {
-                    blocks: block..(block + 1).next_multiple_of(BLOCKS_PER_REGION),
-                    stamps: Lsn(0)..=Lsn(u64::MAX),
-                },
+                InspectionRead::Region(blocks) => Job::ReadVersions { blocks, stamps: Lsn(0)..=Lsn(u64::MAX) },
                 InspectionRead::Block(block) => Job::ReadBlocks(block..block + 1),
                 InspectionRead::Snapshot(snapshot_id, blocks) => {
                     Job::ReadSnapshot { snapshot_id, query: SnapshotQuery::Blocks, blocks }
@@ -99,7 +96,7 @@ impl Inspection {
         let region = context.io.find_allocated_region(self.next_region.take()?)?;
         self.next_region = Some(region + 1);
         self.region_count += 1;
-        Some(InspectionRead::Region(region * BLOCKS_PER_REGION))
+        Some(InspectionRead::Region(tervol_protocol::get_region_blocks(region..region + 1)))
     }
 
     pub fn handle_job_result(
@@ -113,14 +110,16 @@ impl Inspection {
             return;
         }
         self.read_count -= 1;
-        if let (
-            InspectionRead::Region(_),
-            JobOutput::Versions { end_block, .. } | JobOutput::Damaged(Range { end: end_block, .. }),
-        ) = (&read, &output)
-            && !end_block.is_multiple_of(BLOCKS_PER_REGION)
-        {
-            self.queued_reads.push_back(InspectionRead::Region(*end_block));
-        }
+        // A read may cover only a prefix, and lost stamps end it before any data is checked.
+        let unread_ranges = match (&read, &output) {
+            (InspectionRead::Region(blocks), JobOutput::Versions { end_block, .. }) => [0..0, *end_block..blocks.end],
+            (InspectionRead::Region(blocks), JobOutput::Damaged(damaged)) => {
+                [blocks.start..damaged.start, damaged.end..blocks.end]
+            }
+            _ => [0..0, 0..0],
+        };
+        self.queued_reads
+            .extend(unread_ranges.into_iter().filter(|blocks| !blocks.is_empty()).map(InspectionRead::Region));
         match (read, output) {
             // After a crash, a block may be unreadable until the record that overwrites it is applied.
             (InspectionRead::Block(block), JobOutput::Damaged(_)) => {
