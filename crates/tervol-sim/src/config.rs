@@ -131,7 +131,6 @@ impl SimulationConfig {
                 index_rewrite_bytes: choose(random, &[8, 32, 1024]) << 10,
                 checkpoint_interval: Duration::from_millis(choose(random, &[200, 2000, 30_000])),
                 min_redirect_bytes: choose(random, &[8, 16, 1024]) << 10,
-                overwrites_in_place: random.random_bool(0.9),
             },
             replication_limits: ReplicationLimits {
                 volume_retention_bytes,

@@ -149,8 +149,7 @@ impl ReplicaState {
 
     /// A view may still need the old data of the blocks that it covers.
     pub fn can_overwrite_blocks(&self, blocks: &Range<u64>) -> bool {
-        self.overwrites_in_place
-            && !self.has_unmarked_redirect(get_region(blocks.start))
+        !self.has_unmarked_redirect(get_region(blocks.start))
             && !self.readers.values().any(|reader| reader.reads_blocks(blocks))
     }
 

@@ -25,12 +25,8 @@ pub struct StoreOptions {
     /// The longest time for which a replica's WAL entries wait for a checkpoint.
     pub checkpoint_interval: Duration,
     /// The part of a write that lies in one region bypasses the WAL if it has at least this size. Above 1 MiB all data
-    /// is written twice; below, large random writes are faster but fragment the volume. See `journal/block-layout.md`.
+    /// is written twice; below, large random writes fragment the volume. See `journal/block-layout.md`.
     pub min_redirect_bytes: u64,
-    /// Without this, every small write goes to a new address. That speeds up random writes while the freed space is
-    /// contiguous, but scatters the volume, which slows down sequential reads and rebuilds. Turn it off only for
-    /// volumes that are never read sequentially. See `journal/block-layout.md`.
-    pub overwrites_in_place: bool,
 }
 
 impl Default for StoreOptions {
@@ -53,7 +49,6 @@ impl StoreOptions {
             index_rewrite_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(30),
             min_redirect_bytes: REGION_BYTES,
-            overwrites_in_place: true,
         }
     }
 
@@ -69,7 +64,6 @@ impl StoreOptions {
             index_rewrite_bytes: 32 << 10,
             checkpoint_interval: Duration::from_secs(2),
             min_redirect_bytes: 16 << 10,
-            overwrites_in_place: true,
         }
     }
 }

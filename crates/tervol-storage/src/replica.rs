@@ -61,7 +61,6 @@ pub(crate) struct ReplicaState {
     pub last_cloned_stamp: Lsn,
 
     pub map: BlockMap,
-    pub overwrites_in_place: bool,
     /// The block after the last applied write.
     pub next_sequential_block: u64,
     /// Regions with an applied redirected write, and the commit marker for it once that is queued. Until the marker is
@@ -187,7 +186,6 @@ impl ReplicaState {
 
 impl Engine {
     pub fn insert_replica(&self, id: ReplicaId, mut state: ReplicaState) -> Rc<Replica> {
-        state.overwrites_in_place = self.options.overwrites_in_place;
         state.map.slots.initialize(u32::MAX, []);
         state.map.pages.initialize(u32::MAX, []);
 

@@ -211,7 +211,6 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
         store.cache_bytes = cache_size.0 as usize;
     }
     store.min_redirect_bytes = config.redirect_threshold.map_or(store.min_redirect_bytes, |threshold| threshold.0);
-    store.overwrites_in_place = config.overwrite_in_place.unwrap_or(store.overwrites_in_place);
     let (volume_retention_bytes, server_retention_bytes) = (memory_limit.0 / 16 * 3, memory_limit.0 / 16 * 5);
     Ok((store, ReplicationLimits { volume_retention_bytes, server_retention_bytes, ..ReplicationLimits::default() }))
 }

@@ -46,7 +46,6 @@ impl Driver {
     pub fn with_random_options(seed: u64) -> Self {
         let options = StoreOptions {
             min_redirect_bytes: [16 << 10, 16 << 10, 1 << 20][seed as usize % 3],
-            overwrites_in_place: seed % 7 != 6,
             replica_delta_limit: [32, 32, 32, 400][seed as usize % 4],
             total_delta_limit: [64, 64, 64, 400][seed as usize % 4],
             ..StoreOptions::new_tiny()

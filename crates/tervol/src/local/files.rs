@@ -118,7 +118,6 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 memory_limit: None,
                 metadata_cache_size: None,
                 redirect_threshold: None,
-                overwrite_in_place: None,
             };
             write_config(&node.config_file, &config)
         }

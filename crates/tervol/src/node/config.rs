@@ -59,7 +59,6 @@ pub struct ServerConfig {
     pub metadata_cache_size: Option<ByteSize>,
     /// The least part of a write, within one 1 MiB region, that bypasses the WAL. Above 1 MiB nothing does.
     pub redirect_threshold: Option<ByteSize>,
-    pub overwrite_in_place: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
