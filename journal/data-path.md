@@ -1,8 +1,8 @@
 # Data path speed
 
-`docs/performance.md` has the comparison with Ceph. This file has each attempt. Unless a row says otherwise, its figures
-are three alternating runs on an idle 32-core AMD EPYC virtual machine, of one binary with the change behind a temporary
-switch, on 512 MiB. Runs on a shared machine (load average 25 to 80) varied by 2x and hid every effect below.
+`docs/performance.md` has the comparison with Ceph. This file has each attempt. In the first round, unless a row says
+otherwise, the figures are three alternating runs on an idle 32-core AMD EPYC virtual machine, of one binary with the
+change behind a temporary switch, on 512 MiB. Runs on a shared machine (load average 25 to 80) varied by 2x and hid every effect below.
 
 ## Changes that were kept
 
@@ -53,9 +53,9 @@ The baseline is 32.2k, 32.2k and 31.7k random writes/s at 83, 82 and 84 µs of C
 A wrong guess: page faults took 17% of the first profile, which suggested a longer purge delay in the allocator. They
 came from the heap's initial growth. After a warmup they take 1%.
 
-## What is left
+## The second round
 
-Shares of CPU samples in the gateway and the servers, from `perf` on the shared machine:
+It began at bf9cd72, with these shares of CPU samples in the gateway and the servers:
 
 | | 4 KiB random writes | 4 KiB random reads | 1 MiB writes | 1 MiB reads |
 |---|---|---|---|---|
@@ -64,13 +64,71 @@ Shares of CPU samples in the gateway and the servers, from `perf` on the shared 
 | AES-GCM | 4% | 3% | 8% | 12% |
 | CRC32C | 1% | 2% | 2% | 7% |
 
-- **Random writes** put three copies in place on the one disk. A third of its 76k durable writes/s is 25k, and Tervol
-  reaches 29k. Submitting disk requests takes 23% of the CPU.
-- **Sequential writes** reach the disk six times. A sixth of its rate is 330 MB/s, and Tervol reaches 263. The target
-  needs data to be written once, which changes the disk format. Not built.
-- **Sequential reads** use 1.9 cores, which suggests that the primary's and the gateway's threads are both saturated.
-  The gateway copies each byte four times in user space: twice in rustls, and twice in the framing. Not tried: rustls's
-  unbuffered interface, and slicing payloads from their frame.
-- **Random reads** of one volume pass through the same two threads. The profile is flat.
-- **First writes** to a sparse volume take 310 µs of CPU each, and have a worse p99 than Ceph's. Not profiled.
-- Not built: io_uring for sockets, a thread per core, and a read probe sent by the gateway.
+The figures below are from 8-core virtual machines that each held the whole cluster and fio. Each row is one machine and
+one binary, with the change behind a temporary switch and the runs alternating. There are only two or three runs, and
+equal runs differ by up to 25%, so a smaller difference is weak evidence. "Without" differs between rows, because
+earlier changes were on.
+
+### Changes that were kept
+
+| Change | Metric | Without | With |
+|---|---|---|---|
+| Own record layer, shared frame buffers and send threads (ae4d937 against bf9cd72) | 1 MiB reads, MB/s | 1,266, 1,186 | 1,729, 1,827 |
+| The send threads alone | 1 MiB reads, MB/s | 1,035, 1,208 | 1,404, 1,428 |
+| A send thread polls for 300 µs after a large write | 1 MiB reads, MB/s | 1,531, 2,036, 1,768 | 1,986, 2,023, 2,094 |
+| CUBIC instead of BBR | 4 KiB reads, 1000/s | 55, 61, 52 | 68, 67, 58 |
+| | 1 MiB reads, MB/s | 1,565, 1,718, 1,790 | 1,531, 2,036, 1,768 |
+| The gateway replies after each batch | 4 KiB reads, 1000/s | 59, 59 | 78, 67 |
+| | Read p50, µs | 181, 198 | 169, 171 |
+| At most 32 reads and 32 completions per iteration | 4 KiB reads, 1000/s | 49, 53, 56 | 60, 67, 68 |
+| 128 KiB per socket read instead of 512 | 4 KiB reads, 1000/s | 55, 61, 52 | 69, 64, 74 |
+| A kernel thread submits disk requests | 4 KiB reads, 1000/s | 60, 67, 68 | 69, 82, 78 |
+| A read starts before its probe | Read p50, µs | 181, 198 | 153, 173 |
+| Read buffers are not zeroed | 1 MiB reads, MB/s | 1,733, 1,869 | 1,463, 1,831 |
+| All of a7c9ee6 and 543290e, with the new store, against bf9cd72; two machines | 4 KiB reads, 1000/s | 64, 59; 41, 45 | 78, 68; 66, 70 |
+| | Their CPU per read, µs | 34, 37; 42, 42 | 48, 52; 55, 54 |
+
+The gains do not add up: each smaller batch costs more wake-ups. Not zeroing removes 4% of the primary's samples, but
+showed no gain in throughput. Two changes were not timed alone: the delayed probe of a deep queue
+([read-probes.md](read-probes.md)), and the search from the expected position, which cut the lookups from 13% of the
+samples of the primary's thread to about 6%.
+
+**The record layer.** rustls's unbuffered interface still copies each received record, and this kernel has no kTLS. So
+rustls runs the handshake and the key updates through its interface for kTLS, and `record.rs` seals and opens the
+records with aws-lc, whose AES-GCM uses VAES. The wire format stays TLS 1.3: the tests exchange data with rustls across
+key updates, and the fault tests' proxy is rustls. A first version asked rustls for its alert after a failed handshake
+by processing the input again, which panics; an existing test caught it.
+
+**Lockstep.** With send threads, random reads were no faster, and the primary used only one core in total. All 128
+requests travelled as one batch, so the gateway, the primary and the disk took turns. Bounding the batches fixed that.
+
+**The kernel thread** (`IORING_SETUP_SQPOLL`) serves a second ring, which gets only batches of eight or more reads. It
+polls, so it doubles the primary's CPU time under such a load. It needs eight cores.
+
+### Attempts without a gain
+
+| Attempt | Metric | Without | With |
+|---|---|---|---|
+| Small batches go to the send threads when the node's thread is saturated (in ae4d937, removed in a7c9ee6) | 4 KiB reads, 1000/s | 72, 59, 75 | 62, 51, 58 |
+| The same, with polling send threads | 4 KiB reads, 1000/s | 60, 67, 68 | 58, 62, 61 |
+| Polling above 80 MB/s | 4 KiB reads, 1000/s | 62, 51, 58 | 53, 53, 55 |
+| Batches of 16 instead of 32 | 4 KiB reads, 1000/s | 55, 61, 52 | 60, 46, 45 |
+| Transparent huge pages | 4 KiB reads, 1000/s | 59, 59 | 56, 63 |
+| | 4 KiB writes, 1000/s | 19.4, 19.7 | 17.4, 19.6 |
+
+[event-loop.md](event-loop.md) and [read-probes.md](read-probes.md) have the two alternative designs. Not built: several
+connections per pair, and a gateway that is sharded by volume.
+
+### Resident memory
+
+A server's resident size had grown for 8 minutes with mimalloc's huge pages on ([fault-tests.md](fault-tests.md)). Both
+runs here have them off, which is now the default, and use release builds. MiB of the three servers:
+
+| Load | 1 min | 2 min | 4 min | 6 min | 10 min | 20 min |
+|---|---|---|---|---|---|---|
+| 5,000 skewed mixed requests/s | 85, 77, 77 | 86, 76, 81 | 82, 78, 78 | 89, 84, 79 | 91, 69, 80 | 94, 76, 76 |
+| The leak test's loop, with 2,840 aborted rebuilds in 6 minutes | 59, 34, 166 | 77, 47, 215 | 88, 66, 258 | 83, 76, 269 | | |
+
+Under load alone the size is level from the first minute, and the gateway stays at 21 MiB. With aborted rebuilds it rose
+for five minutes and not in the sixth, which is too short to prove a bound. That run then ended, because only seven of
+its ten volumes started another session; the others had probably finished their rebuilds.

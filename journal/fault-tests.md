@@ -50,7 +50,8 @@ so, and nothing could elect either again.
 - Servers grew by 39 to 53 MB over 300 aborted rebuilds, which looked like a leak. With aborts but no load they did not
   grow, and with load but no aborts they grew by 11 to 49 MiB in 55 s. With mimalloc's huge pages and purge delay off,
   they grew by at most 5 MiB, so the leak test now runs that way, with a bound of 16 MiB instead of 64, which a run on two cores exceeded.
-- **Open: with the default allocator settings, the resident size did not level off within 8 minutes.** The leak test's
+- **With huge pages on, the resident size did not level off within 8 minutes** ([without them](data-path.md#resident-memory)).
+  The leak test's
   loop (load, and 10 aborted rebuilds per round) ran for a fixed time in the dev profile, on a shared machine whose
   transparent huge pages were in `madvise` mode. The third run suggests that most of the growth is memory that the
   allocator retains. One server still grew by 2 MiB per minute there; the cause was not investigated.

@@ -8,7 +8,7 @@ shares the same thread and link, and a failover starts only when the transport n
 | Question | Choice | Alternative, and why not |
 |---|---|---|
 | Who does socket I/O? | The node's own task. Each link has a waker that records its index, so no connection is scanned. | A task per connection needs a channel hop per message and cannot order foreground before bulk work. Not built. |
-| TLS | rustls with AES-128-GCM, driven directly: one large read, and one write per connection and batch. | tokio-rustls streams read the socket in 4 KiB steps, so they serve only the handshake. Our own record layer would save copies, but the transport already exceeds the disk's rate. Not built. |
+| TLS | rustls with AES-128-GCM, driven directly: one large read, and one write per connection and batch. | tokio-rustls streams read the socket in 4 KiB steps, so they serve only the handshake. Our own record layer, which saves the copies, came later ([data-path.md](data-path.md#the-second-round)). |
 | Crypto provider | aws-lc-rs | The first draft used ring, whose rustls provider is deprecated. The two were not compared. |
 | Send queue | Messages, encoded when the socket can take them. They share payloads with the log. | Encoded bytes would copy a stalled peer's whole backlog. |
 | Black hole | `TCP_USER_TIMEOUT`, and a new SYN every 250 ms while dialing. | A ping timeout cannot tell a throttled link from a dead one. The kernel's timeout restarts with any acknowledgment. |

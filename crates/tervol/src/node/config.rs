@@ -50,7 +50,7 @@ pub struct ServerConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
-    /// Threads that encrypt and send large batches. Defaults to 2, or to 0 with fewer than four cores.
+    /// Threads that send and receive large batches. Defaults to half the cores, at most 4, or to 0 below four cores.
     pub send_threads: Option<usize>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
@@ -83,7 +83,7 @@ pub struct GatewayConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
-    /// Threads that encrypt and send large batches. Defaults to 2, or to 0 with fewer than four cores.
+    /// Threads that send and receive large batches. Defaults to half the cores, at most 4, or to 0 below four cores.
     pub send_threads: Option<usize>,
     /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
     #[serde(default)]
