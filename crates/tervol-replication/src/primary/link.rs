@@ -193,7 +193,7 @@ impl Link {
         }
     }
 
-    pub fn handle_acknowledgment(&mut self, log: &Log, server: &ServerState, acknowledgment: Acknowledgment) {
+    pub fn handle_acknowledgment(&mut self, log: &Log, server: &mut ServerState, acknowledgment: Acknowledgment) {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.is_disk_full = acknowledgment.is_disk_full;
         self.has_neighbor = acknowledgment.has_neighbor;
@@ -216,6 +216,9 @@ impl Link {
         (self.acknowledged_lsn, self.progress_time) = (durable_lsn, server.now);
         self.sent_lsn = self.sent_lsn.max(durable_lsn);
         while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
+            if self.lane == Lane::Foreground {
+                server.egress_pacer.record_round_trip(server.now, server.now - append.send_time);
+            }
             self.in_flight_bytes -= append.byte_count;
             self.acknowledged_bytes += append.byte_count;
         }

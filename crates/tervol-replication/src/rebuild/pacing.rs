@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use tervol_protocol::{BLOCK_BYTES, Fenced, Message, PrimaryMessage, Timestamp, VolumeId};
 
+use super::window::{MIN_QUEUE_DELAY, STANDING_DURATION};
+
 /// Framing, TLS and TCP headers of one message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 100;
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -63,6 +65,9 @@ pub(crate) struct LinkPacer {
     request_time: Option<Timestamp>,
     decrease_time: Timestamp,
     hold_end_time: Timestamp,
+    min_round_trip: Option<Duration>,
+    /// When an append last returned almost as fast as the fastest one.
+    undelayed_time: Option<Timestamp>,
     /// The lanes that wait for their turn, and when each last asked.
     waiters: VecDeque<(VolumeId, Timestamp)>,
     interval_start_time: Timestamp,
@@ -108,6 +113,17 @@ impl LinkPacer {
             return true;
         }
         (is_free || self.guaranteed_time <= now) && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
+    }
+
+    /// Takes the time from an append to a backup until its acknowledgment. A short one rules out a queue on this link.
+    pub fn record_round_trip(&mut self, now: Timestamp, round_trip: Duration) {
+        if self.is_active(now) {
+            let min_round_trip =
+                *self.min_round_trip.insert(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+            if round_trip < min_round_trip + MIN_QUEUE_DELAY {
+                self.undelayed_time = Some(now);
+            }
+        }
     }
 
     pub fn is_queue_empty(&self, now: Timestamp) -> bool {
@@ -171,7 +187,8 @@ impl LinkPacer {
     /// A lane through this link saw a standing queue, which may be at its other end. That is likely unless
     /// `is_peer_paced`, because a learner without guests fills its own link.
     pub fn handle_congestion(&mut self, now: Timestamp, is_peer_paced: bool) {
-        if self.history.is_empty() || now - self.decrease_time < DECREASE_INTERVAL {
+        let is_elsewhere = !is_peer_paced && self.undelayed_time.is_some_and(|time| now - time < STANDING_DURATION);
+        if is_elsewhere || self.history.is_empty() || now - self.decrease_time < DECREASE_INTERVAL {
             return;
         }
         self.decrease_time = now;

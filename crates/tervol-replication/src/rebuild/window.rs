@@ -21,10 +21,10 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 /// A queue is standing if it delays this many consecutive chunks, over this duration, each by `MIN_QUEUE_DELAY`.
 /// Late thread wake-ups and the guests' own bursts delay only some.
 const STANDING_CHUNK_COUNT: u32 = 24;
-const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
+pub(super) const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
 /// The delay must also be this multiple of the least round trip, because longer paths scatter more.
 const QUEUE_DELAY_RATIO: f64 = 2.0;
-const STANDING_DURATION: Duration = Duration::from_millis(30);
+pub(super) const STANDING_DURATION: Duration = Duration::from_millis(30);
 /// Delay at a rate this low has another cause, such as a busy CPU. The lane then tolerates more, instead of starving.
 const MAX_NOISE_RATE: f64 = 2.5e6;
 const MAX_NOISE_FACTOR: f64 = 32.0;
