@@ -2,6 +2,9 @@
 //!
 //! rustls copies each byte twice per direction and allocates per record. This layer encrypts from the caller's buffer
 //! and decrypts in place, and uses the interface that rustls offers to kernel TLS. See `journal/data-path.md`.
+//!
+//! It departs from the RFC in two ways, since both ends are nodes. It sends no alerts: a connection ends with a reset,
+//! and its receiver treats every end as an error and drops a partial frame. And it refuses a fragmented key update.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -102,6 +105,9 @@ impl TrafficKey {
         // The header is authenticated, so a record of any other outer type fails here.
         let ((header, ciphertext), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
         let plaintext = self.key.open_in_place(nonce, Aad::from(header), ciphertext).or(Err(Error::DecryptError))?;
+        if plaintext.len() > MAX_CONTENT_BYTES + 1 {
+            return Err(Error::PeerSentOversizedRecord);
+        }
         let type_index = plaintext.iter().rposition(|byte| *byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
         Ok((plaintext[type_index], &plaintext[..type_index]))
     }
@@ -259,6 +265,22 @@ impl RecordOpener {
             (TYPE_ALERT, [_, ALERT_CLOSE_NOTIFY]) => Err(io::ErrorKind::UnexpectedEof.into()),
             (TYPE_ALERT, [_, description]) => Err(convert_tls_error(Error::AlertReceived((*description).into()))),
             _ => Err(convert_tls_error(InvalidMessage::UnexpectedMessage("a record after the handshake"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls_stream::tests::connect_streams;
+
+    #[tokio::test]
+    async fn refuse_oversized_content() {
+        let (mut client, mut server) = connect_streams().await;
+        for (content_bytes, is_valid) in [(MAX_CONTENT_BYTES, true), (MAX_CONTENT_BYTES + 1, false)] {
+            let mut record = Vec::new();
+            client.sealer.key.seal_record(TYPE_APPLICATION_DATA, &vec![1; content_bytes], &mut record);
+            assert_eq!(server.opener.open_records(&mut record, |_| Ok(())).is_ok(), is_valid);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustc_hash::FxHashMap;
@@ -21,6 +22,8 @@ pub(crate) struct Directory {
     files: Mutex<FxHashMap<FileName, Arc<File>>>,
     /// Whether the file system honors `RWF_NOWAIT`. Known once a file has been opened.
     supports_nowait: OnceLock<bool>,
+    /// A file has been opened without `O_DIRECT`.
+    is_buffered: AtomicBool,
 }
 
 impl Directory {
@@ -40,6 +43,7 @@ impl Directory {
             is_writable,
             files: Mutex::default(),
             supports_nowait: OnceLock::new(),
+            is_buffered: AtomicBool::new(false),
         })
     }
 
@@ -55,18 +59,28 @@ impl Directory {
         self.supports_nowait.get() == Some(&true)
     }
 
+    /// Linux reports a failed writeback once per open file. A buffered write with `RWF_DSYNC` could take the ENOSPC of
+    /// an earlier write for its own and be retried, and the next flush would succeed without the earlier data.
+    pub(super) fn needs_separate_flush(&self, operation: &DiskOperation) -> bool {
+        matches!(operation, DiskOperation::Write { is_durable: true, .. }) && self.is_buffered.load(Ordering::Relaxed)
+    }
+
     fn open_file(&self, file: FileName, should_create: bool) -> io::Result<File> {
         let path = self.path.join(file.to_string());
         let mut options = OpenOptions::new();
         options.read(true).write(self.is_writable).create(should_create).mode(0o600);
         match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(&path) {
             // The file system does not support O_DIRECT. Flushes give the same durability without it.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(&path),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.is_buffered.store(true, Ordering::Relaxed);
+                options.open(&path)
+            }
             result => result,
         }
     }
 
     pub(crate) fn execute(&self, operation: DiskOperation) -> io::Result<DiskOutput> {
+        let has_separate_flush = self.needs_separate_flush(&operation);
         match operation {
             DiskOperation::Open { file, should_create } => {
                 let handle = Arc::new(self.open_file(file, should_create)?);
@@ -87,14 +101,18 @@ impl Directory {
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
                 let handle = self.get_file(file)?;
-                let mut written_length = 0;
+                let (mut written_length, flags) = (0, get_write_flags(is_durable && !has_separate_flush));
                 while written_length < data.len() {
                     let slices = [io::IoSlice::new(&data[written_length..])];
                     let position = offset + written_length as u64;
-                    match rustix::io::pwritev2(&handle, &slices, position, get_write_flags(is_durable))? {
+                    match rustix::io::pwritev2(&handle, &slices, position, flags)? {
                         0 => return Err(io::ErrorKind::WriteZero.into()),
                         byte_count => written_length += byte_count,
                     }
+                }
+                if has_separate_flush {
+                    // Unlike a lack of space, this kind of error is never retried.
+                    handle.sync_data().map_err(io::Error::other)?;
                 }
             }
             DiskOperation::Flush { file } => self.get_file(file)?.sync_data()?,
@@ -150,4 +168,23 @@ fn create_durable_directory(path: &Path) -> io::Result<()> {
     create_durable_directory(parent)?;
     std::fs::create_dir_all(path)?;
     File::open(parent)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `/dev/null` refuses `O_DIRECT`, accepts every write and fails every flush.
+    #[test]
+    fn report_a_failed_flush_of_a_buffered_write_as_final() {
+        let (path, file) = (tempfile::tempdir().unwrap(), FileName::Wal);
+        std::os::unix::fs::symlink("/dev/null", path.path().join(file.to_string())).unwrap();
+        let directory = Directory::open(path.path(), true).unwrap();
+        directory.execute(DiskOperation::Open { file, should_create: false }).unwrap();
+        let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
+        let write_page =
+            |is_durable| directory.execute(DiskOperation::Write { file, offset: 0, data: data.clone(), is_durable });
+        assert!(write_page(false).is_ok());
+        assert_eq!(write_page(true).err().map(|error| error.kind()), Some(io::ErrorKind::Other));
+    }
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::BytesMut;
 use io_uring::{IoUring, opcode, squeue, types};
-use rustc_hash::FxHashMap;
+use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -22,11 +22,13 @@ const KERNEL_THREAD_IDLE_MS: u32 = 1;
 
 pub(super) struct Ring {
     ring: AsyncFd<IoUring>,
-    requests: FxHashMap<u64, RingRequest>,
+    /// Not keyed by `DiskRequest::id`: it is unique only within one queue, and a collision would free a buffer in use.
+    requests: Slab<RingRequest>,
 }
 
 /// Owns what the kernel uses until the completion.
 struct RingRequest {
+    id: u64,
     operation: DiskOperation,
     /// Empty until the kernel has filled its capacity.
     read_buffer: Option<BytesMut>,
@@ -54,7 +56,7 @@ impl Ring {
     fn register(ring: IoUring) -> io::Result<Self> {
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring, requests: FxHashMap::default() })
+        Ok(Self { ring, requests: Slab::new() })
     }
 
     /// Returns the request if the ring cannot take it.
@@ -63,6 +65,9 @@ impl Ring {
         else {
             return Some(request);
         };
+        if directory.needs_separate_flush(&request.operation) {
+            return Some(request);
+        }
         let (Ok(file), true) = (directory.get_file(file), self.requests.len() < ENTRY_COUNT as usize) else {
             return Some(request);
         };
@@ -79,12 +84,13 @@ impl Ring {
         // io_uring tries a request in the submitting thread if its file can be polled, even if the file system (FUSE)
         // then sleeps. A hung disk would stop the event loop.
         let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
+        let entry = entry.user_data(self.requests.vacant_key() as u64);
         // SAFETY: `requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
-        if unsafe { self.ring.get_mut().submission().push(&entry.user_data(request.id)) }.is_err() {
+        if unsafe { self.ring.get_mut().submission().push(&entry) }.is_err() {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
         }
-        self.requests.insert(request.id, RingRequest { operation: request.operation, read_buffer, _file: file });
+        self.requests.insert(RingRequest { id: request.id, operation: request.operation, read_buffer, _file: file });
         None
     }
 
@@ -102,8 +108,7 @@ impl Ring {
     /// cause: end of file or no space.
     pub fn take_completion(&mut self) -> Option<Result<DiskCompletion, DiskRequest>> {
         let entry = self.ring.get_mut().completion().next()?;
-        let id = entry.user_data();
-        let RingRequest { operation, read_buffer, .. } = self.requests.remove(&id).expect("every entry has a request");
+        let RingRequest { id, operation, read_buffer, .. } = self.requests.remove(entry.user_data() as usize);
         let result = match usize::try_from(entry.result()) {
             Ok(length) if length == operation.get_transfer_bytes() => {
                 Ok(read_buffer.map_or(DiskOutput::Done, |mut buffer| {
@@ -138,9 +143,37 @@ impl Drop for Ring {
         while !self.requests.is_empty() {
             match ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => break,
-                _ => ring.completion().for_each(|entry| drop(self.requests.remove(&entry.user_data()))),
+                _ => ring.completion().for_each(|entry| drop(self.requests.remove(entry.user_data() as usize))),
             }
         }
         self.requests.drain().for_each(std::mem::forget);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FileName;
+    use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
+
+    #[tokio::test]
+    async fn keep_the_buffers_of_requests_with_equal_ids() {
+        let Ok(mut ring) = Ring::open() else { return eprintln!("skipped: io_uring is forbidden") };
+        let (path, file) = (tempfile::tempdir().unwrap(), FileName::Wal);
+        let directory = Directory::open(path.path(), true).unwrap();
+        directory.execute(DiskOperation::Open { file, should_create: true }).unwrap();
+        let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
+        directory.execute(DiskOperation::Write { file, offset: 0, data, is_durable: false }).unwrap();
+        for _ in 0..2 {
+            let operation = DiskOperation::Read { file, offset: 0, length: PAGE_SIZE };
+            assert!(ring.push_request(&directory, DiskRequest { id: 7, operation }).is_none());
+        }
+        assert_eq!(ring.requests.len(), 2);
+        while ring.ring.get_mut().completion().len() < 2 {
+            ring.ring.get_mut().submit_and_wait(2).unwrap();
+        }
+        for _ in 0..2 {
+            assert!(matches!(ring.take_completion(), Some(Ok(DiskCompletion { id: 7, result: Ok(_) }))));
+        }
     }
 }
