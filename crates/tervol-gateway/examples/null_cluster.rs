@@ -81,6 +81,7 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
         pending_size_bytes: None,
         limits: Default::default(),
         standby: None,
+        takeover: None,
         recovery: None,
         retiring_member: None,
         snapshot_operation: None,

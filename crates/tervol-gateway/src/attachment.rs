@@ -97,7 +97,7 @@ impl AttachedVolume {
         timeouts: Timeouts,
         outputs: &mut Outputs,
     ) -> Self {
-        let is_standby = config.find_standby().is_some_and(|standby| standby.generation == generation);
+        let is_standby = config.standby.is_some_and(|standby| standby.generation == generation);
         let mut volume = Self {
             role: if is_standby { Role::Standby } else { Role::Holder },
             limiter: RateLimiter::default(),
@@ -218,8 +218,10 @@ impl AttachedVolume {
         config: VolumeConfig,
         outputs: &mut Outputs,
     ) -> bool {
-        let successor =
-            config.standby.filter(|standby| standby.attachment == own).and_then(|standby| standby.successor);
+        let successor = config
+            .takeover
+            .filter(|takeover| takeover.standby_generation == own.generation)
+            .map(|takeover| takeover.generation);
         let generation = successor.unwrap_or(own.generation);
         if !config.has_attachment(Attachment { generation, ..own }) {
             return false;

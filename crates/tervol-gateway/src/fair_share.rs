@@ -4,19 +4,21 @@
 //! flight. The window is therefore as small as keeps the path busy: it starts at a minimum, and grows only while that
 //! leaves the volume's own latency near the latency at the minimum, as on a long or a slowly flushing path.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tervol_protocol::Timestamp;
 
-const MIN_WINDOW: f64 = (256 << 10) as f64;
+/// The measurements behind these values are in `journal/fair-sharing.md`.
+const MIN_WINDOW: f64 = (96 << 10) as f64;
 /// What a small operation costs the servers, expressed in bytes of a large one.
-const MIN_OPERATION_COST: u64 = 16 << 10;
-const PART_BYTES: u64 = 128 << 10;
+const MIN_OPERATION_COST: u64 = 8 << 10;
+const PART_BYTES: u64 = 32 << 10;
 /// The window grows while the latency is below this multiple of the latency at `MIN_WINDOW`.
 const LATENCY_FACTOR: f64 = 1.2;
 const MAX_WINDOW: f64 = (32 << 20) as f64;
 /// A volume is saturating from when its mean backlog exceeds this until it is half as much.
-const SATURATING_BACKLOG: f64 = (448 << 10) as f64;
+const SATURATING_BACKLOG: f64 = (224 << 10) as f64;
 /// The time constant of that mean. Shorter bursts are not delayed.
 const BACKLOG_DURATION: Duration = Duration::from_millis(100);
 const ROUNDS_PER_PROBE: u32 = 8;
@@ -66,8 +68,11 @@ struct WindowController {
     window: f64,
     /// In seconds. The lowest counts, so that one stalled flush does not open the window.
     probe_latencies: [Option<f64>; 3],
-    /// Over the current round, the integral of the cost in flight, and the completed cost. Their ratio is the mean
-    /// latency, by Little's law.
+    /// The send time and the cost of what is in flight. Matching answers in this order gives the right mean latency.
+    sends: VecDeque<(Timestamp, u64)>,
+    /// Only operations that were sent since then count for the round, because only they had its window.
+    round_start: Timestamp,
+    /// The round's sum of latency times cost, and its completed cost.
     round: (f64, f64),
 }
 
@@ -94,15 +99,20 @@ impl FairShare {
         let sample = (previous.backlog as f64).min(4.0 * SATURATING_BACKLOG);
         self.mean_backlog += (sample - self.mean_backlog) * elapsed.div_duration_f64(elapsed + BACKLOG_DURATION);
         self.is_saturating = self.mean_backlog > SATURATING_BACKLOG / if self.is_saturating { 2.0 } else { 1.0 };
-        if !self.is_saturating || now >= self.contention_deadline {
+        // The total falls when a stream ends. The latencies of a failover say nothing about the next path.
+        let sent_cost = (load.in_flight + load.completed).checked_sub(previous.in_flight + previous.completed);
+        let Some(sent_cost) = sent_cost.filter(|_| self.is_saturating && now < self.contention_deadline) else {
             self.controller = None;
             return;
-        }
-        let controller =
-            self.controller.get_or_insert_with(|| WindowController { window: MIN_WINDOW, ..Default::default() });
-        controller.round.0 += previous.in_flight as f64 * elapsed.as_secs_f64();
-        controller.round.1 += (load.completed - previous.completed) as f64;
-        controller.advance(load);
+        };
+        let controller = self.controller.get_or_insert_with(|| WindowController {
+            window: MIN_WINDOW,
+            sends: [(now, previous.in_flight)].into(),
+            ..Default::default()
+        });
+        controller.sends.extend((sent_cost > 0).then_some((now, sent_cost)));
+        controller.record_completion(now, load.completed - previous.completed);
+        controller.advance(now, load);
     }
 }
 
@@ -111,19 +121,33 @@ impl WindowController {
         if let Phase::Running { .. } = self.phase { self.window } else { MIN_WINDOW }
     }
 
-    fn advance(&mut self, load: QueueLoad) {
-        let (occupancy, completed) = self.round;
+    fn record_completion(&mut self, now: Timestamp, mut cost: u64) {
+        while cost > 0
+            && let Some((send_time, remaining_cost)) = self.sends.front_mut()
+        {
+            let matched_cost = cost.min(*remaining_cost);
+            (cost, *remaining_cost) = (cost - matched_cost, *remaining_cost - matched_cost);
+            if *send_time >= self.round_start {
+                self.round.0 += (now - *send_time).as_secs_f64() * matched_cost as f64;
+                self.round.1 += matched_cost as f64;
+            }
+            self.sends.pop_front_if(|(_, remaining_cost)| *remaining_cost == 0);
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp, load: QueueLoad) {
+        let (latency_sum, completed) = self.round;
         self.phase = match self.phase {
             Phase::Draining if load.in_flight as f64 <= MIN_WINDOW => Phase::Probing,
             Phase::Probing if completed >= 4.0 * MIN_WINDOW => {
                 self.probe_latencies.rotate_right(1);
-                self.probe_latencies[0] = Some(occupancy / completed);
+                self.probe_latencies[0] = Some(latency_sum / completed);
                 Phase::Running { remaining_round_count: ROUNDS_PER_PROBE }
             }
             Phase::Running { remaining_round_count } if completed >= 4.0 * self.window => {
                 let base_latency = self.probe_latencies.into_iter().flatten().fold(f64::MAX, f64::min);
                 let factor =
-                    (LATENCY_FACTOR * base_latency * completed / occupancy.max(f64::MIN_POSITIVE)).clamp(0.7, 1.2);
+                    (LATENCY_FACTOR * base_latency * completed / latency_sum.max(f64::MIN_POSITIVE)).clamp(0.7, 1.2);
                 // A window that the volume does not fill says nothing about a greater one.
                 let max_window = self.window.max(load.backlog as f64).min(MAX_WINDOW);
                 self.window = (self.window * factor).clamp(MIN_WINDOW, max_window);
@@ -134,6 +158,6 @@ impl WindowController {
             }
             _ => return,
         };
-        self.round = (0.0, 0.0);
+        (self.round_start, self.round) = (now, (0.0, 0.0));
     }
 }

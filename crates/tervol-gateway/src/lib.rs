@@ -5,6 +5,8 @@
 mod attachment;
 mod counters;
 mod fair_share;
+#[cfg(test)]
+mod fair_share_tests;
 mod gateway;
 mod guest;
 mod part;

@@ -33,7 +33,10 @@ pub struct VolumeConfig {
     /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
     pub retiring_member: Option<ReplicaId>,
     pub attachment: Option<Attachment>,
-    pub standby: Option<Standby>,
+    /// The destination gateway of a handoff. Its streams only read, and fence no one.
+    pub standby: Option<Attachment>,
+    /// The last one. It outlasts later handoffs, because its gateway may learn of it late.
+    pub takeover: Option<Takeover>,
     pub recovery: Option<crate::ForcedRecovery>,
     pub snapshot_operation: Option<crate::SnapshotOperation>,
     /// The gateways that may read snapshots: the last ones that asked while they had a grant.
@@ -81,12 +84,11 @@ pub struct Attachment {
     pub generation: AttachmentGeneration,
 }
 
-/// The destination gateway of a handoff. Its streams only read, and fence no one.
+/// A standby has become the holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Standby {
-    pub attachment: Attachment,
-    /// The generation with which it has taken the volume over.
-    pub successor: Option<AttachmentGeneration>,
+pub struct Takeover {
+    pub standby_generation: AttachmentGeneration,
+    pub generation: AttachmentGeneration,
 }
 
 /// Limits on the guest's requests to one volume. `None`, or `null` in JSON, means unlimited.
@@ -113,14 +115,9 @@ impl VolumeConfig {
         self.pending_size_bytes.unwrap_or(self.size_bytes)
     }
 
-    /// Returns the standby that has not taken over yet.
-    pub fn find_standby(&self) -> Option<Attachment> {
-        self.standby.filter(|standby| standby.successor.is_none()).map(|standby| standby.attachment)
-    }
-
     /// Returns the holder, then the standby.
     pub fn iter_attachments(&self) -> impl Iterator<Item = Attachment> + use<> {
-        self.attachment.into_iter().chain(self.find_standby())
+        self.attachment.into_iter().chain(self.standby)
     }
 
     pub fn has_attachment(&self, attachment: Attachment) -> bool {

@@ -29,7 +29,7 @@ pub struct InspectionReport {
 pub struct Damage {
     /// Ascending and disjoint, each within one region.
     pub blocks: Vec<Range<u64>>,
-    /// Snapshots that have a damaged block.
+    /// Snapshots that have a damaged block, or may lack one.
     pub snapshot_ids: Vec<SnapshotId>,
 }
 
@@ -46,6 +46,8 @@ impl Damage {
 pub struct ForcedRecovery {
     /// The sole member stops being suspect when it seals this epoch or a later one.
     pub epoch: Epoch,
+    /// The last record that it reported. Only with that log does a replica in the middle of a rebuild count as complete.
+    pub position: Position,
     /// Each primary discards this first.
     pub damage: Damage,
 }

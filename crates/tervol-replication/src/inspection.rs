@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT, REGION_BYTES,
+    BLOCKS_PER_REGION, ControlRequest, Coverage, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT, REGION_BYTES,
     SnapshotId, Timestamp,
 };
 
@@ -37,6 +37,27 @@ pub(crate) struct Inspection {
     damaged_blocks: BTreeSet<u64>,
 }
 
+/// An unfinished rebuild may have left blocks out of any snapshot.
+fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotId> {
+    let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
+    catalog.iter_snapshots().filter(|_| !local.coverage.is_complete).map(|snapshot| snapshot.id).collect()
+}
+
+impl LocalState {
+    /// Restores the vote of the survivor of a forced recovery, because the operator has accepted whatever it lacks.
+    /// The caller then seals the config's epoch, which writes the header.
+    pub(crate) fn accept_recovery(&mut self, context: &mut Context) {
+        let is_voter = self.config.find_member(self.replica_id).is_some_and(|member| member.has_vote);
+        let Some(recovery) = self.config.recovery.as_ref().filter(|_| is_voter) else { return };
+        self.header.is_suspect &= self.header.sealed_epoch >= recovery.epoch;
+        if !self.coverage.is_complete && self.log.get_position(self.log.get_last_lsn()) == recovery.position {
+            self.coverage = Coverage { session: self.coverage.session, ..Coverage::new_complete() };
+            context.io.set_coverage(self.coverage.clone());
+            context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
+        }
+    }
+}
+
 impl Inspection {
     /// Starts the inspection `id` unless it or a later one exists, and reports its state.
     pub fn handle_request(slot: &mut Option<Self>, local: &LocalState, context: &mut Context, id: u64) {
@@ -44,11 +65,11 @@ impl Inspection {
         let inspection = slot.get_or_insert_with(|| Self {
             id,
             request_time: context.server.now,
-            next_region: local.coverage.is_complete.then_some(0),
+            next_region: Some(0),
             region_count: 0,
             read_count: 0,
             queued_reads: VecDeque::new(),
-            damaged_snapshots: BTreeSet::new(),
+            damaged_snapshots: list_incomplete_snapshots(local),
             damaged_blocks: BTreeSet::new(),
         });
         inspection.request_time = context.server.now;

@@ -169,13 +169,7 @@ impl Replica {
     }
 
     fn apply_config(&mut self, context: &mut Context) {
-        let LocalState { config, header, replica_id, .. } = &mut self.local;
-        // The operator has accepted whatever this replica lacks. Sealing the epoch makes that durable.
-        if config.recovery.as_ref().is_some_and(|recovery| header.sealed_epoch < recovery.epoch)
-            && config.find_member(*replica_id).is_some()
-        {
-            header.is_suspect = false;
-        }
+        self.local.accept_recovery(context);
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {

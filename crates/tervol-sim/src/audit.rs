@@ -110,6 +110,23 @@ impl Audit {
         Ok(())
     }
 
+    /// Applies the replica's log through `last_lsn`, and returns the blocks that a guest could then read.
+    pub fn read_head(&mut self, replica_id: ReplicaId, last_lsn: Lsn) -> Image {
+        self.store.apply_through(replica_id, last_lsn);
+        let find_region = |first_region| self.store.find_allocated_region(replica_id, first_region);
+        let regions: Vec<_> = std::iter::successors(find_region(0), |region| find_region(region + 1)).collect();
+        let read_block = |block: u64| {
+            let data =
+                self.disk.run_until(&self.queue, self.store.read_blocks(replica_id, block..block + 1)).ok()?.data;
+            let read = self.store.read_versions(replica_id, block..block + 1, Lsn(0)..=Lsn(u64::MAX));
+            let versions = self.disk.run_until(&self.queue, read).ok()?;
+            let stored = versions.runs.iter().filter(|run| run.has_data).zip(versions.payload.data.chunks(BLOCK_SIZE));
+            let stamp = stored.filter(|(_, stored)| *stored == data).map(|(run, _)| run.stamp).max()?;
+            Some((block, (stamp, data)))
+        };
+        regions.into_iter().flat_map(|region| get_region_blocks(region..region + 1)).filter_map(read_block).collect()
+    }
+
     /// Applies the replica's whole log and compares every byte and stamp with `ledger`. Returns the end of the log.
     pub fn compare_replica(&mut self, replica_id: ReplicaId, ledger: &Ledger) -> Result<Position, Difference> {
         let last = self.find_last_position(replica_id)?;

@@ -42,8 +42,12 @@ pub(crate) struct Ledger {
     pub is_loss_accepted: bool,
     /// The acknowledgments of earlier epochs promise nothing, because such a plan was executed.
     pub lost_before_epoch: Epoch,
-    /// The epoch of the last forced recovery and, until its election, a generation above those that it fenced.
-    pub recovery: Option<(Epoch, Option<tervol_protocol::AttachmentGeneration>)>,
+    /// The epoch of the last forced recovery and a generation above those that it fenced.
+    pub recovery: Option<(Epoch, tervol_protocol::AttachmentGeneration)>,
+    /// The end of the log that it kept. `None` until its election.
+    pub recovered_lsn: Option<Lsn>,
+    /// Whether it kept an unfinished rebuild, whose content no log explains.
+    pub is_content_arbitrary: bool,
     /// What the log starts from: empty, unless the volume is a clone.
     pub origin: SnapshotImage,
     /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.

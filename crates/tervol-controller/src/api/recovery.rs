@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PlanRecoveryRequest {
-    /// The server whose replica to keep. The default is the one with the latest record.
+    /// The server whose replica to keep. The default is the complete one with the latest record.
     #[serde(default)]
     pub server: Option<String>,
 }
@@ -74,6 +74,8 @@ pub enum WriteLoss {
     None,
     /// It was in sync, but the other two may have saved writes that it had not yet received.
     Recent,
+    /// It was in the middle of a rebuild: each block is of its own age, or zeros if it was never copied.
+    Arbitrary,
     /// All since it stopped following the primary. `unix_milliseconds` is the time of its eviction, if that is known.
     SinceDeparture {
         unix_milliseconds: Option<u64>,

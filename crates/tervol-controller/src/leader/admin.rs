@@ -63,7 +63,7 @@ enum Goal {
     Snapshot(SnapshotGoal),
     Delete { volume_id: VolumeId },
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
-    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate },
+    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate, is_applied: bool },
     SetLimits(RebuildLimits),
     SetMode { server_id: ServerId, mode: ServerMode },
 }
@@ -134,9 +134,15 @@ impl Leader {
                 let volume_id = find_volume(&name)?.config.volume_id;
                 (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
             }
-            AdminRequest::UpdateVolume { name, update } => {
-                (Goal::Update { volume_id: find_volume(&name)?.config.volume_id, token: request_id, update }, name)
-            }
+            AdminRequest::UpdateVolume { name, update } => (
+                Goal::Update {
+                    volume_id: find_volume(&name)?.config.volume_id,
+                    token: request_id,
+                    update,
+                    is_applied: false,
+                },
+                name,
+            ),
             AdminRequest::PlanRecovery { name, server } => {
                 let status = self.start_recovery_plan(now, state, find_volume(&name)?, server)?;
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Recovery(Box::new(status)))));
@@ -145,7 +151,10 @@ impl Leader {
             AdminRequest::Recover { name, plan_id } => {
                 let record = find_volume(&name)?;
                 let update = VolumeUpdate::Recover(self.find_recovery_order(now, state, record, plan_id)?);
-                (Goal::Update { volume_id: record.config.volume_id, token: request_id, update }, name)
+                (
+                    Goal::Update { volume_id: record.config.volume_id, token: request_id, update, is_applied: false },
+                    name,
+                )
             }
             AdminRequest::SetRebuildLimits(limits) => {
                 validate_limits(&limits)?;
@@ -182,6 +191,15 @@ impl Leader {
         self.trackers.get(&volume).is_some_and(|tracker| tracker.handover.target == Some(target)) || self.operations.values().any(|operation| {
             matches!(operation.goal, Goal::Handover { volume_id, server_id, .. } if (volume_id, server_id) == (volume, target))
         })
+    }
+
+    /// Keeps an update from being proposed again once another one has replaced its token.
+    pub(super) fn record_update(&mut self, state: &ClusterState, command: &Command) {
+        if let Command::UpdateVolume { volume_id, token, .. } = command
+            && let Some(Operation { goal: Goal::Update { is_applied, .. }, .. }) = self.operations.get_mut(token)
+        {
+            *is_applied |= state.get_volumes().get(volume_id).is_some_and(|record| record.update_token == *token);
+        }
     }
 
     /// Lets the operation that proposed `command` take its next step.
@@ -282,10 +300,10 @@ impl Leader {
                     None => Step::Wait,
                 }
             }
-            Goal::Update { volume_id, token, ref update } => {
+            Goal::Update { volume_id, token, ref update, is_applied } => {
                 let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
                 match *update {
-                    _ if record.update_token != token => {
+                    _ if !is_applied => {
                         record.validate_update(update)?;
                         let (previous_token, update) = (record.update_token, update.clone());
                         Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new())

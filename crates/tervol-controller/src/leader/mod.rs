@@ -156,6 +156,7 @@ impl Leader {
         if let Command::SetServerMode { server_id, .. } = command {
             self.mark_server_dirty(state, *server_id);
         }
+        self.record_update(state, command);
         self.release_operation(command);
         self.is_admission_due |= matches!(command, Command::SetRebuildLimits { .. }) || !applied.changes.is_empty();
         for change in &applied.changes {

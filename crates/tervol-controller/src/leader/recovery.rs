@@ -92,7 +92,7 @@ impl Leader {
         if recovery.volume_id == report.volume_id && recovery.status.outcome.is_none() && !is_finished {
             recovery.progressed_at = now;
             recovery.reports.insert(report.replica_id, report);
-            let reports = recovery.reports.values().filter(|report| report.is_complete);
+            let reports = recovery.reports.values();
             (recovery.status.completed_bytes, recovery.status.total_bytes) = reports.fold((0, 0), |sums, report| {
                 (report.completed_bytes.saturating_add(sums.0), report.total_bytes.saturating_add(sums.1))
             });
@@ -177,16 +177,32 @@ impl PlannedRecovery {
     fn build_plan(&mut self, view: &VolumeView) -> Result<RecoveryPlan, String> {
         view.check_recovery_need()?;
         let candidates = self.iter_candidates(view).filter_map(|(location, report)| Some((location, report?)));
-        let complete = candidates.filter(|(_, report)| report.is_complete);
-        let Some((survivor, report)) = complete.max_by_key(|(_, report)| (report.position, !report.is_suspect)) else {
+        let (usable, incomplete): (Vec<_>, Vec<_>) =
+            candidates.partition(|(_, report)| report.is_complete || self.required_server.is_some());
+        let Some((survivor, report)) =
+            usable.into_iter().max_by_key(|(_, report)| (report.position, !report.is_suspect))
+        else {
             return Err(match self.required_server {
                 Some(_) => "the chosen server is offline or has no usable replica".into(),
-                None => "every replica is offline, empty or in the middle of a rebuild".into(),
+                None if incomplete.is_empty() => "every replica is offline".into(),
+                None => {
+                    let describe = |(location, report): &(&ReplicaLocation, &InspectionReport)| {
+                        format!(
+                            "{} has {} MiB",
+                            view.state.get_server_name(location.server_id),
+                            report.total_bytes >> 20
+                        )
+                    };
+                    let choices = incomplete.iter().map(describe).collect::<Vec<_>>().join(", ");
+                    format!("only unfinished rebuilds remain ({choices}); name a server to keep its inconsistent data")
+                }
             });
         };
         let (config, server) = (view.config, view.state.get_server_name(survivor.server_id).to_owned());
         let damage = report.damage.clone().unwrap_or_default();
-        let write_loss = if view.has_current_replica() {
+        let write_loss = if !report.is_complete {
+            WriteLoss::Arbitrary
+        } else if view.has_current_replica() {
             WriteLoss::None
         } else if config.find_member(survivor.replica_id).is_some_and(|member| member.has_vote) && !report.is_suspect {
             WriteLoss::Recent

@@ -252,7 +252,7 @@ impl Leader {
                 }
             }
             ControlRequest::TakeOver { volume_id, generation } => {
-                if find_attached_config(volume_id).and_then(|config| config.find_standby())
+                if find_attached_config(volume_id).and_then(|config| config.standby)
                     == Some(Attachment { gateway_id, generation })
                 {
                     self.outbox.propose(Command::TakeOver { volume_id, standby_generation: generation });

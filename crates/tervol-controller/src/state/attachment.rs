@@ -1,7 +1,7 @@
 //! Which gateway may use a volume.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, Standby, VolumeId};
+use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, Takeover, VolumeId};
 
 use super::Transaction;
 use crate::api::EventKind;
@@ -66,7 +66,7 @@ impl Transaction<'_> {
             return None;
         };
         if is_standby {
-            record.config.standby = Some(Standby { attachment, successor: None });
+            record.config.standby = granted;
         } else {
             if record.is_held_by_other(gateway_id) {
                 record.revoke_gateways(Some(gateway_id));
@@ -90,10 +90,10 @@ impl Transaction<'_> {
         standby_generation: AttachmentGeneration,
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
-        let standby = record.config.find_standby().filter(|standby| standby.generation == standby_generation)?;
+        let standby = record.config.standby.filter(|standby| standby.generation == standby_generation)?;
         let (gateway, generation) = (record.handoff_gateway.take()?, AttachmentGeneration(self.allocate_id()));
         record.config.attachment = Some(Attachment { generation, ..standby });
-        record.config.standby = Some(Standby { attachment: standby, successor: Some(generation) });
+        (record.config.standby, record.config.takeover) = (None, Some(Takeover { standby_generation, generation }));
         let detail = format!("gateway={gateway} took over with generation={generation}");
         record.reserved_gateway = record.reserved_gateway.and(Some(gateway));
         self.log_event(EventKind::Handoff, Some(&record.config.name), None, detail);
@@ -102,7 +102,7 @@ impl Transaction<'_> {
 
     pub(super) fn detach_volume(&mut self, volume_id: VolumeId, generation: AttachmentGeneration) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
-        if record.config.find_standby().is_some_and(|standby| standby.generation == generation) {
+        if record.config.standby.is_some_and(|standby| standby.generation == generation) {
             record.config.standby = None;
         } else {
             record.config.attachment.take_if(|attachment| attachment.generation == generation)?;

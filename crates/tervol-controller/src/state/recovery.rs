@@ -60,7 +60,8 @@ impl Transaction<'_> {
         let config = &mut record.config;
         (config.members, config.learners) = (vec![Member { location, has_vote: true }], Vec::new());
         (config.retiring_member, config.is_new) = (None, false);
-        config.recovery = Some(ForcedRecovery { epoch: config.epoch, damage: order.damage.clone() });
+        config.recovery =
+            Some(ForcedRecovery { epoch: config.epoch, position: order.position, damage: order.damage.clone() });
         self.publish_volume(record)
     }
 }

@@ -68,7 +68,7 @@ impl VolumeRecord {
                 }
             }
             VolumeUpdate::Detach { is_forced } => {
-                if (config.attachment.is_some() || config.find_standby().is_some()) && !is_forced {
+                if (config.attachment.is_some() || config.standby.is_some()) && !is_forced {
                     return Err(ApiError::VolumeInUse { name });
                 }
             }
@@ -94,7 +94,7 @@ impl VolumeRecord {
     /// Fences every gateway but `kept_id`, and ends a handoff to another one.
     pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
         self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
-        self.config.standby.take_if(|standby| Some(standby.attachment.gateway_id) != kept_id);
+        self.config.standby.take_if(|standby| Some(standby.gateway_id) != kept_id);
         self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
         self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
     }

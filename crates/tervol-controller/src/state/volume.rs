@@ -88,6 +88,7 @@ impl Transaction<'_> {
                 pending_size_bytes: None,
                 limits: Default::default(),
                 standby: None,
+                takeover: None,
                 recovery: None,
                 retiring_member: None,
                 snapshot_operation: None,

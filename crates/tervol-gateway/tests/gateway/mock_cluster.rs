@@ -40,6 +40,7 @@ impl MockCluster {
             pending_size_bytes: None,
             limits: Default::default(),
             standby: None,
+            takeover: None,
             recovery: None,
             retiring_member: None,
             snapshot_operation: None,

@@ -49,6 +49,11 @@ fn import_and_export_sparse_image() -> Result<()> {
     assert_eq!(ranges.iter().map(|range| range.end - range.start).sum::<u64>(), data_bytes);
     cluster.check_refusal(&["volume", "export", VOLUME, &get_path("second.raw")], "is attached")?;
     cluster.check_refusal(&["volume", "export", VOLUME, &output, "--allow-attached"], "already exists")?;
+    cluster.run_tervol(&["snapshot", "create", VOLUME, "first"])?;
+    cluster.run_tervol(&["volume", "export", "db@first", &get_path("snapshot.raw")])?;
+    let mut data = vec![0; 5 * MIB as usize];
+    File::open(get_path("snapshot.raw"))?.read_exact_at(&mut data, 0)?;
+    assert!(data == extents[0].1, "the snapshot's first extent is wrong");
     fs::write(&input, b"QFI\xfb and more")?;
     cluster.check_refusal(&["volume", "import", "other", &input], "qcow2 header")?;
     cluster.close()

@@ -15,7 +15,7 @@ impl Primary {
         mut request: GuestRequest,
     ) {
         let generation = request.stream_id.generation;
-        let is_standby = local.config.find_standby() == Some(Attachment { gateway_id, generation });
+        let is_standby = local.config.standby == Some(Attachment { gateway_id, generation });
         match (is_standby, &request.body) {
             (false, _) => return self.frontend.handle_request(local, context, gateway_id, request),
             (true, GuestRequestBody::OpenStandby) => {

@@ -361,6 +361,7 @@ impl<'a> Generator<'a> {
             pending_size_bytes: None,
             limits: Default::default(),
             standby: None,
+            takeover: None,
             recovery: None,
             retiring_member: None,
             snapshot_operation: action.map(|action| SnapshotOperation { id: Revision(1), action }),

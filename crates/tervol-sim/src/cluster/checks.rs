@@ -196,9 +196,10 @@ impl Simulation {
             &config,
             if let Command::Elect { winner, .. } = command { Some(winner.position) } else { None },
         );
-        if let Some(standby) = config.standby {
-            self.history.standbys.insert(standby.attachment.generation, standby.successor);
-        }
+        self.history.standbys.extend(config.standby.map(|standby| (standby.generation, None)));
+        self.history
+            .standbys
+            .extend(config.takeover.map(|takeover| (takeover.standby_generation, Some(takeover.generation))));
         if config.members.len() == 1 && previous.members.len() > 1 {
             self.count_state("single_member_sets");
         }

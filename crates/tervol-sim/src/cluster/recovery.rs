@@ -7,14 +7,25 @@ use tervol_controller::api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
 use tervol_protocol::{AttachmentGeneration, Position, VolumeConfig};
 
 use super::{Simulation, parse_volume_name};
+use crate::audit::Audit;
+use crate::ledger::SnapshotImage;
 use crate::{Address, Violation};
 
 impl Simulation {
     /// Plans a recovery and confirms it. Returns `None` if the controller refuses either step.
     pub fn recover_volume(&mut self, name: &str) -> Result<Option<RecoveryPlan>, Violation> {
+        self.recover_volume_from(name, None)
+    }
+
+    pub fn recover_volume_from(
+        &mut self,
+        name: &str,
+        server: Option<usize>,
+    ) -> Result<Option<RecoveryPlan>, Violation> {
+        let server = server.map(|server| Address::Server(server).to_string());
         let timeout = self.config.failure_timeout;
         self.controllers.recovery_plan_id = None;
-        if !self.submit_admin_request(AdminRequest::PlanRecovery { name: name.into(), server: None }) {
+        if !self.submit_admin_request(AdminRequest::PlanRecovery { name: name.into(), server }) {
             return Ok(None);
         }
         self.wait_until(timeout * 60, "the recovery is planned", |simulation| simulation.find_outcome().is_some())?;
@@ -27,6 +38,7 @@ impl Simulation {
         }
         let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
         ledger.is_loss_accepted = plan.write_loss != WriteLoss::None;
+        ledger.is_content_arbitrary = plan.write_loss == WriteLoss::Arbitrary;
         let is_recovered = self.submit_admin_request(AdminRequest::Recover { name: name.into(), plan_id })
             && self.run_until(timeout * 5, |simulation| {
                 let recovery = &simulation.get_cluster_state().get_volumes()[&config.volume_id].config.recovery;
@@ -54,10 +66,16 @@ impl Simulation {
         let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
         let mut is_recovered = false;
         for name in unhealthy.map(|config| config.name.clone()).collect::<Vec<_>>() {
-            let members = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config.members;
+            let config = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config;
+            let (members, last_server) =
+                (&config.members, config.iter_locations().last().map(|location| self.find_server(location)));
             let is_sole_member_damaged =
                 matches!(&members[..], [member] if self.servers[self.find_server(&member.location)].is_corrupted);
-            let Some(plan) = self.recover_volume(&name)? else { continue };
+            let plan = match self.recover_volume(&name)? {
+                None if is_sole_member_damaged => self.recover_volume_from(&name, last_server)?,
+                plan => plan,
+            };
+            let Some(plan) = plan else { continue };
             if plan.write_loss != WriteLoss::None && !is_sole_member_damaged {
                 return Ok(false);
             }
@@ -75,13 +93,28 @@ impl Simulation {
             (ledger.lost_before_epoch, ledger.last_saved) = (recovery.epoch, Position::default());
         }
         if ledger.recovery.is_none_or(|(epoch, _)| epoch < recovery.epoch) {
-            ledger.recovery = Some((recovery.epoch, Some(AttachmentGeneration(config.revision.0))));
+            (ledger.recovery, ledger.recovered_lsn) =
+                (Some((recovery.epoch, AttachmentGeneration(config.revision.0))), None);
         }
-        let Some(last) = elected else { return };
-        let Some(generation) = ledger.recovery.as_mut().and_then(|(_, generation)| generation.take()) else { return };
+        let (Some(last), None, Some((_, generation))) = (elected, ledger.recovered_lsn, ledger.recovery) else {
+            return;
+        };
+        ledger.recovered_lsn = Some(last.lsn);
+        if ledger.is_content_arbitrary {
+            self.adopt_content(config, last);
+        }
         let Some(volume) = parse_volume_name(&config.name) else { return };
-        let mut blocks = ledger.compute_model(last, &[]).expect("an elected log is flushed").head;
-        blocks.retain(|block, _| !recovery.damage.blocks.iter().any(|damaged| damaged.contains(block)));
-        self.history.record_rollback_start(volume, generation, Arc::new(blocks));
+        let mut model = self.get_ledger(config.volume_id).compute_model(last, &[]).expect("an elected log is flushed");
+        model.head.retain(|block, _| !recovery.damage.blocks.iter().any(|damaged| damaged.contains(block)));
+        self.history.record_rollback_start(volume, generation, Arc::new(model.head));
+    }
+
+    /// Restarts the reference model from whatever the survivor holds. All later replicas must equal that.
+    fn adopt_content(&mut self, config: &VolumeConfig, last: Position) {
+        self.count_state("forced_recoveries_of_unfinished_rebuilds");
+        let location = &config.members[0].location;
+        let audit = Audit::open(self.servers[self.find_server(location)].disk.content.clone(), &self.config.store);
+        let blocks = audit.expect("the survivor's store is open").read_head(location.replica_id, last.lsn);
+        self.get_ledger(config.volume_id).origin = SnapshotImage { lsn: last.lsn, blocks: Arc::new(blocks) };
     }
 }

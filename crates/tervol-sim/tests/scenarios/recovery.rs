@@ -2,13 +2,14 @@
 
 use tervol_controller::api::WriteLoss;
 use tervol_protocol::{BLOCK_BYTES, Message, RepairMessage};
-use tervol_sim::{Address, CrashKind, RuleAction, SimulationConfig, WriteId};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, SimulationConfig, WriteId};
 
 use crate::support::*;
 
 define_tests!(
     c7_lost_replicas_return_after_recovery,
     repair_reply_of_lost_history_is_refused,
+    unfinished_rebuild_is_kept_only_on_request,
     sole_survivor_discards_damage
 );
 
@@ -100,5 +101,28 @@ pub fn sole_survivor_discards_damage(seed: u64) -> Outcome {
     let client = simulation.attach_volume(0, 0, false)?;
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[1])?, [WriteId::ZERO]);
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, expected);
+    simulation.finish().map(drop)
+}
+
+/// A and B are lost while D has copied only the first region.
+pub fn unfinished_rebuild_is_kept_only_on_request(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let expected = simulation.read_block(client, 0)?;
+    let rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_for_kind(MessageKind::BaseChunkWritten)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    assert_eq!(simulation.recover_volume("volume-0")?, None);
+    let plan = simulation.recover_volume_from("volume-0", Some(d))?.expect("two replicas are lost");
+    assert_eq!(plan.write_loss, WriteLoss::Arbitrary);
+
+    simulation.disable_rule(rule);
+    simulation.end_faults();
+    simulation.run_for(SETTLE_DURATION)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    assert_eq!(simulation.read_block(client, 0)?, expected);
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[3])?, [WriteId::ZERO]);
     simulation.finish().map(drop)
 }

@@ -41,6 +41,7 @@ pub struct ImportCommand {
 
 #[derive(clap::Args)]
 pub struct ExportCommand {
+    /// A volume, or VOLUME@SNAPSHOT
     name: String,
     /// The new file
     output: PathBuf,
@@ -80,6 +81,9 @@ impl ExportCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let name = &self.name;
         let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
+        if name.contains(tervol_protocol::SNAPSHOT_SEPARATOR) {
+            return export_image(name, uri, &self.output).await;
+        }
         let is_attached = client.api.get_volume(name).await?.attachment.is_some();
         ensure!(
             !is_attached || self.allow_attached,

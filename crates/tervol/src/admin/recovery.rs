@@ -14,7 +14,7 @@ const MAX_PRINTED_RANGE_COUNT: usize = 20;
 #[derive(clap::Args)]
 pub struct RecoverCommand {
     name: String,
-    /// Keep the replica on this server [default: the one with the latest write]
+    /// Keep the replica on this server [default: the complete one with the latest write]
     #[arg(long, value_name = "SERVER", conflicts_with = "confirm")]
     from: Option<String>,
     /// Execute the plan that this command printed, and accept its losses
@@ -82,6 +82,9 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
 fn format_write_loss(server: &str, write_loss: WriteLoss) -> String {
     match write_loss {
         WriteLoss::None => format!("None is lost; {server} holds every acknowledged write"),
+        WriteLoss::Arbitrary => {
+            format!("ANY WRITE MAY BE LOST. {server} was being rebuilt, so its blocks are of different ages or missing")
+        }
         WriteLoss::Recent => format!(
             "The last acknowledged writes MAY BE LOST. {server} was in sync, but the others can save a write before it does"
         ),
