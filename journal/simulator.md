@@ -37,13 +37,14 @@ No run lost an acknowledged write or returned a stale read. All findings concern
 | Retransmissions of one digest mismatch each counted, which raised the placement backoff to 600 failure timeouts | 1 of 100,000 seeds did not heal in time | A session counts once |
 | A commit marker followed the next record in the WAL, so a recovery could find two windows of unapplied records | The log bound, in 1 of 100,000 seeds | The marker precedes the record |
 
-## Open: latent damage on a replica that becomes the sole member
+## Latent damage on a replica that becomes the sole member
 
 The set shrinks to one member when both backups are away for a few timeouts. If that member already has an unnoticed flipped
 bit in its table, index log, WAL or manifest, or in a block that no learner holds, the volume stays unavailable, although
 evicted replicas often hold everything. The simulator flips bits in metadata as often as in data, so it reaches this in 117
 of 100,000 runs. Those runs are counted, not hidden among the healed ones. Two remedies were not built: a scan of the table
-and a rewrite of the index log before the shrink, and forced recovery from an evicted replica.
+and a rewrite of the index log before the shrink, and forced recovery from an evicted replica. Forced recovery came later, and the
+simulator now runs it in these cases: see [forced-recovery.md](forced-recovery.md).
 
 ## Review of the changed checks
 
