@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 
 use super::retention::{TIMEOUT, finish_experiment, start_throttled_rebuild};
+use crate::faults::{Event, EventKind};
 use crate::figures::Figures;
 use crate::status::Health;
 use crate::{ClusterOptions, LocalCluster, VolumeStatus, wait_until};
@@ -67,8 +68,16 @@ pub fn measure_last_replica(size_bytes: u64) -> Result<Figures> {
     };
 
     let first_victim = &servers[0];
+    let affected_count =
+        cluster.list_volume_statuses()?.iter().filter(|status| status.is_in_sync_on(first_victim)).count();
     cluster.kill_node(first_victim)?;
-    // Rebuilds start after the evictions, without which a volume that loses two members could elect no primary.
+    // A volume that loses two of three members elects no primary, so the first victim must have left every set.
+    wait_until(TIMEOUT, || {
+        let events: Vec<Event> = serde_json::from_str(&cluster.run_tervol(&["events", "--json", "--limit", "1000"])?)?;
+        let eviction_count = events.iter().filter(|event| event.kind == EventKind::Eviction).count();
+        ensure!(eviction_count >= affected_count, "eviction_count={eviction_count}, expected {affected_count}");
+        Ok(())
+    })?;
     let statuses = wait_for_statuses(&|statuses| statuses.iter().any(|status| !status.rebuilds.is_empty()))?;
     let list_exposed = |server: &String| -> BTreeSet<_> {
         let exposed = statuses.iter().filter(|status| status.health != Health::Healthy && status.is_in_sync_on(server));
