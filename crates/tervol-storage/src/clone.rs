@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Coverage, LayerId, Lsn, Position, ReplicaHeader, ReplicaId, SnapshotId, StampSet, VolumeState};
+use tervol_protocol::{
+    Coverage, LayerId, Lsn, Position, RecordBody, ReplicaHeader, ReplicaId, SnapshotId, StampSet, VolumeState,
+};
 
 use crate::ReadError;
 use crate::engine::Engine;
@@ -40,7 +42,12 @@ impl Engine {
         self.queue_commit_marker(source.id);
         let state = source.state.borrow();
         let catalog = &state.metadata.volume_state.catalog;
-        let snapshot = catalog.find_snapshot(snapshot_id).filter(|_| state.is_durably_complete);
+        // The deletion may have been applied before a crash, and the snapshot's data overwritten or punched since.
+        let is_deleted = state
+            .unapplied
+            .iter()
+            .any(|pending| matches!(pending.record.body, RecordBody::DeleteSnapshot { id } if id == snapshot_id));
+        let snapshot = catalog.find_snapshot(snapshot_id).filter(|_| state.is_durably_complete && !is_deleted);
         let snapshot = snapshot.ok_or(ReadError::UnknownSnapshot { snapshot_id })?;
         let stamps = Arc::new(catalog.compute_visible_stamps(LayerId(snapshot.lsn)));
         Ok(ReplicaMetadata {

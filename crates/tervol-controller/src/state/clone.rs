@@ -48,6 +48,9 @@ impl Transaction<'_> {
             });
         }
         self.log_event(EventKind::VolumeCloned, Some(name), None, detail);
+        for replica_id in record.config.learners.iter().map(|learner| learner.location.replica_id) {
+            self.log_replica_event(EventKind::LearnerPlaced, &record, replica_id, format!("replica_id={replica_id}"));
+        }
         self.publish_volume(record)
     }
 

@@ -105,8 +105,10 @@ impl Workload {
         let Driver { store, rng, .. } = &mut self.driver;
         let source_id = REPLICA_IDS[rng.random_range(0..REPLICA_IDS.len())];
         let (source, snapshot_id) = (&self.histories[&source_id], SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
-        let base =
-            source.get_log().and_then(|log| log.compute_content(source.applied_count).clone_snapshot(snapshot_id));
+        let is_deletion =
+            |record: &Arc<Record>| matches!(record.body, RecordBody::DeleteSnapshot { id } if id == snapshot_id);
+        let log = source.get_log().filter(|log| !log.records[source.applied_count..].iter().any(is_deletion));
+        let base = log.and_then(|log| log.compute_content(source.applied_count).clone_snapshot(snapshot_id));
         let (ticket, base) =
             match (store.clone_replica(id, header.clone(), source_id, snapshot_id, Coverage::new_complete()), base) {
                 (Ok((ticket, applied, state)), Some(base)) => {

@@ -1,6 +1,7 @@
 //! Snapshots and clones: their cost, their limits, and damage to what they share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tervol_protocol::*;
 use tervol_storage::*;
@@ -210,4 +211,27 @@ fn fail_the_proof_if_a_rebuild_restored_only_some_versions_of_an_unreadable_page
     let (digest, read) = (compute_digest(&driver), driver.store.read_blocks(REPLICA, 0..3));
     assert_ne!(driver.resolve_future(digest), Ok(complete_digest));
     assert!(driver.resolve_future(read) == Ok(content.head.read_blocks(0..3)));
+}
+
+/// The deletion lets a write replace the snapshot's data in place, before any commit marker is durable.
+#[test]
+fn refuse_clone_of_snapshot_whose_deletion_is_recovered_unapplied() {
+    let mut driver = start_with_records(&[create_write(1, 0..20), create_snapshot(2, 1)]);
+    driver.resolve_future(driver.store.checkpoint(REPLICA));
+    driver.store.append(REPLICA, delete_snapshot(3, 1));
+    driver.wait_for_ticket(driver.store.append(REPLICA, create_write(4, 0..1)));
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: FileName::Wal | FileName::Manifest { .. }, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    driver.store.apply_through(REPLICA, Lsn(4));
+    drop(driver.store.checkpoint(REPLICA));
+    driver.run_for(Duration::from_secs(1));
+
+    let mut driver = Driver::open(driver.disk.clone(), 2).unwrap();
+    assert_eq!(driver.recovery.replicas[0].applied.lsn, Lsn(2));
+    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT), 0..20));
+    assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 0..1 }));
+    let result = driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::default());
+    assert_eq!(result.err(), Some(ReadError::UnknownSnapshot { snapshot_id: SNAPSHOT }));
 }

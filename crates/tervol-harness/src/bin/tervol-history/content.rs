@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 pub const SECTOR_SIZE: usize = 512;
+pub const MIB_SECTOR_COUNT: u64 = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

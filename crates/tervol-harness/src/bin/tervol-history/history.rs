@@ -64,6 +64,15 @@ pub enum Outcome {
     Disconnected,
 }
 
+/// A snapshot's content, and the interval of the command that created it.
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: u64,
+    pub start_time: Time,
+    pub end_time: Time,
+    pub content: Vec<Run>,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
@@ -79,6 +88,9 @@ pub enum Entry {
         time: Time,
         outcome: Outcome,
     },
+    /// The volume's content before the first request. Without this entry, and after its end, that is zeros.
+    InitialContent(Vec<Run>),
+    Snapshot(Snapshot),
     /// The segment has read the whole volume.
     ReadBack {
         digest: String,
@@ -91,11 +103,12 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn create(directory: &Path, volume: &str, gateway_count: usize) -> Result<Self> {
+    /// Histories that inherit each other's content need distinct request IDs, and so a distinct `id_block_index`.
+    pub fn create(directory: &Path, volume: &str, gateway_count: usize, id_block_index: u64) -> Result<Self> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create directory={}", directory.display()))?;
         let index = list_segments(directory).count() as u64;
         let file = File::options().append(true).create_new(true).open(get_segment_path(directory, index))?;
-        let writer = Self { file, next_id: AtomicU64::new(index * IDS_PER_SEGMENT + 1) };
+        let writer = Self { file, next_id: AtomicU64::new((id_block_index + index) * IDS_PER_SEGMENT + 1) };
         let unix_milliseconds = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         writer.append_entry(&Entry::Start {
             time: get_time(),
@@ -136,6 +149,8 @@ pub struct History {
     pub volume: String,
     /// Sorted by ID.
     pub operations: Vec<Operation>,
+    pub initial_content: Vec<Run>,
+    pub snapshots: Vec<Snapshot>,
     pub has_takeovers: bool,
     /// Present if the last segment is a complete read-back.
     pub read_back_digest: Option<String>,
@@ -169,6 +184,8 @@ impl History {
                         let request = pending.remove(&id).with_context(|| format!("reply id={id} has no request"))?;
                         history.operations.push(Operation { request, reply_time: time, outcome });
                     }
+                    Entry::InitialContent(content) => history.initial_content = content,
+                    Entry::Snapshot(snapshot) => history.snapshots.push(snapshot),
                     Entry::ReadBack { digest } => history.read_back_digest = Some(digest),
                 }
             }
@@ -201,7 +218,7 @@ mod tests {
     fn load_history_of_killed_recorder() -> Result<()> {
         let directory = tempfile::tempdir()?;
         for _ in 0..2 {
-            let writer = SegmentWriter::create(directory.path(), "db", 1)?;
+            let writer = SegmentWriter::create(directory.path(), "db", 1, 0)?;
             let (id, send_time) = (writer.allocate_ids(1).start, get_time());
             let (kind, connect_time) = (Kind::Write, send_time);
             let request = Request { id, batch_id: id, kind, first_sector: 0, sector_count: 1, connect_time, send_time };

@@ -2,12 +2,15 @@
 //!
 //! It shares no code with the harness library or the simulator, so that one mistake cannot hide a bug from all three.
 
+mod admin;
 mod content;
 mod events;
 mod history;
+mod lifecycle;
 mod recorder;
 mod register;
 mod report;
+mod snapshots;
 mod workload;
 
 use std::fs::{self, File};
@@ -24,6 +27,8 @@ use crate::history::History;
 enum Command {
     /// Run a mixed load on one volume and append it to a history
     Record(recorder::RecordOptions),
+    /// Run that load while taking snapshots, cloning, rolling back, resizing and restoring streams, and check it
+    CheckLifecycle(lifecycle::LifecycleOptions),
     /// Append a read of the whole volume to a history
     ReadBack {
         #[arg(long)]
@@ -52,6 +57,7 @@ enum Command {
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Record(options) => recorder::record_load(&options)?,
+        Command::CheckLifecycle(options) => lifecycle::check_lifecycle(&options)?,
         Command::ReadBack { history, volume, socket } => recorder::record_read_back(&history, &volume, &socket)?,
         Command::DigestImage { image } => {
             let file = File::open(&image).with_context(|| format!("cannot open image={}", image.display()))?;

@@ -9,13 +9,12 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use tervol_nbd::client::{ClientError, Command, NbdClient, ReplyReceiver, RequestSender};
 
-use crate::content::{Codec, SECTOR_SIZE};
+use crate::content::{Codec, MIB_SECTOR_COUNT, SECTOR_SIZE};
 use crate::history::{Entry, Kind, Outcome, Request, SegmentWriter, Time, get_time};
 use crate::workload::{Extent, Workload};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_BATCH_LENGTH: usize = 3;
-const READ_BACK_SECTOR_COUNT: u64 = 2048;
 
 #[derive(clap::Args)]
 pub struct RecordOptions {
@@ -27,6 +26,12 @@ pub struct RecordOptions {
     /// A gateway's NBD socket. Several gateways need force_attach, and take the volume in turn
     #[arg(long = "socket", required = true)]
     sockets: Vec<String>,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+#[derive(clap::Args)]
+pub struct LoadOptions {
     #[arg(long, default_value = "7s")]
     takeover_interval: humantime::Duration,
     #[arg(long, default_value_t = 8)]
@@ -34,12 +39,15 @@ pub struct RecordOptions {
     /// Each connection's delay between batches of 1 to 3 pipelined requests
     #[arg(long, default_value = "0ms")]
     batch_delay: humantime::Duration,
+    /// The share of requests that are 1 or 2 MiB, aligned to 1 MiB
+    #[arg(long, default_value_t = 1)]
+    large_request_percent: u32,
     /// Recording ends when this file exists and every request has its reply
     #[arg(long)]
-    stop_file: PathBuf,
+    pub stop_file: PathBuf,
 }
 
-struct Connection {
+pub struct Connection {
     sender: RequestSender,
     receiver: ReplyReceiver,
     connect_time: Time,
@@ -47,7 +55,7 @@ struct Connection {
 }
 
 impl Connection {
-    fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
+    pub fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
         let connect_time = get_time();
         let client = NbdClient::connect(&format!("nbd+unix:///{volume}?socket={socket}"))?;
         let volume_sector_count = client.get_size_bytes() / SECTOR_SIZE as u64;
@@ -56,14 +64,14 @@ impl Connection {
     }
 }
 
-struct Recorder {
-    codec: Codec,
-    writer: SegmentWriter,
+pub struct Recorder {
+    pub codec: Codec,
+    pub writer: SegmentWriter,
 }
 
 impl Recorder {
     fn create(history: &Path, volume: &str, gateway_count: usize) -> Result<Self> {
-        Ok(Self { codec: Codec::new(volume), writer: SegmentWriter::create(history, volume, gateway_count)? })
+        Ok(Self { codec: Codec::new(volume), writer: SegmentWriter::create(history, volume, gateway_count, 0)? })
     }
 
     /// Returns the data of the reads in reply order, or `None` if a request failed.
@@ -110,56 +118,95 @@ impl Recorder {
         Ok(is_successful.then_some(read_data))
     }
 
-    fn run_connection(&self, options: &RecordOptions, workload: &Mutex<Workload>, start_time: Instant) -> Result<()> {
-        let mut rng = rand::rng();
+    /// Runs the load until `is_stopped` holds and every request has its reply.
+    pub fn run_load(
+        &self,
+        volume: &str,
+        sockets: &[String],
+        options: &LoadOptions,
+        is_stopped: &(dyn Fn() -> bool + Sync),
+    ) -> Result<()> {
+        ensure!(!options.takeover_interval.is_zero(), "takeover_interval must be positive");
+        let (workload, start_time) = (Mutex::new(Workload::new(options.large_request_percent)), Instant::now());
         let get_socket = || {
             let interval_count = start_time.elapsed().div_duration_f64(*options.takeover_interval) as usize;
-            &options.sockets[interval_count % options.sockets.len()]
+            &sockets[interval_count % sockets.len()]
         };
-        while !options.stop_file.exists() {
-            let socket = get_socket();
-            let Ok(mut connection) = Connection::open(&options.volume, socket) else {
-                thread::sleep(RECONNECT_DELAY);
-                continue;
-            };
-            while !options.stop_file.exists() && socket == get_socket() {
-                let batch: Vec<_> = {
-                    let mut workload = workload.lock().unwrap();
-                    let batch_length = rng.random_range(1..=MAX_BATCH_LENGTH);
-                    (0..batch_length)
-                        .map(|_| workload.choose_request(&mut rng, connection.volume_sector_count))
-                        .collect()
+        let run_connection = || -> Result<()> {
+            let mut rng = rand::rng();
+            while !is_stopped() {
+                let socket = get_socket();
+                let Ok(mut connection) = Connection::open(volume, socket) else {
+                    thread::sleep(RECONNECT_DELAY);
+                    continue;
                 };
-                if self.execute_batch(&mut connection, &batch)?.is_none() {
-                    break;
+                while !is_stopped() && socket == get_socket() {
+                    let batch: Vec<_> = {
+                        let mut workload = workload.lock().unwrap();
+                        let batch_length = rng.random_range(1..=MAX_BATCH_LENGTH);
+                        (0..batch_length)
+                            .map(|_| workload.choose_request(&mut rng, connection.volume_sector_count))
+                            .collect()
+                    };
+                    if self.execute_batch(&mut connection, &batch)?.is_none() {
+                        break;
+                    }
+                    thread::sleep(*options.batch_delay);
                 }
-                thread::sleep(*options.batch_delay);
             }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let workers: Vec<_> = (0..options.connections).map(|_| scope.spawn(run_connection)).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("a connection's thread panicked"))
+        })
+    }
+
+    /// Records a read of the whole volume, and passes its data to `consume` in order.
+    pub fn read_volume(&self, mut connection: Connection, mut consume: impl FnMut(&[u8])) -> Result<()> {
+        for first_sector in (0..connection.volume_sector_count).step_by(MIB_SECTOR_COUNT as usize) {
+            let sector_count = MIB_SECTOR_COUNT.min(connection.volume_sector_count - first_sector) as u32;
+            let data = self.execute_batch(&mut connection, &[(Kind::Read, Extent { first_sector, sector_count })])?;
+            consume(&data.with_context(|| format!("the read at first_sector={first_sector} failed"))?);
         }
         Ok(())
     }
 }
 
 pub fn record_load(options: &RecordOptions) -> Result<()> {
-    ensure!(!options.takeover_interval.is_zero(), "takeover_interval must be positive");
     let recorder = Recorder::create(&options.history, &options.volume, options.sockets.len())?;
-    let (workload, start_time) = (Mutex::default(), Instant::now());
-    thread::scope(|scope| {
-        let spawn_worker = |_| scope.spawn(|| recorder.run_connection(options, &workload, start_time));
-        let workers: Vec<_> = (0..options.connections).map(spawn_worker).collect();
-        workers.into_iter().try_for_each(|worker| worker.join().expect("a connection's thread panicked"))
-    })
+    recorder.run_load(&options.volume, &options.sockets, &options.load, &|| options.load.stop_file.exists())
 }
 
 /// Appends a segment that reads the whole volume, and its BLAKE3 digest.
 pub fn record_read_back(history: &Path, volume: &str, socket: &str) -> Result<()> {
     let recorder = Recorder::create(history, volume, 1)?;
-    let mut connection = Connection::open(volume, socket)?;
     let mut hasher = blake3::Hasher::new();
-    for first_sector in (0..connection.volume_sector_count).step_by(READ_BACK_SECTOR_COUNT as usize) {
-        let sector_count = READ_BACK_SECTOR_COUNT.min(connection.volume_sector_count - first_sector) as u32;
-        let data = recorder.execute_batch(&mut connection, &[(Kind::Read, Extent { first_sector, sector_count })])?;
-        hasher.update(&data.with_context(|| format!("the read at first_sector={first_sector} failed"))?);
-    }
+    recorder.read_volume(Connection::open(volume, socket)?, |data| _ = hasher.update(data))?;
     recorder.writer.append_entry(&Entry::ReadBack { digest: hasher.finalize().to_string() })
+}
+
+/// Reads a whole export without recording it.
+pub fn read_export(export: &str, socket: &str) -> Result<Vec<u8>, ReadError> {
+    let mut connection = Connection::open(export, socket)?;
+    let mut data = Vec::new();
+    for first_sector in (0..connection.volume_sector_count).step_by(MIB_SECTOR_COUNT as usize) {
+        let sector_count = MIB_SECTOR_COUNT.min(connection.volume_sector_count - first_sector) as u32;
+        let (offset, length) = (first_sector * SECTOR_SIZE as u64, sector_count * SECTOR_SIZE as u32);
+        connection.sender.send_request(first_sector, Command::Read { offset, length })?;
+        let reply = connection.receiver.receive_reply()?;
+        if reply.error_code != 0 {
+            return Err(ReadError::Failed { offset, error_code: reply.error_code });
+        }
+        data.extend_from_slice(&reply.data);
+    }
+    Ok(data)
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Connection(#[from] ClientError),
+    #[error("the read at offset={offset} failed with error_code={error_code}")]
+    Failed { offset: u64, error_code: u32 },
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::content::SECTOR_SIZE;
+use crate::content::{MIB_SECTOR_COUNT, SECTOR_SIZE};
 use crate::history::{History, Kind, Operation, Outcome};
 use crate::register::check_sectors;
+use crate::snapshots::list_register_operations;
 
 const EIO: u32 = 5;
 const REPLICA_COUNT: usize = 3;
@@ -17,7 +18,10 @@ pub struct Report {
     volume: String,
     read_count: usize,
     write_count: usize,
+    /// Writes that cover an aligned MiB, and so bypass the WAL.
+    large_write_count: usize,
     zeroing_count: usize,
+    snapshot_count: usize,
     written_bytes: u64,
     error_count: usize,
     unanswered_count: usize,
@@ -28,9 +32,14 @@ pub struct Report {
 
 /// `replica_digests` are the digests of the replicas' exported images.
 pub fn check_history(history: &History, replica_digests: &[String]) -> Report {
+    create_report(history, check_replicas(history, replica_digests))
+}
+
+/// Checks the requests and the snapshots, and adds their violations to `violations`.
+pub fn create_report(history: &History, mut violations: Vec<String>) -> Report {
     let operations = &history.operations;
-    let mut violations = check_replicas(history, replica_digests);
-    violations.extend(check_sectors(operations).iter().map(|(sector, error)| format!("sector={sector}: {error}")));
+    let sector_violations = check_sectors(&list_register_operations(history));
+    violations.extend(sector_violations.iter().map(|(sector, error)| format!("sector={sector}: {error}")));
     let mut error_count = 0;
     for Operation { request, outcome, .. } in operations {
         if let Outcome::Error(error_code) = *outcome {
@@ -44,11 +53,17 @@ pub fn check_history(history: &History, replica_digests: &[String]) -> Report {
     let list_successful =
         |kind| operations.iter().filter(move |operation| operation.is_successful() && operation.request.kind == kind);
     let written_sector_count: u64 = list_successful(Kind::Write).map(|write| write.request.sector_count as u64).sum();
+    let is_large = |write: &&Operation| {
+        let sectors = write.request.get_sectors();
+        sectors.start.next_multiple_of(MIB_SECTOR_COUNT) + MIB_SECTOR_COUNT <= sectors.end
+    };
     let max_latency = operations.iter().map(|operation| operation.reply_time - operation.request.send_time).max();
     Report {
         volume: history.volume.clone(),
         read_count: list_successful(Kind::Read).count(),
         write_count: list_successful(Kind::Write).count(),
+        large_write_count: list_successful(Kind::Write).filter(is_large).count(),
+        snapshot_count: history.snapshots.len(),
         zeroing_count: list_successful(Kind::Trim).count() + list_successful(Kind::WriteZeroes).count(),
         written_bytes: written_sector_count * SECTOR_SIZE as u64,
         error_count,

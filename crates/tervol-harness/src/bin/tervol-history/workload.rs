@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::content::MIB_SECTOR_COUNT;
 use crate::history::Kind;
 
 /// Small enough that a lost write is read before it is overwritten.
@@ -17,15 +18,21 @@ pub struct Extent {
     pub sector_count: u32,
 }
 
-#[derive(Default)]
 pub struct Workload {
+    large_request_percent: u32,
     recent_writes: VecDeque<Extent>,
 }
 
 impl Workload {
+    pub fn new(large_request_percent: u32) -> Self {
+        Self { large_request_percent, recent_writes: VecDeque::new() }
+    }
+
     pub fn choose_request(&mut self, rng: &mut impl Rng, volume_sector_count: u64) -> (Kind, Extent) {
         let kind = KIND_WEIGHTS.choose_weighted(rng, |(_, weight)| *weight).expect("the weights are positive").0;
-        let sector_count = choose_sector_count(rng).min(volume_sector_count);
+        let is_large = rng.random_range(0..100) < self.large_request_percent;
+        let sector_count = if is_large { rng.random_range(1..=2) * MIB_SECTOR_COUNT } else { choose_sector_count(rng) };
+        let sector_count = sector_count.min(volume_sector_count);
         let recent_write = self.recent_writes.get(rng.random_range(0..RECENT_WRITE_CAPACITY)).copied();
         let first_sector = match (rng.random_range(0..100), self.recent_writes.back()) {
             (0..50, _) if let (Kind::Read, Some(extent)) = (kind, recent_write) => return (kind, extent),
@@ -38,6 +45,7 @@ impl Workload {
             }
         };
         let first_sector = first_sector.min(volume_sector_count - sector_count);
+        let first_sector = if is_large { first_sector - first_sector % MIB_SECTOR_COUNT } else { first_sector };
         let extent = Extent { first_sector, sector_count: sector_count as u32 };
         if kind != Kind::Read {
             if self.recent_writes.len() == RECENT_WRITE_CAPACITY {
