@@ -113,3 +113,32 @@ fn read_the_page_for_a_version_that_replaced_a_logged_one_during_a_table_merge()
     write_checkpoint(&mut driver);
     assert!(read_blocks(&mut restart_driver(driver), 5..6).unwrap().data == [0; BLOCK_SIZE][..]);
 }
+
+#[test]
+fn reject_a_merged_version_if_a_newer_one_moves_to_the_table_during_the_merge() {
+    let mut driver = start_with_default_thresholds();
+    let records = [create_write(1, 200..300), create_write(2, 250..251), create_trim(3, 255..257)];
+    commit_record(&mut driver, &records[0]);
+    driver.run_for(4 * SECOND);
+    let mut driver = restart_driver(driver);
+    // The table merge reads the pages of two regions at once, so only the version merge waits.
+    driver.select_fault = |operation| match operation {
+        DiskOperation::Read { length: PAGE_SIZE, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    let old_versions = Content::from_records(&records[..1]).read_versions(250..251, ALL_STAMPS);
+    let merge = driver.store.merge_versions(REPLICA, old_versions);
+    records[1..].iter().for_each(|record| commit_record(&mut driver, record));
+    driver.run_for(SECOND);
+    driver.select_fault = |_| Fault::None;
+    driver.resolve_future(merge).unwrap();
+    verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+}
+
+#[test]
+fn write_merged_versions_before_the_merge_resolves() {
+    let mut driver = start_with_default_thresholds();
+    let versions = Content::from_records(&[create_write(1, 0..8)]).read_versions(0..8, ALL_STAMPS);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+    assert_eq!(driver.count_data_pages(), 8);
+}

@@ -235,3 +235,29 @@ fn refuse_clone_of_snapshot_whose_deletion_is_recovered_unapplied() {
     let result = driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::default());
     assert_eq!(result.err(), Some(ReadError::UnknownSnapshot { snapshot_id: SNAPSHOT }));
 }
+
+#[test]
+fn keep_the_blocks_of_a_source_and_of_a_clone_until_their_deletion_is_durable() {
+    for deleted_id in [REPLICA, CLONE] {
+        let mut records = vec![create_write(1, 0..20), create_snapshot(2, 1)];
+        let clone_content = Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap();
+        let mut driver = start_with_records(&records);
+        create_clone(&mut driver, CLONE);
+        records.extend([delete_snapshot(3, 1), create_write(4, 0..8)]);
+        records[2..].iter().for_each(|record| commit_record(&mut driver, record));
+        driver.run_for(4 * SECOND);
+        records.push(create_trim(5, 2..3));
+        commit_record(&mut driver, &records[4]);
+        driver.select_fault = |operation| match operation.get_file() {
+            Some(FileName::Wal | FileName::Manifest { .. }) => Fault::Hang,
+            _ => Fault::None,
+        };
+        driver.store.delete_replica(deleted_id);
+        driver.run_for(4 * SECOND);
+
+        let mut driver = Driver::open(driver.disk.clone(), 2).unwrap();
+        driver.store.apply_through(REPLICA, Lsn(5));
+        verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+        verify_content(&mut driver, CLONE, &clone_content);
+    }
+}
