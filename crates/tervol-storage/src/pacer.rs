@@ -33,9 +33,11 @@ const SLOW_FACTOR: f64 = 3.0;
 const SLOW_TIME_FRACTION: f64 = 0.005;
 const SLOW_TIME_BURST_SECONDS: f64 = 0.012;
 const DECREASE_FACTOR: f64 = 0.8;
-/// Growth of the rate's logarithm per second: fast when far from the rate before the last decrease.
-const FAST_GROWTH: f64 = 1.5;
-const SLOW_GROWTH: f64 = 0.03;
+/// Growth of the rate's logarithm per second. It is least after a decrease, and accelerates with each interval.
+const MAX_GROWTH: f64 = 1.5;
+const MIN_GROWTH: f64 = 0.03;
+const UNCONFIRMED_GROWTH: f64 = 0.2;
+const GROWTH_ACCELERATION: f64 = 1.04;
 const MIN_GROWTH_UTILIZATION: f64 = 0.7;
 /// The peak rate falls by this factor per interval. It bridges the gaps between sessions.
 const PEAK_DECAY: f64 = 0.98;
@@ -138,6 +140,8 @@ struct BulkLimiter {
     has_unpaced_transfer: bool,
     /// The rate before the last decrease.
     congested_rate: f64,
+    /// `None` before the first interval with bulk I/O.
+    growth: Option<f64>,
     bulk: RateMeter,
     other: RateMeter,
 }
@@ -153,14 +157,17 @@ impl BulkLimiter {
         self.peak_rate = self.bulk.rate.max(PEAK_DECAY * self.peak_rate);
         // A direction that is far below its peak is not the cause.
         if is_congested && self.bulk.rate > self.rate.min(self.peak_rate) / 2.0 {
-            self.congested_rate = self.rate.min(self.peak_rate);
+            let previous_rate = std::mem::replace(&mut self.congested_rate, self.rate.min(self.peak_rate));
+            // A limit shows twice at the same rate. Stalls with another cause would otherwise ratchet the rate down.
+            let is_confirmed = (self.congested_rate / previous_rate - 1.0).abs() < 0.07;
+            self.growth = Some(if is_confirmed { MIN_GROWTH } else { UNCONFIRMED_GROWTH });
             self.rate = (DECREASE_FACTOR * self.congested_rate).max(MIN_RATE);
             return;
         }
         // A rate that is not used is no evidence that the disk can take a higher one.
         if !std::mem::take(&mut self.has_unpaced_transfer) && self.bulk.rate >= MIN_GROWTH_UTILIZATION * self.rate {
-            let is_near_congestion = (0.75..1.1).contains(&(self.rate / self.congested_rate));
-            let growth = if is_near_congestion { SLOW_GROWTH } else { FAST_GROWTH };
+            let growth = self.growth.unwrap_or(MAX_GROWTH);
+            self.growth = Some(MAX_GROWTH.min(GROWTH_ACCELERATION * growth));
             self.rate *= (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp();
         }
 
@@ -278,6 +285,16 @@ mod tests {
     fn settle_below_the_rate_that_delays_guest_reads() {
         let rate = measure_bulk_rate(Direction::Read, |rate| [200, if rate > 200e6 { 2000 } else { 200 }]);
         assert!((100e6..200e6).contains(&rate), "rate={rate}");
+    }
+
+    #[test]
+    fn keep_the_rate_despite_stalls_that_bulk_transfers_do_not_cause() {
+        let call_count = std::cell::Cell::new(0);
+        let rate = measure_bulk_rate(Direction::Write, |_| {
+            call_count.set(call_count.get() + 1);
+            [if call_count.get() % 2000 == 0 { 20_000 } else { 200 }, 200]
+        });
+        assert!(rate > 100e6, "rate={rate}");
     }
 
     #[test]
