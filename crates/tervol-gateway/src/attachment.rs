@@ -31,6 +31,7 @@ pub(crate) struct SavedAttachment {
     config: VolumeConfig,
     stream_id: StreamId,
     last_saved: Position,
+    reservation_token: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,6 +60,8 @@ enum Role {
 pub(crate) struct AttachedVolume {
     pub config: VolumeConfig,
     pub client_count: usize,
+    /// That of all its clients.
+    pub reservation_token: Option<u64>,
     timeouts: Timeouts,
     role: Role,
     queue: RequestQueue,
@@ -106,6 +109,7 @@ impl AttachedVolume {
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
             client_count: 0,
+            reservation_token: None,
             timeouts,
             queue: RequestQueue::default(),
             last_saved: Position::default(),
@@ -128,12 +132,18 @@ impl AttachedVolume {
     }
 
     pub fn save_state(&self) -> SavedAttachment {
-        SavedAttachment { config: self.config.clone(), stream_id: self.stream_id, last_saved: self.last_saved }
+        SavedAttachment {
+            config: self.config.clone(),
+            stream_id: self.stream_id,
+            last_saved: self.last_saved,
+            reservation_token: self.reservation_token,
+        }
     }
 
     pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
         let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
         (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
+        volume.reservation_token = saved.reservation_token;
         volume
     }
 

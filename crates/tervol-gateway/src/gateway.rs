@@ -14,6 +14,7 @@ use tervol_protocol::{
 
 use crate::attachment::{AttachedVolume, ServerLoad};
 use crate::readers::ReaderSet;
+use crate::reservation::split_reserved_name;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoOutput, IoRequest, QueryId};
 
@@ -66,6 +67,7 @@ struct WaitingClient {
 /// Outlives its clients: the controller may have granted the attachment, which must then be detached.
 struct PendingAttach {
     name: String,
+    reservation_token: Option<u64>,
     clients: Vec<WaitingClient>,
     next_send: Timestamp,
 }
@@ -140,21 +142,31 @@ impl GatewayCore {
     }
 
     /// Joins this gateway's attachment of `name`, or requests one. `is_forced` fences another gateway that holds the
-    /// volume. A `name` of the form `VOLUME@SNAPSHOT` opens that snapshot for reading, without an attachment. Answered
-    /// by [`GuestEvent::Attached`].
+    /// volume. A `name` of the form `VOLUME@SNAPSHOT` opens that snapshot for reading, without an attachment. One of
+    /// the form `VOLUME+TOKEN` excludes all clients without that token, and never fences. Answered by
+    /// [`GuestEvent::Attached`].
     pub fn attach_volume(&mut self, now: Timestamp, name: &str, is_forced: bool) -> ClientId {
         let client_id = ClientId(self.allocate_id());
-        let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
         if let Some(names) = name.split_once(SNAPSHOT_SEPARATOR) {
             self.readers.open_snapshot(now, client_id, names, &mut self.outputs);
+            return client_id;
+        }
+        let (name, reservation_token) = split_reserved_name(name);
+        let is_forced = is_forced && reservation_token.is_none();
+        let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
+        if let Err(error) = self.check_reservation(name, reservation_token) {
+            self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(error) });
         } else if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
             volume.client_count += 1;
+            volume.reservation_token = reservation_token;
             self.clients.insert(client_id, Ok(volume.config.volume_id));
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
         } else if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
+            attach.reservation_token = reservation_token;
             attach.clients.push(client);
         } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach = PendingAttach { name: name.to_owned(), clients: vec![client], next_send: now };
+            let attach =
+                PendingAttach { name: name.to_owned(), reservation_token, clients: vec![client], next_send: now };
             self.attaches.insert(client_id.0, attach);
             self.deadline = now;
         } else {
@@ -162,6 +174,18 @@ impl GatewayCore {
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result });
         }
         client_id
+    }
+
+    fn check_reservation(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
+        let volumes = self.volumes.values().filter(|volume| volume.config.name == name && !volume.is_unused());
+        let attaches = self.attaches.values().filter(|attach| attach.name == name && !attach.clients.is_empty());
+        let mut tokens =
+            volumes.map(|volume| volume.reservation_token).chain(attaches.map(|attach| attach.reservation_token));
+        match tokens.find(|other| *other != token) {
+            None => Ok(()),
+            Some(None) => Err(ControlError::InUse { name: name.to_owned() }),
+            Some(Some(_)) => Err(ControlError::Reserved { name: name.to_owned() }),
+        }
     }
 
     /// Ends a client, attached or still waiting. Its requests continue. The volume is detached once it has neither
@@ -371,6 +395,7 @@ impl GatewayCore {
             self.outputs.counters.attachments += 1;
             let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
             volume.client_count = attach.clients.len();
+            volume.reservation_token = attach.reservation_token;
             self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
             let summary = volume.get_summary();
             self.volumes.insert(volume_id, volume);

@@ -111,6 +111,10 @@ pub enum ControlError {
     UnknownSnapshot { name: String },
     #[error("reader_limit={reader_limit} connections to snapshots are already open")]
     TooManyReaders { reader_limit: usize },
+    #[error("volume {name:?} is reserved by an import or export")]
+    Reserved { name: String },
+    #[error("volume {name:?} cannot be reserved, because it has another client on this gateway")]
+    InUse { name: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

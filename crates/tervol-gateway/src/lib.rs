@@ -15,9 +15,11 @@ mod rate_limiter;
 mod reader;
 mod readers;
 mod request_queue;
+mod reservation;
 pub mod runtime;
 mod timeouts;
 
 pub use counters::Counters;
 pub use gateway::{GatewayCore, GatewayOptions};
 pub use guest::*;
+pub use reservation::format_reserved_name;

@@ -15,9 +15,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// Returns the dirty bitmaps that `Command::GetChanges` can query on the export.
-    fn list_bitmaps(&self, _name: &str) -> impl Future<Output = Result<Vec<Bitmap>, ExportError>> + Send {
-        async { Ok(Vec::new()) }
-    }
+    fn list_bitmaps(&self, name: &str) -> impl Future<Output = Result<Vec<Bitmap>, ExportError>> + Send;
 
     /// Returns the export's size in bytes, without opening it.
     fn describe_export(&self, name: &str) -> impl Future<Output = Result<u64, ExportError>> + Send;

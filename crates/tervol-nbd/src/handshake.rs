@@ -149,9 +149,15 @@ impl Handshake {
                     return Ok(None);
                 }
                 self.state = State::Option;
-                let is_known = matches!(option, OPT_ABORT | OPT_LIST | OPT_INFO..=OPT_SET_META_CONTEXT);
+                let reply_type = match (option, self.tls) {
+                    (OPT_STARTTLS, TlsState::Required | TlsState::Started) => REP_ERR_INVALID,
+                    (OPT_ABORT, _) => REP_ERR_TOO_BIG,
+                    (_, TlsState::Required) => REP_ERR_TLS_REQD,
+                    (OPT_LIST | OPT_INFO..=OPT_SET_META_CONTEXT, _) => REP_ERR_TOO_BIG,
+                    _ => REP_ERR_UNSUP,
+                };
                 let message = format!("length={length} exceeds max_option_bytes={MAX_OPTION_BYTES}");
-                Ok(Some(self.refuse_option(option, if is_known { REP_ERR_TOO_BIG } else { REP_ERR_UNSUP }, &message)))
+                Ok(Some(self.refuse_option(option, reply_type, &message)))
             }
         }
     }

@@ -227,6 +227,11 @@ impl Credentials {
         self.trust.get_revocation_version()
     }
 
+    /// Returns the arguments of [`Self::merge_revocations`] that pass the whole list to another process.
+    pub fn list_revocations(&self) -> (Vec<Revocation>, u64) {
+        self.trust.list_revocations(0)
+    }
+
     /// On a controller, adopts the committed list. Its network passes the list on to the other nodes.
     pub fn merge_revocations(&self, revocations: impl IntoIterator<Item = Revocation>, version: u64) {
         self.trust.merge_revocations(revocations, version);

@@ -111,7 +111,9 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     };
     let controller_addresses = validate_controllers(config.controllers)?;
     config.metrics_address.as_deref().map(resolve_address).transpose()?;
-    let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config)? else { return Ok(()) };
+    let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
+        return Ok(());
+    };
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: None,

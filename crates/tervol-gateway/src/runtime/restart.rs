@@ -15,6 +15,8 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use tervol_nbd::{ConnectionState, IdleConnection, Listener, Server};
+use tervol_protocol::Revocation;
+use tervol_transport::Credentials;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
@@ -55,6 +57,8 @@ pub enum RestartError {
 struct InheritedState {
     identity: (String, PathBuf),
     core: SavedState,
+    /// The successor serves the attached volumes without a controller, so it cannot wait for the list from one.
+    revocations: (Vec<Revocation>, u64),
     listener: RawFd,
     /// With the size of each export, in the order of the core's clients.
     connections: Vec<(RawFd, u64, ConnectionState)>,
@@ -64,6 +68,7 @@ pub struct Restarter {
     /// Resolved at the start, because the link in `/proc` follows the old file after an upgrade.
     program: PathBuf,
     identity: (String, PathBuf),
+    credentials: Credentials,
     requests: Signal,
     inherited_state: Option<InheritedState>,
 }
@@ -71,7 +76,7 @@ pub struct Restarter {
 impl Restarter {
     /// Call it once, when the configuration has been validated but before any socket is bound. Returns `None` if this
     /// process was started only as a check, and must now exit successfully.
-    pub fn initialize(config: &RuntimeConfig) -> Result<Option<Self>, RestartError> {
+    pub fn initialize(config: &RuntimeConfig, credentials: Credentials) -> Result<Option<Self>, RestartError> {
         let identity = (config.options.name.clone(), config.socket_path.clone());
         if std::env::var_os(CHECK_VARIABLE).is_some() {
             return read_state(io::stdin(), &identity).map(|_| None);
@@ -79,9 +84,12 @@ impl Restarter {
         let descriptor = std::env::var(STATE_VARIABLE).ok().and_then(|text| text.parse().ok());
         let read_descriptor = |descriptor| read_state(File::from(adopt_descriptor(descriptor)?), &identity);
         let inherited_state = descriptor.map(read_descriptor).transpose()?;
+        if let Some(InheritedState { revocations: (revocations, version), .. }) = &inherited_state {
+            credentials.merge_revocations(revocations.iter().cloned(), *version);
+        }
         let requests = signal(SignalKind::user_defined2())?;
         set_signal_mask(libc::SIG_UNBLOCK);
-        Ok(Some(Self { program: std::env::current_exe()?, identity, requests, inherited_state }))
+        Ok(Some(Self { program: std::env::current_exe()?, identity, credentials, requests, inherited_state }))
     }
 
     /// Returns the predecessor's server, if there was a predecessor.
@@ -180,6 +188,7 @@ impl Restarter {
         let state = InheritedState {
             identity: self.identity.clone(),
             core: shared.lock_state().core.save_state(&client_ids),
+            revocations: self.credentials.list_revocations(),
             listener: server.get_listener().get_socket().as_raw_fd(),
             connections: connections.iter().map(save_connection).collect(),
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tervol_nbd::{Backend, ExportError, await_starttls, serve_secured_connection};
+use tervol_nbd::{Backend, Bitmap, ExportError, await_starttls, serve_secured_connection};
 use tervol_protocol::matches_volume_pattern;
 use tervol_transport::{CertificateInfo, Credentials, Role};
 use tokio::io::AsyncWriteExt;
@@ -143,6 +143,11 @@ impl<B: Backend> Backend for RestrictedBackend<B> {
 
     fn is_read_only(&self, name: &str) -> bool {
         self.backend.is_read_only(name)
+    }
+
+    async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
+        self.check_export(name)?;
+        self.backend.list_bitmaps(name).await
     }
 
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {

@@ -128,3 +128,37 @@ fn delayed_fenced_reply_spares_a_later_attachment() {
     scenario.deliver_replies(replies);
     assert_eq!(scenario.execute_request(client_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
 }
+
+#[test]
+fn share_a_volume_only_between_equal_reservation_tokens() {
+    let (mut scenario, guest) = Scenario::create_attached();
+    let (reserved, in_use) = (ControlError::Reserved { name: "db".into() }, ControlError::InUse { name: "db".into() });
+    assert_eq!(scenario.attach_volume("db+1", false), Err(in_use.clone()));
+    // The write outlives its client.
+    scenario.gateway.submit_request(guest, 0, build_write(0, 4096, 1));
+    scenario.gateway.release_client(guest);
+    assert_eq!(scenario.attach_volume("db+1", false), Err(in_use));
+    assert_eq!(scenario.wait_for_completion(), Ok(IoOutput::Done));
+
+    let client_ids = [(); 2].map(|()| scenario.attach_volume("db+1", false).unwrap());
+    for name in ["db", "db+2"] {
+        assert_eq!(scenario.attach_volume(name, true), Err(reserved.clone()), "name={name}");
+    }
+    let state = scenario.gateway.save_state(&client_ids);
+    let mut successor = Scenario::new();
+    successor.gateway.restore_state(successor.now, state);
+    assert_eq!(successor.attach_volume("db", false), Err(reserved));
+
+    client_ids.into_iter().for_each(|client_id| scenario.gateway.release_client(client_id));
+    assert!(scenario.attach_volume("db", false).is_ok());
+}
+
+#[test]
+fn reserve_a_volume_from_the_request_on_and_without_fencing() {
+    let mut scenario = Scenario::new();
+    scenario.cluster.attach_gateway("other");
+    let client_id = scenario.gateway.attach_volume(scenario.now, "db+1", true);
+    assert_eq!(scenario.attach_volume("db", true), Err(ControlError::Reserved { name: "db".into() }));
+    let result = Err(AttachError::AttachedElsewhere { name: "db".into() }.into());
+    assert_eq!(scenario.wait_for_event(), GuestEvent::Attached { client_id, result });
+}

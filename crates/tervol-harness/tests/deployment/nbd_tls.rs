@@ -7,6 +7,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result};
 use rand::prelude::*;
+use rustix::process::Signal;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_transport::Role;
@@ -41,6 +42,12 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
         run_tool(&cluster, &format!("qemu-img convert {arguments} -O raw out.raw"))?;
         assert!(fs::read(cluster.get_scratch_directory().join("out.raw"))? == expected);
     }
+    run_line(&cluster, "snapshot create db first")?;
+    volume.connect()?.write_at(8192, b"change")?;
+    run_line(&cluster, "snapshot create db second")?;
+    let uri = run_line(&cluster, "snapshot uri db second --tls")?;
+    let totals = run_tool(&cluster, &format!("nbdinfo --map=qemu:dirty-bitmap:first --totals {uri}"))?;
+    assert!(totals.lines().any(|line| line.trim().starts_with("4096 ") && line.ends_with("dirty")), "{totals}");
     cluster.close();
     Ok(())
 }
@@ -72,6 +79,9 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     let query = b"\0\0\0\x02db\0\0".as_slice();
     for (option, data) in [(3, b"".as_slice()), (6, query), (7, query), (8, b""), (9, query), (99, b"")] {
         assert_eq!(send_plaintext_option(&cluster, option, data, b"")?, Some(ERROR_TLS_REQUIRED), "option={option}");
+    }
+    for (option, expected) in [(7, ERROR_TLS_REQUIRED), (99, ERROR_TLS_REQUIRED), (5, ERROR_INVALID)] {
+        assert_eq!(send_plaintext_option(&cluster, option, &[0; 70_000], b"")?, Some(expected), "option={option}");
     }
     assert_eq!(send_plaintext_option(&cluster, 1, b"db", b"")?, None);
     assert_eq!(send_plaintext_option(&cluster, 5, b"x", b"")?, Some(ERROR_INVALID));
@@ -119,6 +129,14 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
     assert!(!copy.wait()?.success());
     assert!(get_size("web", "web-1").is_err());
+
+    // The successor of a graceful restart serves an attached volume before it has heard from a controller.
+    let _guest = tervol_nbd::client::NbdClient::connect(&run_line(&cluster, "volume uri web-1")?)?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|controller| cluster.kill_node(controller))?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    wait_until(TIMEOUT, || send_plaintext_option(&cluster, 3, b"", b""))?;
+    assert!(get_size("web", "web-1").is_err(), "the restart forgot the revocation");
     cluster.close();
     Ok(())
 }

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use tervol_harness::Role;
 use tervol_harness::faults::{FaultCluster, FaultOptions};
-use tervol_harness::process::run_command;
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_nbd::client::{Command as NbdCommand, NbdClient};
 
 use crate::scenario::*;
@@ -201,5 +201,27 @@ fn report_dirty_bitmap_to_libnbd_and_qemu() -> Result<()> {
     let dirty_extents = map.as_array().into_iter().flatten().filter(|extent| extent["data"] == false);
     let dirty_extents: Vec<_> = dirty_extents.map(|extent| json!([extent["start"], extent["length"]])).collect();
     assert_eq!(dirty_extents, [json!([MIB, MIB]), json!([4 * MIB, MIB])]);
+    source.cluster.close()
+}
+
+#[test]
+fn refuse_guests_during_an_import() -> Result<()> {
+    let mut source = Source::start()?;
+    let full_stream = source.export_stream("first", None)?;
+    source.change_ranges(1, &[(0..20 * MIB, true)])?;
+    source.cluster.run_tervol(&["snapshot", "create", VOLUME, "second"])?;
+    let (cluster, stream) = (&source.cluster, source.export_stream("second", Some("first"))?);
+    cluster.run_tervol(&["snapshot", "import", COPY, &full_stream])?;
+    let uri = cluster.run_tervol(&["volume", "uri", COPY])?;
+
+    // The import cannot finish before the limit is lifted.
+    cluster.run_tervol(&["volume", "limits", COPY, "--max-rate", "64KiB"])?;
+    let mut import = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "import", COPY, &stream]))?;
+    wait_for_condition("the import has attached", || Ok(cluster.get_volume_status(COPY)?.attachment.is_some()))?;
+    let error = NbdClient::connect(uri.trim()).err().expect("a guest has connected during the import");
+    assert!(error.to_string().contains("reserved by an import"), "{error}");
+    cluster.run_tervol(&["volume", "limits", COPY, "--max-rate", "unlimited"])?;
+    assert!(import.wait()?.success());
+    check_export(cluster, &["snapshot", "uri", COPY, "second"], &source.image)?;
     source.cluster.close()
 }

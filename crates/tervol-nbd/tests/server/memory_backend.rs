@@ -98,6 +98,10 @@ impl Backend for MemoryBackend {
         Ok(vec!["db".to_owned(), "busy".to_owned()])
     }
 
+    async fn list_bitmaps(&self, _name: &str) -> Result<Vec<tervol_nbd::Bitmap>, ExportError> {
+        Ok(Vec::new())
+    }
+
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
         match name {
             "db" | "busy" => Ok(self.0.lock().unwrap().size_bytes),

@@ -1,5 +1,6 @@
 //! `tervol volume import` and `tervol volume export`: raw images, through a gateway's NBD socket.
 
+pub mod reservation;
 pub mod transfer;
 
 use std::fs::File;
@@ -14,6 +15,7 @@ use indicatif::ProgressBar;
 use tervol_nbd::client::NbdClient;
 use tervol_protocol::BLOCK_BYTES;
 
+use self::reservation::{Reservation, format_reserved_uri};
 use super::Client;
 use crate::node::watch_termination;
 use crate::output::{create_progress_bar, format_bytes, print_line};
@@ -56,14 +58,19 @@ pub struct ExportCommand {
 impl ImportCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let (name, input, start_time) = (&self.name, self.input.display(), Instant::now());
-        let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
+        let uri = format_reserved_uri(client, name, self.gateway.as_deref())?;
         let (file, image_bytes) =
             open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         client.api.create_volume(name, size_bytes).await?;
         let copy_image = move |uri: &str, _, bar: &ProgressBar| transfer::copy_to_export(&file, image_bytes, uri, bar);
-        match run_transfer(format!("Importing {name}"), uri, copy_image).await {
+        let copy_reserved = async {
+            let reservation = Reservation::acquire(uri.clone()).await?;
+            let data_bytes = run_transfer(format!("Importing {name}"), uri, copy_image).await?;
+            reservation.verify().await.map(|_| data_bytes)
+        };
+        match copy_reserved.await {
             Ok(data_bytes) => {
                 wait_until_detached(client, name).await;
                 print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
@@ -82,14 +89,21 @@ impl ExportCommand {
         let name = &self.name;
         let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
         if name.contains(tervol_protocol::SNAPSHOT_SEPARATOR) {
-            return export_image(name, uri, &self.output).await;
+            return export_image(name, uri, None, PendingFile::create(&self.output)?).await;
         }
         let is_attached = client.api.get_volume(name).await?.attachment.is_some();
         ensure!(
             !is_attached || self.allow_attached,
             "volume {name:?} is attached, so its content may change: export a snapshot, or pass --allow-attached"
         );
-        export_image(name, uri, &self.output).await?;
+        let file = PendingFile::create(&self.output)?;
+        let (uri, reservation) = if self.allow_attached {
+            (uri, None)
+        } else {
+            let uri = format_reserved_uri(client, name, self.gateway.as_deref())?;
+            (uri.clone(), Some(Reservation::acquire(uri).await?))
+        };
+        export_image(name, uri, reservation, file).await?;
         if !is_attached {
             wait_until_detached(client, name).await;
         }
@@ -97,14 +111,22 @@ impl ExportCommand {
     }
 }
 
-/// Copies the export at `uri`, called `name` in messages, to the new file `output`.
-async fn export_image(name: &str, uri: String, output: &Path) -> Result<()> {
-    let (pending_file, start_time) = (PendingFile::create(output)?, Instant::now());
+/// Copies the export at `uri`, called `name` in messages, to `pending_file`.
+async fn export_image(
+    name: &str,
+    uri: String,
+    reservation: Option<Reservation>,
+    pending_file: PendingFile,
+) -> Result<()> {
+    let (output, start_time) = (pending_file.path.clone(), Instant::now());
     let file = pending_file.clone_handle()?;
     let copy_image = move |uri: &str, size_bytes, bar: &ProgressBar| {
         Ok((size_bytes, transfer::copy_from_export(uri, size_bytes, &file, bar)?))
     };
     let (size_bytes, data_bytes) = run_transfer(format!("Exporting {name}"), uri, copy_image).await?;
+    if let Some(reservation) = reservation {
+        reservation.verify().await?;
+    }
     pending_file.persist()?;
     print_summary(format!("Exported {name} to {}", output.display()), size_bytes, data_bytes, start_time)
 }
@@ -142,20 +164,30 @@ pub async fn run_transfer<Output: Send + 'static>(
     uri: String,
     transfer: impl FnOnce(&str, u64, &ProgressBar) -> Result<Output> + Send + 'static,
 ) -> Result<Output> {
-    let (termination, bar) = (watch_termination()?, create_progress_bar(message));
+    let bar = create_progress_bar(message);
     let task_bar = bar.clone();
-    let task = tokio::task::spawn_blocking(move || {
+    let task = run_interruptibly(move || {
         // This connection holds one attachment throughout, so no other gateway can attach between two phases.
         let connection = NbdClient::connect(&uri)?;
         transfer(&uri, connection.get_size_bytes(), &task_bar)
     });
     let result = tokio::select! {
-        result = task => result?,
-        () = termination => Err(anyhow::anyhow!("the transfer was interrupted by a signal")),
+        result = task => result,
         never = log_progress(&bar) => match never {},
     };
     bar.finish_and_clear();
     result
+}
+
+/// Runs the blocking `job`, and fails on a termination signal.
+async fn run_interruptibly<Output: Send + 'static>(
+    job: impl FnOnce() -> Result<Output> + Send + 'static,
+) -> Result<Output> {
+    let termination = watch_termination()?;
+    tokio::select! {
+        result = tokio::task::spawn_blocking(job) => result?,
+        () = termination => bail!("the transfer was interrupted by a signal"),
+    }
 }
 
 /// Without a terminal, progress is one line per interval.

@@ -14,6 +14,7 @@ use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name}
 
 use super::stream::{Change, Header, SnapshotIdentity, StreamReader};
 use crate::admin::Client;
+use crate::admin::image::reservation::{Reservation, format_reserved_uri};
 use crate::admin::image::transfer::{run_workers, split_range};
 use crate::admin::image::{delete_volume, print_summary, run_transfer, wait_until_detached};
 use crate::output::{create_progress_bar, print_line};
@@ -35,11 +36,11 @@ pub struct ImportCommand {
 impl ImportCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let (volume, input, start_time) = (&self.volume, self.input.display(), Instant::now());
-        let uri = client.format_volume_uri(volume, self.gateway.as_deref())?;
+        let uri = format_reserved_uri(client, volume, self.gateway.as_deref())?;
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
         let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
         let name = format_snapshot_name(volume, &header.target.name);
-        let base = match &header.base {
+        let (base, reservation) = match &header.base {
             Some(base) => {
                 let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
                 if let Some(copy) = find_content(&snapshots, &header.target) {
@@ -48,11 +49,17 @@ impl ImportCommand {
                         format_snapshot_name(volume, &copy.name)
                     ));
                 }
-                Some(self.prepare_volume(client, &header, base, &snapshots).await.with_context(describe_refusal)?)
+                self.prepare_volume(client, &uri, &header, base, &snapshots)
+                    .await
+                    .map(|(name, reservation)| (Some(name), Ok(reservation)))
+                    .with_context(describe_refusal)?
             }
-            None => client.api.create_volume(volume, header.size_bytes).await.map(|_| None)?,
+            None => {
+                client.api.create_volume(volume, header.size_bytes).await?;
+                (None, Reservation::acquire(uri.clone()).await)
+            }
         };
-        match self.apply_stream(client, uri, file, &header).await {
+        match async { self.apply_stream(client, uri, reservation?, file, &header).await }.await {
             Ok(data_bytes) => {
                 print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
             }
@@ -63,14 +70,16 @@ impl ImportCommand {
         }
     }
 
-    /// Makes every refusal before its first change. Returns the local name of the base, whose content the volume has.
+    /// Unless a client connects meanwhile, it makes every refusal before its first change. Returns the local name of the
+    /// base, whose content the volume has.
     async fn prepare_volume(
         &self,
         client: &Client,
+        uri: &str,
         header: &Header,
         base: &SnapshotIdentity,
         snapshots: &[SnapshotStatus],
-    ) -> Result<String> {
+    ) -> Result<(String, Reservation)> {
         let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
         let Some(SnapshotStatus { name: base_name, .. }) = find_content(snapshots, base) else {
             bail!("no snapshot has content_id={} of the stream's base {:?}", base.content_id, base.name);
@@ -86,17 +95,23 @@ impl ImportCommand {
         ensure!(status.size_bytes <= size_bytes, "size_bytes={} exceeds the stream's {size_bytes}", status.size_bytes);
         if self.roll_back {
             api.roll_back_volume(volume, base_name).await?;
-        } else if self.has_changed(client, base_name).await? {
-            bail!("its content has changed since snapshot {base_name:?}: pass --roll-back to discard that");
         }
         if status.size_bytes < size_bytes {
+            self.check_unchanged(client, base_name).await?;
             api.resize_volume(volume, size_bytes).await?;
         }
-        Ok(base_name.clone())
+        // A rollback needs a detached volume, and a new attachment has the new size.
+        let reservation = Reservation::acquire(uri.to_owned()).await?;
+        if let Err(error) = self.check_unchanged(client, base_name).await {
+            drop(reservation);
+            wait_until_detached(client, volume).await;
+            return Err(error);
+        }
+        Ok((base_name.clone(), reservation))
     }
 
     /// Only snapshots can be compared, so this takes a temporary one.
-    async fn has_changed(&self, client: &Client, base_name: &str) -> Result<bool> {
+    async fn check_unchanged(&self, client: &Client, base_name: &str) -> Result<()> {
         let (name, base_name) = (format!("import-check-{:08x}", rand::random::<u32>()), base_name.to_owned());
         let uri = client.format_volume_uri(&format_snapshot_name(&self.volume, &name), self.gateway.as_deref())?;
         client.api.create_snapshot(&self.volume, &name).await?;
@@ -107,7 +122,11 @@ impl ImportCommand {
                 has_changed.fetch_or(!bitmap.list_data_ranges(window)?.is_empty(), Ordering::Relaxed);
                 Ok(())
             })?;
-            Ok(has_changed.into_inner())
+            ensure!(
+                !has_changed.into_inner(),
+                "its content has changed since snapshot {base_name:?}: pass --roll-back to discard that"
+            );
+            Ok(())
         };
         let result = run_transfer(format!("Checking {}", self.volume), uri, find_change).await;
         client.api.delete_snapshot(&self.volume, &name).await?;
@@ -115,7 +134,14 @@ impl ImportCommand {
     }
 
     /// Returns the bytes of the stream.
-    async fn apply_stream(&self, client: &Client, uri: String, file: File, header: &Header) -> Result<u64> {
+    async fn apply_stream(
+        &self,
+        client: &Client,
+        uri: String,
+        reservation: Reservation,
+        file: File,
+        header: &Header,
+    ) -> Result<u64> {
         let expected_header = header.clone();
         let write_changes = move |uri: &str, _, bar: &ProgressBar| {
             let header = process_stream(
@@ -134,7 +160,13 @@ impl ImportCommand {
             Ok(bar.position())
         };
         let data_bytes = run_transfer(format!("Importing {}", self.volume), uri, write_changes).await?;
+        let reservation = reservation.verify().await?;
         client.api.create_snapshot_copy(&self.volume, &header.target.name, header.target.content_id).await?;
+        if let Err(error) = reservation.verify().await {
+            // Its `content_id` could be that of other content.
+            client.api.delete_snapshot(&self.volume, &header.target.name).await?;
+            return Err(error);
+        }
         wait_until_detached(client, &self.volume).await;
         Ok(data_bytes)
     }

@@ -1,0 +1,34 @@
+//! Keeps guests off a volume while an import or export uses it.
+
+use anyhow::{Context, Result};
+use tervol_gateway::format_reserved_name;
+use tervol_nbd::client::NbdClient;
+
+use super::run_interruptibly;
+use crate::admin::Client;
+
+/// The gateway refuses all connections but those to the same URI, and its attachment excludes other gateways.
+pub struct Reservation {
+    connection: NbdClient,
+}
+
+/// Returns the URI for [`Reservation::acquire`].
+pub fn format_reserved_uri(client: &Client, volume_name: &str, gateway: Option<&str>) -> Result<String> {
+    client.format_volume_uri(&format_reserved_name(volume_name, rand::random()), gateway)
+}
+
+impl Reservation {
+    pub async fn acquire(uri: String) -> Result<Self> {
+        run_interruptibly(move || Ok(Self { connection: NbdClient::connect(&uri)? })).await
+    }
+
+    /// Fails if the attachment has ended since `acquire`, as after `volume detach` or a forced attachment: the primary
+    /// answers a read only for the current one.
+    pub async fn verify(mut self) -> Result<Self> {
+        let read_byte = move || {
+            self.connection.read_at(0, 1).context("the attachment has ended, so another client may have written")?;
+            Ok(self)
+        };
+        run_interruptibly(read_byte).await
+    }
+}
