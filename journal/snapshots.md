@@ -49,6 +49,9 @@ local snapshot too, with the snapshot's LSN as its watermark. That was wrong at 
 - A region can hold 250 MiB of versions, so reads return a prefix, and the lane continues them.
 - The lane's schedule counted 1 MiB per region. With snapshots it would have been "overdue", and so unpaced, from the
   start. It now counts the bytes sent if they are more.
+- The learner sorted all versions of a region for each chunk, which is quadratic: 500 MiB in two regions with 250
+  snapshots took 100 s. It now lists only the chunk's blocks, and takes 19 s (one run each, on a busy machine).
+
 - Repair used to merge the part of a reply that was not ahead of the log. With two versions of a block and lost stamps,
   that part can be only the snapshot's version, which then passes for the current one. A reply now waits for the log.
 
@@ -59,10 +62,12 @@ The first 600 seeds had no violation, which proved nothing: each defect below ne
 | Rate | Symptom | Cause and fix |
 |---|---|---|
 | 14 in 96,000 seeds | A promoted learner read a wrong block, although its proof had passed and it stored every version | One transient read error during a merge marked blocks as restored from a chunk that had only some of their versions. Digests read the intact page, but guest reads trusted the mark. Found only because the audit reads each view as a guest does, besides comparing versions. Fixed in the store |
+| 4 in 65,000 | A read returned a stale block | A rebuilt version inherited `is_logged` from the one it replaced, so reads skipped the table page, to which a concurrent merge had moved a later write. `install_page` now clears the flag |
+
 | 3 in 96,000 | A clone never healed | Its learner started from a damaged local snapshot, failed three proofs, and was replaced by another that started from it too. A mismatch now ends the seeding |
 | 1 in 96,000 | A rebuild was never admitted | A stale session proposal freed its slot without starting an admission round. Older than snapshots, but clones queue several rebuilds on one server |
 | 1 in 6,000 | A token took effect twice | The workload had deleted a clone and created it again by repeating its request. Tokens end with their volume, as for `volume create`; the workload was changed |
-| 7 in 65,000 | A snapshot lacked a saved write | Its creation was pending across a forced recovery that had discarded the block. The checker was wrong |
+| 12 in 65,000 | A snapshot lacked a saved write | Its creation was pending across a forced recovery that had discarded the block. The checker was wrong |
 | The first random campaign | All three controllers exited | The harness's faulty disk had no `rename`, and no earlier test had filled a Raft log far enough to need one |
 
 ## Throughput

@@ -13,7 +13,7 @@ use crate::ReadError;
 use crate::apply::NewVersion;
 use crate::engine::Engine;
 use crate::geometry::{END_BLOCK, Region, coalesce_pages, get_blocks, get_index_in_region, get_region};
-use crate::region::{ALL_INDEXES, LiveVersions, RegionContent};
+use crate::region::{LiveVersions, RegionContent};
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
 use crate::table::Tombstone;
@@ -90,7 +90,11 @@ impl ReplicaState {
         replaces_lost: bool,
     ) -> BTreeSet<u32> {
         let catalog = self.metadata.volume_state.catalog.clone();
-        let stored = content.list_live_versions(&catalog, &ALL_INDEXES);
+        // With 250 snapshots a region can hold 64,000 versions, of which one chunk concerns a few hundred.
+        let indexes = versions.iter().map(|version| version.index);
+        let index_range = indexes.clone().min().unwrap_or(0)..indexes.max().map_or(0, |index| index + 1);
+        let stored = content.list_live_versions(&catalog, &index_range);
+
         if replaces_lost {
             let lost_indexes = versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]);
             self.insert_tombstones(region, Lsn(0), lost_indexes.collect());
