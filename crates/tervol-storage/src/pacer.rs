@@ -15,6 +15,8 @@ use tervol_protocol::Timestamp;
 /// that is slow for another reason raises the baseline instead of starving a rebuild.
 const MIN_RATE: f64 = 6e6;
 
+/// Above the rate of the scrub, which always runs.
+const MAX_UNLOADED_RATE: f64 = 12e6;
 const INITIAL_RATE: f64 = 18e6;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers the resolution of the event loop's timer.
@@ -241,7 +243,7 @@ impl DiskPacer {
     }
 
     fn is_unloaded(&self) -> bool {
-        self.limiters.iter().all(|limiter| limiter.bulk.rate <= 1.1 * MIN_RATE)
+        self.limiters.iter().all(|limiter| limiter.bulk.rate <= MAX_UNLOADED_RATE)
     }
 }
 
