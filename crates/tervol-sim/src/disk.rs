@@ -101,7 +101,11 @@ impl SimulatedDisk {
     ) {
         let request_id = request.id;
         if let DiskOperation::Write { file: FileName::Wal, offset, data, is_durable: true } = &request.operation {
-            let entries = self.decode_wal_write(*offset, data);
+            let mut entries = self.decode_wal_write(*offset, data);
+            // Its data is not durable. Unless a flipped bit may be the cause, it must not count as flushed.
+            entries.retain(|(_, entry)| {
+                !matches!(entry, WalEntry::AppendRedirected(_)) || !self.flipped_offsets.is_empty()
+            });
             for (replica_id, entry) in &entries {
                 if let WalEntry::Append(record) = entry {
                     observe_record(*replica_id, record);
@@ -128,10 +132,10 @@ impl SimulatedDisk {
 
     fn decode_wal_write(&mut self, offset: u64, data: &Bytes) -> Vec<(ReplicaId, WalEntry)> {
         if let Some(first_part) = self.wrapped_part.take_if(|_| offset == 0) {
-            return decode_wal_frame(&[&first_part[..], data].concat(), &mut self.content)
+            return decode_wal_frame(&[&first_part[..], data].concat(), &self.content)
                 .expect("two parts form a WAL frame");
         }
-        decode_wal_frame(data, &mut self.content).unwrap_or_else(|| {
+        decode_wal_frame(data, &self.content).unwrap_or_else(|| {
             self.wrapped_part = Some(data.clone());
             Vec::new()
         })

@@ -78,11 +78,13 @@ pub(crate) fn get_batch_key(disk_id: DiskId, boot_generation: u64, position: u64
 }
 
 /// Returns the entries of a batch as it is written, or `None` if `frame` is only its first part. Verifies nothing: it
-/// lets the simulator see what a disk holds. A redirected write whose data is intact on `disk` becomes an `Append`.
-pub fn decode_wal_frame(frame: &[u8], disk: &mut MemoryDisk) -> Option<Vec<(ReplicaId, WalEntry)>> {
+/// lets the simulator see what a disk holds. A redirected write whose data is durable on `disk` becomes an `Append`.
+pub fn decode_wal_frame(frame: &[u8], disk: &MemoryDisk) -> Option<Vec<(ReplicaId, WalEntry)>> {
     let mut entries = postcard::from_bytes::<WalBatch>(frame.get(HEADER_SIZE..)?).ok()?.entries;
     for (replica_id, entry) in &mut entries {
         let (WalEntry::AppendRedirected(write), queue) = (&*entry, DiskQueue::new()) else { continue };
+        let mut disk = disk.clone();
+        disk.discard_unflushed_changes();
         if let Some(record) = disk.run_until(&queue, write.read_record(&queue, *replica_id)) {
             *entry = WalEntry::Append(record);
         }

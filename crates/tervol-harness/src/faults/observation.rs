@@ -26,12 +26,12 @@ impl FaultCluster {
         Ok(status.pointer(pointer).cloned())
     }
 
-    /// Returns the number of events since the cluster was created. `kind` is in snake case.
     /// Returns all fields of `volume show --json`.
     pub fn show_volume(&self, name: &str) -> Result<serde_json::Value> {
         Ok(serde_json::from_str(&self.run_tervol(&["volume", "show", name, "--json"])?)?)
     }
 
+    /// Returns the number of events since the cluster was created. `kind` is in snake case.
     pub fn get_event_count(&self, kind: &str) -> Result<u64> {
         Ok(self.get_status_field(&format!("/event_counts/{kind}"))?.and_then(|count| count.as_u64()).unwrap_or(0))
     }

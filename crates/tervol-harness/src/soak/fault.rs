@@ -159,7 +159,7 @@ impl<'a> ActiveFaults<'a> {
                 cluster.start_node(server)?;
             }
             FaultKind::BitFlip => {
-                for path in cluster.list_files(server, ".data.0")? {
+                for path in cluster.list_files(server, ".data.")? {
                     // A clone's file may be short or empty, or be removed at any time.
                     let length = std::fs::metadata(&path).map_or(0, |metadata| metadata.len()).min(VOLUME_BYTES / 2);
                     let offsets: Vec<_> = (0..length.min(8)).map(|_| self.random.random_range(0..length)).collect();

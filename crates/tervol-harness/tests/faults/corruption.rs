@@ -31,6 +31,11 @@ struct StoredBlock {
 
 /// Finds the blocks at `DAMAGED_OFFSETS` by their content, which the volume must be able to read.
 fn find_stored_blocks(scenario: &Scenario, server: &str) -> Result<Vec<StoredBlock>> {
+    // The fill was acknowledged by two replicas, so the third may still be writing it.
+    tervol_harness::wait_until(TIMEOUT, || search_data_files(scenario, server))
+}
+
+fn search_data_files(scenario: &Scenario, server: &str) -> Result<Vec<StoredBlock>> {
     let paths = scenario.list_files(server, ".data.")?;
     let contents = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     let find_block = |volume_offset: u64| {

@@ -169,7 +169,9 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     scenario.wait_for_health()?;
     let disk_bytes = scenario.measure_resources(learner)?.disk_bytes;
     assert!(disk_bytes <= wal_bytes + VOLUME_COUNT as u64 * VOLUME_BYTES * 11 / 10, "disk_bytes={disk_bytes}");
-    assert_eq!(scenario.list_files(learner, ".data.0")?.len(), VOLUME_COUNT);
+    let paths = scenario.list_files(learner, "replica.")?;
+    let replica_ids = paths.iter().filter_map(|path| path.file_name()?.to_str()?.split('.').nth(1));
+    assert_eq!(replica_ids.collect::<std::collections::BTreeSet<_>>().len(), VOLUME_COUNT, "paths={paths:?}");
     scenario.finish()
 }
 

@@ -60,7 +60,9 @@ fn verify_replica(driver: &mut Driver, replica: &RecoveredReplica, histories: &B
     let last_lsn = replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn;
     driver.store.apply_through(id, last_lsn);
     // A clone inherits what another replica wrote.
-    let logs = histories.values().flat_map(|history| &history.states).filter_map(|(_, log)| log.as_ref());
+    let was_clone = history.states.iter().flat_map(|(_, log)| log).any(|log| log.base.applied.lsn > Lsn(0));
+    let writers = histories.iter().filter(|(other_id, _)| was_clone || **other_id == id);
+    let logs = writers.flat_map(|(_, history)| &history.states).filter_map(|(_, log)| log.as_ref());
     let content = history.get_log().map(|log| log.compute_content(log.records.len()));
     for block in TESTED_RANGES.into_iter().flatten() {
         let data = match driver.resolve_future(driver.store.read_blocks(id, block..block + 1)) {

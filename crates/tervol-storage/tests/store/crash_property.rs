@@ -300,6 +300,7 @@ pub fn verify_content(driver: &mut Driver, id: ReplicaId, content: &Content) {
     let regions: Vec<_> = std::iter::successors(find_region(0), |region| find_region(region + 1)).collect();
     assert_eq!(driver.store.count_allocated_regions(id), regions.len() as u64);
     assert!(content.list_regions().iter().all(|region| regions.contains(region)));
+    assert!(regions.iter().all(|region| content.allows_region(*region)), "regions={regions:?}");
     for region in regions {
         let blocks = get_region_blocks(region..region + 1);
         let versions = driver.resolve_future(driver.store.read_versions(id, blocks.clone(), ALL_STAMPS)).unwrap();

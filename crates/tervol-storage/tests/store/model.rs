@@ -99,6 +99,7 @@ pub struct Content {
     pub applied: Position,
     /// Every version ever written, by block and stamp.
     versions: BTreeMap<(u64, Lsn), Option<Bytes>>,
+    is_clone: bool,
 }
 
 impl Content {
@@ -110,7 +111,7 @@ impl Content {
         let head = self.snapshots.get(&id)?.clone();
         let versions = head.0.iter().map(|(block, (stamp, data))| ((*block, *stamp), data.clone())).collect();
         let applied = Position { epoch: Epoch(0), lsn: self.state.catalog.find_snapshot(id).unwrap().lsn };
-        Some(Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions })
+        Some(Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true })
     }
 
     pub fn apply_records(mut self, records: &[Arc<Record>]) -> Self {
@@ -168,6 +169,11 @@ impl Content {
             }
         }
         BlockVersions { runs, payload: Payload::new(payload.into()) }
+    }
+
+    /// A region may stay allocated after its versions have died, and a clone also lists those of its source.
+    pub fn allows_region(&self, region: u64) -> bool {
+        self.is_clone || self.versions.keys().any(|(block, _)| block / BLOCKS_PER_REGION == region)
     }
 
     /// Returns the regions that have a live version.

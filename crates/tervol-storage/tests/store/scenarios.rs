@@ -212,6 +212,10 @@ fn free_the_space_of_trimmed_blocks_and_deleted_replicas() {
     commit_record(&mut driver, &create_trim(21, 2..19));
     driver.run_for(SECOND);
     assert_eq!(driver.count_data_pages(), 3);
+    for block in [0, 1, 19] {
+        let (file, offset) = locate_block(&mut driver, block);
+        assert!(driver.disk.list_pages(file).contains(&offset), "block={block}");
+    }
 
     let read = driver.store.read_blocks(REPLICA, 0..1);
     driver.store.delete_replica(REPLICA);
