@@ -31,7 +31,7 @@ pub(crate) struct SavedAttachment {
     config: VolumeConfig,
     stream_id: StreamId,
     last_saved: Position,
-    reservation_token: Option<u64>,
+    lock_token: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,7 +61,7 @@ pub(crate) struct AttachedVolume {
     pub config: VolumeConfig,
     pub client_count: usize,
     /// That of all its clients.
-    pub reservation_token: Option<u64>,
+    pub lock_token: Option<u64>,
     timeouts: Timeouts,
     role: Role,
     queue: RequestQueue,
@@ -109,7 +109,7 @@ impl AttachedVolume {
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
             client_count: 0,
-            reservation_token: None,
+            lock_token: None,
             timeouts,
             queue: RequestQueue::default(),
             last_saved: Position::default(),
@@ -136,14 +136,14 @@ impl AttachedVolume {
             config: self.config.clone(),
             stream_id: self.stream_id,
             last_saved: self.last_saved,
-            reservation_token: self.reservation_token,
+            lock_token: self.lock_token,
         }
     }
 
     pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
         let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
         (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
-        volume.reservation_token = saved.reservation_token;
+        volume.lock_token = saved.lock_token;
         volume
     }
 

@@ -13,8 +13,8 @@ use tervol_protocol::{
 };
 
 use crate::attachment::{AttachedVolume, ServerLoad};
+use crate::lock_token::split_locked_name;
 use crate::readers::ReaderSet;
-use crate::reservation::split_reserved_name;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoOutput, IoRequest, QueryId};
 
@@ -67,7 +67,7 @@ struct WaitingClient {
 /// Outlives its clients: the controller may have granted the attachment, which must then be detached.
 struct PendingAttach {
     name: String,
-    reservation_token: Option<u64>,
+    lock_token: Option<u64>,
     clients: Vec<WaitingClient>,
     next_send: Timestamp,
 }
@@ -151,22 +151,21 @@ impl GatewayCore {
             self.readers.open_snapshot(now, client_id, names, &mut self.outputs);
             return client_id;
         }
-        let (name, reservation_token) = split_reserved_name(name);
-        let is_forced = is_forced && reservation_token.is_none();
+        let (name, lock_token) = split_locked_name(name);
+        let is_forced = is_forced && lock_token.is_none();
         let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
-        if let Err(error) = self.check_reservation(name, reservation_token) {
+        if let Err(error) = self.check_lock(name, lock_token) {
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(error) });
         } else if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
             volume.client_count += 1;
-            volume.reservation_token = reservation_token;
+            volume.lock_token = lock_token;
             self.clients.insert(client_id, Ok(volume.config.volume_id));
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
         } else if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
-            attach.reservation_token = reservation_token;
+            attach.lock_token = lock_token;
             attach.clients.push(client);
         } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach =
-                PendingAttach { name: name.to_owned(), reservation_token, clients: vec![client], next_send: now };
+            let attach = PendingAttach { name: name.to_owned(), lock_token, clients: vec![client], next_send: now };
             self.attaches.insert(client_id.0, attach);
             self.deadline = now;
         } else {
@@ -176,15 +175,14 @@ impl GatewayCore {
         client_id
     }
 
-    fn check_reservation(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
+    fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
         let volumes = self.volumes.values().filter(|volume| volume.config.name == name && !volume.is_unused());
         let attaches = self.attaches.values().filter(|attach| attach.name == name && !attach.clients.is_empty());
-        let mut tokens =
-            volumes.map(|volume| volume.reservation_token).chain(attaches.map(|attach| attach.reservation_token));
+        let mut tokens = volumes.map(|volume| volume.lock_token).chain(attaches.map(|attach| attach.lock_token));
         match tokens.find(|other| *other != token) {
             None => Ok(()),
             Some(None) => Err(ControlError::InUse { name: name.to_owned() }),
-            Some(Some(_)) => Err(ControlError::Reserved { name: name.to_owned() }),
+            Some(Some(_)) => Err(ControlError::Locked { name: name.to_owned() }),
         }
     }
 
@@ -395,7 +393,7 @@ impl GatewayCore {
             self.outputs.counters.attachments += 1;
             let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
             volume.client_count = attach.clients.len();
-            volume.reservation_token = attach.reservation_token;
+            volume.lock_token = attach.lock_token;
             self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
             let summary = volume.get_summary();
             self.volumes.insert(volume_id, volume);

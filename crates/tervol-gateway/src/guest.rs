@@ -111,9 +111,9 @@ pub enum ControlError {
     UnknownSnapshot { name: String },
     #[error("reader_limit={reader_limit} connections to snapshots are already open")]
     TooManyReaders { reader_limit: usize },
-    #[error("volume {name:?} is reserved by an import or export")]
-    Reserved { name: String },
-    #[error("volume {name:?} cannot be reserved, because it has another client on this gateway")]
+    #[error("volume {name:?} is locked by an import or export")]
+    Locked { name: String },
+    #[error("volume {name:?} cannot be locked, because it has another client on this gateway")]
     InUse { name: String },
 }
 

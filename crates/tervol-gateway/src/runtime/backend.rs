@@ -190,7 +190,7 @@ fn convert_control_error(error: ControlError) -> ExportError {
         ControlError::Refused(AttachError::UnknownVolume { name }) | ControlError::UnknownSnapshot { name } => {
             ExportError::Unknown { name }
         }
-        ControlError::Refused(_) | ControlError::Reserved { .. } | ControlError::InUse { .. } => {
+        ControlError::Refused(_) | ControlError::Locked { .. } | ControlError::InUse { .. } => {
             ExportError::Refused { reason: error.to_string() }
         }
         error => ExportError::Unavailable { reason: error.to_string() },

@@ -130,9 +130,9 @@ fn delayed_fenced_reply_spares_a_later_attachment() {
 }
 
 #[test]
-fn share_a_volume_only_between_equal_reservation_tokens() {
+fn share_a_volume_only_between_equal_lock_tokens() {
     let (mut scenario, guest) = Scenario::create_attached();
-    let (reserved, in_use) = (ControlError::Reserved { name: "db".into() }, ControlError::InUse { name: "db".into() });
+    let (locked, in_use) = (ControlError::Locked { name: "db".into() }, ControlError::InUse { name: "db".into() });
     assert_eq!(scenario.attach_volume("db+1", false), Err(in_use.clone()));
     // The write outlives its client.
     scenario.gateway.submit_request(guest, 0, build_write(0, 4096, 1));
@@ -142,23 +142,23 @@ fn share_a_volume_only_between_equal_reservation_tokens() {
 
     let client_ids = [(); 2].map(|()| scenario.attach_volume("db+1", false).unwrap());
     for name in ["db", "db+2"] {
-        assert_eq!(scenario.attach_volume(name, true), Err(reserved.clone()), "name={name}");
+        assert_eq!(scenario.attach_volume(name, true), Err(locked.clone()), "name={name}");
     }
     let state = scenario.gateway.save_state(&client_ids);
     let mut successor = Scenario::new();
     successor.gateway.restore_state(successor.now, state);
-    assert_eq!(successor.attach_volume("db", false), Err(reserved));
+    assert_eq!(successor.attach_volume("db", false), Err(locked));
 
     client_ids.into_iter().for_each(|client_id| scenario.gateway.release_client(client_id));
     assert!(scenario.attach_volume("db", false).is_ok());
 }
 
 #[test]
-fn reserve_a_volume_from_the_request_on_and_without_fencing() {
+fn lock_a_volume_from_the_request_on_and_without_fencing() {
     let mut scenario = Scenario::new();
     scenario.cluster.attach_gateway("other");
     let client_id = scenario.gateway.attach_volume(scenario.now, "db+1", true);
-    assert_eq!(scenario.attach_volume("db", true), Err(ControlError::Reserved { name: "db".into() }));
+    assert_eq!(scenario.attach_volume("db", true), Err(ControlError::Locked { name: "db".into() }));
     let result = Err(AttachError::AttachedElsewhere { name: "db".into() }.into());
     assert_eq!(scenario.wait_for_event(), GuestEvent::Attached { client_id, result });
 }

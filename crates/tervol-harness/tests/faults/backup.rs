@@ -219,7 +219,7 @@ fn refuse_guests_during_an_import() -> Result<()> {
     let mut import = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "import", COPY, &stream]))?;
     wait_for_condition("the import has attached", || Ok(cluster.get_volume_status(COPY)?.attachment.is_some()))?;
     let error = NbdClient::connect(uri.trim()).err().expect("a guest has connected during the import");
-    assert!(error.to_string().contains("reserved by an import"), "{error}");
+    assert!(error.to_string().contains("locked by an import"), "{error}");
     cluster.run_tervol(&["volume", "limits", COPY, "--max-rate", "unlimited"])?;
     assert!(import.wait()?.success());
     check_export(cluster, &["snapshot", "uri", COPY, "second"], &source.image)?;

@@ -216,10 +216,19 @@ fn repair_and_free_blocks_that_only_a_snapshot_holds() -> Result<()> {
         }
         anyhow::bail!("no data file of server={server} has the snapshot's first block")
     };
-    let (file_name, offset) = tervol_harness::wait_until(TIMEOUT, find_block)?;
-    scenario.flip_bits(&server, &file_name, &[offset + 9])?;
-    scenario.check_refusal(&["volume", "verify", "image"], &format!("the replica on {server} is damaged"))?;
-    scenario.wait_for_counter(&server, "repairs", 1)?;
+    let detect_damage = || {
+        let (file_name, offset) = tervol_harness::wait_until(TIMEOUT, find_block)?;
+        scenario.flip_bits(&server, &file_name, &[offset + 9])?;
+        scenario.check_refusal(&["volume", "verify", "image"], &format!("the replica on {server} is damaged"))
+    };
+    let mut repair_count = 1;
+    if let Err(error) = detect_damage() {
+        // The scrub, which reads the block once per hour, may have repaired it before the verification.
+        scenario.wait_for_log(&server, "scrub found blocks").context(error)?;
+        detect_damage()?;
+        repair_count += 1;
+    }
+    scenario.wait_for_counter(&server, "repairs", repair_count)?;
     scenario.run_tervol(&["volume", "verify", "image"])?;
     scenario.check_export("image@base", &content)?;
 

@@ -1,6 +1,6 @@
 //! `tervol volume import` and `tervol volume export`: raw images, through a gateway's NBD socket.
 
-pub mod reservation;
+pub mod lock;
 pub mod transfer;
 
 use std::fs::File;
@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 use tervol_nbd::client::NbdClient;
 use tervol_protocol::BLOCK_BYTES;
 
-use self::reservation::{Reservation, format_reserved_uri};
+use self::lock::{VolumeLock, format_locked_uri};
 use super::Client;
 use crate::node::watch_termination;
 use crate::output::{create_progress_bar, format_bytes, print_line};
@@ -58,19 +58,19 @@ pub struct ExportCommand {
 impl ImportCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let (name, input, start_time) = (&self.name, self.input.display(), Instant::now());
-        let uri = format_reserved_uri(client, name, self.gateway.as_deref())?;
+        let uri = format_locked_uri(client, name, self.gateway.as_deref())?;
         let (file, image_bytes) =
             open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
         client.api.create_volume(name, size_bytes).await?;
         let copy_image = move |uri: &str, _, bar: &ProgressBar| transfer::copy_to_export(&file, image_bytes, uri, bar);
-        let copy_reserved = async {
-            let reservation = Reservation::acquire(uri.clone()).await?;
+        let copy_locked = async {
+            let lock = VolumeLock::acquire(uri.clone()).await?;
             let data_bytes = run_transfer(format!("Importing {name}"), uri, copy_image).await?;
-            reservation.verify().await.map(|_| data_bytes)
+            lock.verify().await.map(|_| data_bytes)
         };
-        match copy_reserved.await {
+        match copy_locked.await {
             Ok(data_bytes) => {
                 wait_until_detached(client, name).await;
                 print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
@@ -97,13 +97,13 @@ impl ExportCommand {
             "volume {name:?} is attached, so its content may change: export a snapshot, or pass --allow-attached"
         );
         let file = PendingFile::create(&self.output)?;
-        let (uri, reservation) = if self.allow_attached {
+        let (uri, lock) = if self.allow_attached {
             (uri, None)
         } else {
-            let uri = format_reserved_uri(client, name, self.gateway.as_deref())?;
-            (uri.clone(), Some(Reservation::acquire(uri).await?))
+            let uri = format_locked_uri(client, name, self.gateway.as_deref())?;
+            (uri.clone(), Some(VolumeLock::acquire(uri).await?))
         };
-        export_image(name, uri, reservation, file).await?;
+        export_image(name, uri, lock, file).await?;
         if !is_attached {
             wait_until_detached(client, name).await;
         }
@@ -112,20 +112,15 @@ impl ExportCommand {
 }
 
 /// Copies the export at `uri`, called `name` in messages, to `pending_file`.
-async fn export_image(
-    name: &str,
-    uri: String,
-    reservation: Option<Reservation>,
-    pending_file: PendingFile,
-) -> Result<()> {
+async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, pending_file: PendingFile) -> Result<()> {
     let (output, start_time) = (pending_file.path.clone(), Instant::now());
     let file = pending_file.clone_handle()?;
     let copy_image = move |uri: &str, size_bytes, bar: &ProgressBar| {
         Ok((size_bytes, transfer::copy_from_export(uri, size_bytes, &file, bar)?))
     };
     let (size_bytes, data_bytes) = run_transfer(format!("Exporting {name}"), uri, copy_image).await?;
-    if let Some(reservation) = reservation {
-        reservation.verify().await?;
+    if let Some(lock) = lock {
+        lock.verify().await?;
     }
     pending_file.persist()?;
     print_summary(format!("Exported {name} to {}", output.display()), size_bytes, data_bytes, start_time)

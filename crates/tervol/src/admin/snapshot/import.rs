@@ -14,7 +14,7 @@ use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name}
 
 use super::stream::{Change, Header, SnapshotIdentity, StreamReader};
 use crate::admin::Client;
-use crate::admin::image::reservation::{Reservation, format_reserved_uri};
+use crate::admin::image::lock::{VolumeLock, format_locked_uri};
 use crate::admin::image::transfer::{run_workers, split_range};
 use crate::admin::image::{delete_volume, print_summary, run_transfer, wait_until_detached};
 use crate::output::{create_progress_bar, print_line};
@@ -36,11 +36,11 @@ pub struct ImportCommand {
 impl ImportCommand {
     pub async fn execute(self, client: &Client) -> Result<()> {
         let (volume, input, start_time) = (&self.volume, self.input.display(), Instant::now());
-        let uri = format_reserved_uri(client, volume, self.gateway.as_deref())?;
+        let uri = format_locked_uri(client, volume, self.gateway.as_deref())?;
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
         let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
         let name = format_snapshot_name(volume, &header.target.name);
-        let (base, reservation) = match &header.base {
+        let (base, lock) = match &header.base {
             Some(base) => {
                 let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
                 if let Some(copy) = find_content(&snapshots, &header.target) {
@@ -51,15 +51,15 @@ impl ImportCommand {
                 }
                 self.prepare_volume(client, &uri, &header, base, &snapshots)
                     .await
-                    .map(|(name, reservation)| (Some(name), Ok(reservation)))
+                    .map(|(name, lock)| (Some(name), Ok(lock)))
                     .with_context(describe_refusal)?
             }
             None => {
                 client.api.create_volume(volume, header.size_bytes).await?;
-                (None, Reservation::acquire(uri.clone()).await)
+                (None, VolumeLock::acquire(uri.clone()).await)
             }
         };
-        match async { self.apply_stream(client, uri, reservation?, file, &header).await }.await {
+        match async { self.apply_stream(client, uri, lock?, file, &header).await }.await {
             Ok(data_bytes) => {
                 print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
             }
@@ -79,7 +79,7 @@ impl ImportCommand {
         header: &Header,
         base: &SnapshotIdentity,
         snapshots: &[SnapshotStatus],
-    ) -> Result<(String, Reservation)> {
+    ) -> Result<(String, VolumeLock)> {
         let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
         let Some(SnapshotStatus { name: base_name, .. }) = find_content(snapshots, base) else {
             bail!("no snapshot has content_id={} of the stream's base {:?}", base.content_id, base.name);
@@ -101,13 +101,13 @@ impl ImportCommand {
             api.resize_volume(volume, size_bytes).await?;
         }
         // A rollback needs a detached volume, and a new attachment has the new size.
-        let reservation = Reservation::acquire(uri.to_owned()).await?;
+        let lock = VolumeLock::acquire(uri.to_owned()).await?;
         if let Err(error) = self.check_unchanged(client, base_name).await {
-            drop(reservation);
+            drop(lock);
             wait_until_detached(client, volume).await;
             return Err(error);
         }
-        Ok((base_name.clone(), reservation))
+        Ok((base_name.clone(), lock))
     }
 
     /// Only snapshots can be compared, so this takes a temporary one.
@@ -138,7 +138,7 @@ impl ImportCommand {
         &self,
         client: &Client,
         uri: String,
-        reservation: Reservation,
+        lock: VolumeLock,
         file: File,
         header: &Header,
     ) -> Result<u64> {
@@ -160,9 +160,9 @@ impl ImportCommand {
             Ok(bar.position())
         };
         let data_bytes = run_transfer(format!("Importing {}", self.volume), uri, write_changes).await?;
-        let reservation = reservation.verify().await?;
+        let lock = lock.verify().await?;
         client.api.create_snapshot_copy(&self.volume, &header.target.name, header.target.content_id).await?;
-        if let Err(error) = reservation.verify().await {
+        if let Err(error) = lock.verify().await {
             // Its `content_id` could be that of other content.
             client.api.delete_snapshot(&self.volume, &header.target.name).await?;
             return Err(error);

@@ -2,12 +2,12 @@
 
 const TOKEN_SEPARATOR: char = '+';
 
-pub fn format_reserved_name(volume_name: &str, token: u64) -> String {
+pub fn format_locked_name(volume_name: &str, token: u64) -> String {
     format!("{volume_name}{TOKEN_SEPARATOR}{token}")
 }
 
 /// Returns the volume's name and the token. A name with an invalid token is returned whole, and names no volume.
-pub(crate) fn split_reserved_name(name: &str) -> (&str, Option<u64>) {
+pub(crate) fn split_locked_name(name: &str) -> (&str, Option<u64>) {
     let parse_token = |(volume_name, token): (_, &str)| Some((volume_name, Some(token.parse().ok()?)));
     name.split_once(TOKEN_SEPARATOR).and_then(parse_token).unwrap_or((name, None))
 }

@@ -1,23 +1,23 @@
 //! Keeps guests off a volume while an import or export uses it.
 
 use anyhow::{Context, Result};
-use tervol_gateway::format_reserved_name;
+use tervol_gateway::format_locked_name;
 use tervol_nbd::client::NbdClient;
 
 use super::run_interruptibly;
 use crate::admin::Client;
 
 /// The gateway refuses all connections but those to the same URI, and its attachment excludes other gateways.
-pub struct Reservation {
+pub struct VolumeLock {
     connection: NbdClient,
 }
 
-/// Returns the URI for [`Reservation::acquire`].
-pub fn format_reserved_uri(client: &Client, volume_name: &str, gateway: Option<&str>) -> Result<String> {
-    client.format_volume_uri(&format_reserved_name(volume_name, rand::random()), gateway)
+/// Returns the URI for [`VolumeLock::acquire`].
+pub fn format_locked_uri(client: &Client, volume_name: &str, gateway: Option<&str>) -> Result<String> {
+    client.format_volume_uri(&format_locked_name(volume_name, rand::random()), gateway)
 }
 
-impl Reservation {
+impl VolumeLock {
     pub async fn acquire(uri: String) -> Result<Self> {
         run_interruptibly(move || Ok(Self { connection: NbdClient::connect(&uri)? })).await
     }
