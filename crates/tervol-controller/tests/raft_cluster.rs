@@ -411,3 +411,16 @@ async fn refuse_directory_of_another_member() {
     let result = runtime::run(config, tokio::time::sleep(TEST_TIMEOUT)).await;
     assert!(matches!(result, Err(RuntimeError::MembersChanged { .. })), "result={result:?}");
 }
+
+#[tokio::test]
+async fn retry_after_an_attempt_that_outlasts_the_leader_timeout() {
+    // The listener never answers, so each attempt takes the whole connect timeout.
+    let listener = TcpListener::bind(allocate_address()).unwrap();
+    let identity = Identity::new("admin", Role::Admin);
+    let credentials = CertificateAuthority::generate().unwrap().issue_credentials(&identity, &[]).unwrap();
+    let client = ApiClient::new(&credentials, vec![listener.local_addr().unwrap().to_string()]).unwrap();
+    let result = client.with_leader_timeout(Duration::from_millis(900)).get_status().await;
+    assert!(matches!(result, Err(ClientError::NoLeader { .. })), "{result:?}");
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
+}

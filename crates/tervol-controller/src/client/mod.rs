@@ -88,6 +88,8 @@ impl ApiClient {
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
         let started_at = Instant::now();
         loop {
+            // A request to a leader that lost power can outlast the timeout, and its successor must still be tried.
+            let is_last_round = started_at.elapsed() >= self.leader_timeout;
             let (mut causes, mut tls_error_count) = (Vec::new(), 0);
             let first_index = self.leader_index.load(Ordering::Relaxed);
             for index in (first_index..self.addresses.len()).chain(0..first_index) {
@@ -111,7 +113,7 @@ impl ApiClient {
             if tls_error_count == self.addresses.len() {
                 return Err(ClientError::Tls { causes });
             }
-            if started_at.elapsed() >= self.leader_timeout {
+            if is_last_round {
                 return Err(ClientError::NoLeader { timeout: self.leader_timeout, causes });
             }
             tokio::time::sleep(RETRY_INTERVAL).await;

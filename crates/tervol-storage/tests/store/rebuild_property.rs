@@ -105,3 +105,42 @@ fn converge_to_the_source_after_interrupted_rebuilds() {
         assert_eq!(digests.take(), Some(expected_digests));
     });
 }
+
+/// A rebuild resets the source's catalog and merges versions into the files that its clones read.
+#[test]
+fn keep_clones_unchanged_while_their_source_is_rebuilt() {
+    crate::check_seeds(20, |seed| {
+        let (mut driver, mut records, mut clones) = (Driver::with_random_options(seed), Vec::new(), Vec::new());
+        driver.wait_for_ticket(create_complete_replica(&driver.store, REPLICA));
+        for clone_id in (REPLICA.0 + 1..).take(5).map(ReplicaId) {
+            append_records(&mut driver, &mut records, 40);
+            let snapshot_id = SnapshotId(driver.rng.random_range(0..SNAPSHOT_ID_COUNT));
+            if let Some(content) = Content::from_records(&records).clone_snapshot(snapshot_id) {
+                let result = driver.store.clone_replica(
+                    clone_id,
+                    create_header(0),
+                    REPLICA,
+                    snapshot_id,
+                    Coverage::new_complete(),
+                );
+                driver.wait_for_ticket(result.unwrap().0);
+                clones.push((clone_id, content));
+            }
+            append_records(&mut driver, &mut records, 20);
+            loop {
+                driver = driver.restart_randomly();
+                clones.iter().for_each(|(id, content)| verify_content(&mut driver, *id, content));
+                for _ in 0..driver.rng.random_range(1..30) {
+                    records.push(generate_record(&mut driver.rng, records.len() as u64 + 1));
+                }
+                if run_session(&mut driver, &mut records) {
+                    break;
+                }
+            }
+            driver.store.set_coverage(REPLICA, Coverage::new_complete());
+            driver.resolve_future(driver.store.checkpoint(REPLICA));
+            verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+            clones.iter().for_each(|(id, content)| verify_content(&mut driver, *id, content));
+        }
+    });
+}

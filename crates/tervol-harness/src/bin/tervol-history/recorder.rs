@@ -34,6 +34,9 @@ pub struct RecordOptions {
 pub struct LoadOptions {
     #[arg(long, default_value = "7s")]
     takeover_interval: humantime::Duration,
+    /// The NBD socket of a handoff's destination. Two more connections read through it
+    #[arg(long)]
+    reader_socket: Option<String>,
     #[arg(long, default_value_t = 8)]
     connections: usize,
     /// Each connection's delay between batches of 1 to 3 pipelined requests
@@ -128,11 +131,12 @@ impl Recorder {
     ) -> Result<()> {
         ensure!(!options.takeover_interval.is_zero(), "takeover_interval must be positive");
         let (workload, start_time) = (Mutex::new(Workload::new(options.large_request_percent)), Instant::now());
-        let get_socket = || {
+        let get_writer_socket = || {
             let interval_count = start_time.elapsed().div_duration_f64(*options.takeover_interval) as usize;
             &sockets[interval_count % sockets.len()]
         };
-        let run_connection = || -> Result<()> {
+        let run_connection = |reader_socket: Option<&String>| -> Result<()> {
+            let get_socket = || if let Some(socket) = reader_socket { socket } else { get_writer_socket() };
             let mut rng = rand::rng();
             while !is_stopped() {
                 let socket = get_socket();
@@ -144,9 +148,11 @@ impl Recorder {
                     let batch: Vec<_> = {
                         let mut workload = workload.lock().unwrap();
                         let batch_length = rng.random_range(1..=MAX_BATCH_LENGTH);
-                        (0..batch_length)
-                            .map(|_| workload.choose_request(&mut rng, connection.volume_sector_count))
-                            .collect()
+                        let choose_request = |_| match reader_socket {
+                            Some(_) => workload.choose_extent(&mut rng, Kind::Read, connection.volume_sector_count),
+                            None => workload.choose_request(&mut rng, connection.volume_sector_count),
+                        };
+                        (0..batch_length).map(choose_request).collect()
                     };
                     if self.execute_batch(&mut connection, &batch)?.is_none() {
                         break;
@@ -157,7 +163,9 @@ impl Recorder {
             Ok(())
         };
         thread::scope(|scope| {
-            let workers: Vec<_> = (0..options.connections).map(|_| scope.spawn(run_connection)).collect();
+            let readers = options.reader_socket.iter().flat_map(|socket| [Some(socket); 2]);
+            let reader_sockets = vec![None; options.connections].into_iter().chain(readers);
+            let workers: Vec<_> = reader_sockets.map(|socket| scope.spawn(move || run_connection(socket))).collect();
             workers.into_iter().try_for_each(|worker| worker.join().expect("a connection's thread panicked"))
         })
     }

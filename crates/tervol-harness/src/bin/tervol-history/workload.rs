@@ -30,6 +30,10 @@ impl Workload {
 
     pub fn choose_request(&mut self, rng: &mut impl Rng, volume_sector_count: u64) -> (Kind, Extent) {
         let kind = KIND_WEIGHTS.choose_weighted(rng, |(_, weight)| *weight).expect("the weights are positive").0;
+        self.choose_extent(rng, kind, volume_sector_count)
+    }
+
+    pub fn choose_extent(&mut self, rng: &mut impl Rng, kind: Kind, volume_sector_count: u64) -> (Kind, Extent) {
         let is_large = rng.random_range(0..100) < self.large_request_percent;
         let sector_count = if is_large { rng.random_range(1..=2) * MIB_SECTOR_COUNT } else { choose_sector_count(rng) };
         let sector_count = sector_count.min(volume_sector_count);
