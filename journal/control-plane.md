@@ -78,5 +78,4 @@ Answering every rejected request with the current config looked harmless. A reje
 for a seal, and the test's scripted server looped until it ran out of memory. Invalid reports of the current election now get no reply.
 
 ## Open
-- A snapshot is encoded under the core's lock and shares the log's write queue, so it delays a failover by the time above and its flush.
 - Registrations and attachments share the 10,000-event log with proofs and can displace them.

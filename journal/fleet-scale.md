@@ -24,9 +24,10 @@ Rebalancing first walked each source's volumes in ID order. All sources then cho
 shared them, and one kept 12 primaries against a mean of 8. The order is now a hash of volume and source.
 
 ## The default replacement delay
-[performance.md](../docs/performance.md#a-year-of-failures) has the table. At 25 MB/s the delay hardly matters for redundancy, because a
-rebuild outlasts most outages; at 200 MB/s it does. Five minutes is the longest tested delay that adds under 20% to the degraded
-time at both rates, and it halves the placements of 60 s. Fifteen minutes suits a fleet with slow rebuilds.
+[scale.md](../docs/scale.md#a-year-of-failures) has the table. At 25 MB/s the delay hardly matters for redundancy, because a rebuild
+outlasts most outages; at 370 MB/s it does. The first criterion, under 20% more time below three replicas than at one minute, held
+at an assumed 200 MB/s but fails at the measured rate (33%). What risks data is the time below two replicas, and five minutes adds
+0.02 s to that while it halves the placements. Fifteen minutes suits a fleet with slow rebuilds.
 
 ## Wrong guesses
 - The year model first silenced the controller's timers with a failure timeout of a century. That also scaled the retry backoff, so a
@@ -34,8 +35,25 @@ time at both rates, and it halves the placements of 60 s. Fifteen minutes suits 
   It now uses the real timeout and advances in steps that the controller takes for a pause.
 - One 5 s failover was the benchmark's own bug: a simulated server missed the news of its peer's death.
 
-## Open
-A leader change at 9,600 servers did not converge in 100 s. The new leader stepped down every two or three seconds within one Raft
-term, and closed 87,836 connections. The likely cause is that handshakes and first heartbeats starve Raft on the shared thread until
-the quorum check fails, which closes every connection and starts the handshakes again. Next: run Raft and its RPCs on their own
-thread, bound the concurrent handshakes, and repeat with more worker threads, which were saturated as well.
+## Four times the target
+A leader change at 9,600 servers did not converge in 100 s. Each row is one run on an 8-core machine, after the rows above it.
+
+| Finding | Change | Result |
+|---|---|---|
+| The new leader stepped down every few seconds. Handshakes with a 2 s timeout, Raft and the core shared a thread, and a snapshot was encoded under the core's lock | Standby connections to all controllers, ordered by term, instead of pings. Thread pools for Raft and for handshakes. Snapshots by replay, in their own file | 3.6 s. Not measured separately |
+| The idle leader used 0.85 cores, over half in the kernel | Reply to a heartbeat only with changed settings, or every 10 T | 0.53 cores; volume creation from 276 to 145 s |
+| 45 distinct sources for 52 rebuilds. The samples for a volume's replicas lay at fixed distances, because the mix was linear | A nonlinear mix | 51 of 51 |
+| A rebalancing round held the core for 3.9 s at 2,400 servers | Skip sources without a lighter target, and bound a round | 0.14 to 1.0 s. The last, tighter bound was not measured |
+| A partition of a third made one turn of the loop take 10 s | Drop repeated requests and commands | No visible gain alone |
+| Every heartbeat that crossed an update got all 50 configs, and the leader took its own delay for a pause that ended the mass outage, so it placed over 20,000 replicas | Resend only on a mismatch that repeats. Keep counting unreachable servers during a pause | None placed, but `status` still timed out |
+| API requests needed several turns of the loop | Their own threads. Ignore unchanged reports in a mass outage | `status` in 1.2 s; healed in 76 s |
+| A rack and the leader: 6.4 s, with 256 connections taken per turn | A queue for the whole fleet | 5.1 s |
+| A cold start took 282 s and 18 GiB, and placed 596 replicas: 480,000 members repeat their seal reports five times per second | Repeat after half of the request's age, up to 2 T | The partition healed in 51 s. The cold start is below |
+
+Sharding the volumes over several Raft groups was not needed at the target, and was not built. It is what would remove the one
+core thread as the limit.
+
+## Separate machines
+The first schedules were wrong twice: one ended before the read-back, and one started the load before half of the clients had
+filled their volumes. With the pacing of `f8d6803`, every rebuild on these saturated machines ran at its floor of 1 MB/s until
+the load ended.

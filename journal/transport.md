@@ -12,8 +12,8 @@ shares the same thread and link, and a failover starts only when the transport n
 | Crypto provider | aws-lc-rs | The first draft used ring, whose rustls provider is deprecated. The two were not compared. |
 | Send queue | Messages, encoded when the socket can take them. They share payloads with the log. | Encoded bytes would copy a stalled peer's whole backlog. |
 | Black hole | `TCP_USER_TIMEOUT`, and a new SYN every 250 ms while dialing. | A ping timeout cannot tell a throttled link from a dead one. The kernel's timeout restarts with any acknowledgment. |
-| Finding the leader | Dial all controllers. A follower delays its hello until it becomes the leader. | Polling every 100 ms would be 24,000 handshakes/s per controller at 2,400 servers. Not built. |
-| Silent leader | Ping after 1/4 of the failure timeout. After 1/2, dial the others but keep the connection. For 30 timeouts after a false alarm, wait 3 instead ([why](fleet-scale.md)). | Closing first would lose messages on every false alarm. |
+| Finding the leader | Stay connected to all controllers. A follower delays its hello until it becomes the leader ([why](fleet-scale.md)). | Polling every 100 ms would be 24,000 handshakes/s per controller at 2,400 servers. Not built. |
+| Silent leader | Nothing: its successor's hello has a greater term and replaces it. | Pings, and dialing after half a timeout of silence, made a busy leader look dead. Removed. |
 | Simultaneous dials | Keep both connections. Each side sends on only one. | A tie-break closes a connection that may already carry messages. |
 | Closing | Reset, which discards unsent data. | An orderly close delivers obsolete messages when a partition heals. |
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tervol_protocol::*;
 
+use crate::worker::FAILURE_TIMEOUT;
+
 pub const SERVERS_PER_RACK: u32 = 40;
 pub const VOLUME_BYTES: u64 = 200 << 30;
 const SERVERS_PER_HOST: u32 = 4;
@@ -49,6 +51,8 @@ struct Replica {
     known_members: Vec<ReplicaId>,
     /// The rebuild that this replica leads, and when it is complete.
     rebuild: Option<(Session, Timestamp)>,
+    /// The last request, when it was first sent, and the earliest time of its next repetition.
+    last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
 }
 
 pub struct SimulatedServer {
@@ -162,7 +166,8 @@ impl SimulatedServer {
             known_members.retain(|replica_id| config.find_learner(*replica_id).is_some());
             known_members.extend(config.members.iter().map(|member| member.location.replica_id));
             self.watched_volumes.insert(config.volume_id);
-            self.replicas.insert(config.volume_id, Replica { config, is_confirmed, known_members, rebuild });
+            self.replicas
+                .insert(config.volume_id, Replica { config, is_confirmed, known_members, rebuild, last_request: None });
         }
         true
     }
@@ -193,7 +198,7 @@ impl SimulatedServer {
             let VolumeConfig { volume_id, epoch, .. } = replica.config;
             let is_own_vote = |member: &&Member| member.has_vote && member.location.server_id == server_id;
             let Some(member) = replica.config.members.iter().find(is_own_vote) else { continue };
-            requests.extend(match replica.config.find_primary_location() {
+            let request = match replica.config.find_primary_location() {
                 None => Some(ControlRequest::SealReport(SealReport {
                     volume_id,
                     replica_id: member.location.replica_id,
@@ -206,7 +211,8 @@ impl SimulatedServer {
                 Some(primary) => (environment.outages.get(&primary.server_id))
                     .filter(|outage| outage.suspect_at <= now)
                     .map(|_| ControlRequest::SuspectPrimary { volume_id, epoch }),
-            });
+            };
+            requests.extend(request.filter(|request| replica.poll_repetition(now, request)));
         }
         self.iter_watched_replicas().filter_map(|replica| Some(replica.rebuild?.1)).filter(|time| *time > now).min()
     }
@@ -243,6 +249,17 @@ impl SimulatedServer {
 }
 
 impl Replica {
+    /// Follows the real server's rate of repetitions.
+    fn poll_repetition(&mut self, now: Timestamp, request: &ControlRequest) -> bool {
+        let (first_time, repeat_time) =
+            self.last_request.as_ref().filter(|last| last.0 == *request).map_or((now, now), |last| (last.1, last.2));
+        if now >= repeat_time {
+            let delay = request.get_repeat_delay(now - first_time, FAILURE_TIMEOUT).max(FAILURE_TIMEOUT / 5);
+            self.last_request = Some((request.clone(), first_time, now + delay));
+        }
+        now >= repeat_time
+    }
+
     /// Follows the real primary's order: evict, retire, and then promote. A new session starts its copy again.
     fn lead_volume(&mut self, now: Timestamp, environment: &Environment) -> Option<ControlRequest> {
         let config = &self.config;

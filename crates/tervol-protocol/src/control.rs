@@ -354,3 +354,20 @@ pub struct Revocation {
     /// The version of the list in which this entry last changed.
     pub version: u64,
 }
+
+impl ControlRequest {
+    /// How long a server waits before it repeats a request that it first sent `age` ago. At a constant rate, the
+    /// repetitions of a cold start would arrive faster than a leader can discard them.
+    pub fn get_repeat_delay(
+        &self,
+        age: std::time::Duration,
+        failure_timeout: std::time::Duration,
+    ) -> std::time::Duration {
+        match self {
+            Self::SealReport(_) => (age / 2).min(2 * failure_timeout),
+            // The controller forgets a suspicion after two timeouts.
+            Self::SuspectPrimary { .. } => (age / 2).min(failure_timeout * 3 / 4),
+            _ => std::time::Duration::ZERO,
+        }
+    }
+}

@@ -40,6 +40,8 @@ pub(crate) struct Follower {
     acknowledged_lsn: Lsn,
     is_reply_requested: bool,
     heartbeat_interval: Option<u64>,
+    /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
+    last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
 }
 
 /// The only session whose appends extend this replica's log.
@@ -61,6 +63,7 @@ impl Follower {
             acknowledged_lsn: Lsn(0),
             is_reply_requested: false,
             heartbeat_interval: None,
+            last_request: None,
         }
     }
 
@@ -77,7 +80,7 @@ impl Follower {
         if local.config.find_learner(local.replica_id).is_none() {
             self.learner = None;
         }
-        self.heartbeat_interval = None;
+        (self.heartbeat_interval, self.last_request) = (None, None);
     }
 
     pub fn is_quiescent(&self, server: &crate::ServerState) -> bool {
@@ -88,7 +91,7 @@ impl Follower {
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
             && !std::mem::replace(&mut self.is_primary_disconnected, true)
         {
-            self.heartbeat_interval = None;
+            (self.heartbeat_interval, self.last_request) = (None, None);
         }
     }
 
@@ -255,7 +258,7 @@ impl Follower {
         }
     }
 
-    /// Repeats, once per heartbeat interval, whatever a voting member owes the controller.
+    /// Repeats, at most once per heartbeat interval, whatever a voting member owes the controller.
     fn report_to_controller(&mut self, local: &LocalState, context: &mut Context) {
         let (config, replica_id) = (&local.config, local.replica_id);
         let (volume_id, epoch) = (config.volume_id, config.epoch);
@@ -284,9 +287,17 @@ impl Follower {
             {
                 ControlRequest::SuspectPrimary { volume_id, epoch }
             }
-            _ => return,
+            _ => {
+                self.last_request = None;
+                return;
+            }
         };
-        if context.server.poll_heartbeat(&mut self.heartbeat_interval) {
+        let now = context.server.now;
+        let (first_time, repeat_time) =
+            self.last_request.as_ref().filter(|last| last.0 == request).map_or((now, now), |last| (last.1, last.2));
+        if now >= repeat_time && context.server.poll_heartbeat(&mut self.heartbeat_interval) {
+            let repeat_time = now + request.get_repeat_delay(now - first_time, context.server.failure_timeout);
+            self.last_request = Some((request.clone(), first_time, repeat_time));
             context.send_to_controller(request);
         }
     }
