@@ -89,7 +89,7 @@ pub enum IoError {
     CorruptTransfer { attempt_count: u32 },
     #[error("the attachment was revoked or replaced by a later one")]
     Fenced,
-    #[error("the volume was deleted")]
+    #[error("the volume was deleted, or is no longer granted to this gateway")]
     VolumeDeleted,
     #[error("the snapshot was deleted")]
     SnapshotDeleted,
