@@ -48,7 +48,7 @@ A leader change at 9,600 servers did not converge in 100 s. Each row is one run 
 | Every heartbeat that crossed an update got all 50 configs, and the leader took its own delay for a pause that ended the mass outage, so it placed over 20,000 replicas | Resend only on a mismatch that repeats. Keep counting unreachable servers during a pause | None placed, but `status` still timed out |
 | API requests needed several turns of the loop | Their own threads. Ignore unchanged reports in a mass outage | `status` in 1.2 s; healed in 76 s |
 | A rack and the leader: 6.4 s, with 256 connections taken per turn | A queue for the whole fleet | 5.1 s |
-| A cold start took 282 s and 18 GiB, and placed 596 replicas: 480,000 members repeat their seal reports five times per second | Repeat after half of the request's age, up to 2 T | The partition healed in 51 s. The cold start is below |
+| A cold start took 282 s and 18 GiB, and placed 596 replicas: 480,000 members repeat their seal reports five times per second | Repeat after half of the request's age, up to 2 T | 53 s and 2.7 GiB, and none placed. The partition healed in 51 s |
 
 Sharding the volumes over several Raft groups was not needed at the target, and was not built. It is what would remove the one
 core thread as the limit.
