@@ -199,6 +199,26 @@ mod tests {
         Ok(())
     }
 
+    /// Users keep streams for years, so a change of a type above must not change this version's bytes.
+    #[test]
+    fn read_format_version_1() -> Result<()> {
+        let bodies: [&[u8]; 2] = [b"\x01\x03old\x05\x03new\x07\x64", b"\x02\x00\x01\x04data\x01\x5a\x0a"];
+        let (mut stream, mut hashes) = (b"TVSTREAM\x01\0\0\0".to_vec(), Vec::new());
+        for body in bodies {
+            hashes.extend(blake3::hash(body).as_bytes());
+            stream.extend([&[body.len() as u8, 0, 0, 0], &blake3::hash(body).as_bytes()[..], body].concat());
+        }
+        stream.extend([&[0; 4], &blake3::hash(&hashes).as_bytes()[..]].concat());
+
+        let (reader, header) = StreamReader::start(&stream[..])?;
+        let identify = |name: &str, content_id| SnapshotIdentity { name: name.into(), content_id };
+        assert_eq!(header, Header { base: Some(identify("old", 5)), target: identify("new", 7), size_bytes: 100 });
+        let frames = reader.collect::<Result<Vec<_>>>()?;
+        let expected = [Change::Write { offset: 1, data: b"data" }, Change::Trim { offset: 90, length: 10 }];
+        assert_eq!(frames[0].decode_changes(100)?, expected);
+        Ok(())
+    }
+
     #[test]
     fn refuse_changes_outside_the_volume() -> Result<()> {
         for (offset, length) in [(91, 10), (u64::MAX, 10), (0, 0)] {
