@@ -79,8 +79,16 @@ Wrong guesses and bugs:
   log lane: 1.07 and 1 MiB.
 - *Only base lanes need pacing.* The 16 MiB of writes that wait for overwrites left at the link's full rate when the copy
   ended.
+- *A source can treat every queue as its own.* A learner without guests fills its own link, so the source kept
+  yielding: `uniform` took 1.17, 1.23 and 1.31 times the optimum. A fast acknowledgment from a backup now rules the
+  source's link out in that case: 1.14 and 1.11.
+- *The window should follow the mean round trip all the way.* On separate machines, a limit of twelve least round trips
+  gave 2.34 times the limit and a worst p99 ratio of 3.5; three gave 1.93 and 1.97.
+- *The disk pacer held the default main job at 65 to 97 s.* Making it recover faster from isolated stalls changed little
+  (62 to 69 s). The lanes were waiting for the proof: digest records waited 4 s in a coalescing log lane, and only six
+  could be pending. The shorter benchmark hid it, because the copy may lead by its whole 256 MiB.
 
-Neither end knows whose link is the bottleneck. Both hear of a queue, and one that is well below its own peak ignores
+Otherwise neither end knows whose link is the bottleneck. Both hear of a queue, and one that is well below its own peak ignores
 it. A pure bandwidth estimate without a delay signal was rejected on paper: each end would pace at a fraction of what the
 other allowed, and both would spiral down. Socket priorities and kernel pacing were not built, because a FIFO shaper
 ignores the first and the second cannot see the guests' traffic. Bulk connections use Reno, so that BBR's own pacing is

@@ -268,8 +268,8 @@ impl Rebuild {
             return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
         if progress.can_sequence {
-            // Digests queued behind a long log lane, or behind writes that wait for overwrites,  need a deeper pipeline
-            // to keep up with the copy.
+            // Digests queued behind a long log lane, or behind writes that wait for overwrites, need a deeper
+            // pipeline to keep up with the copy.
             let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
             let is_delayed = lag_bytes > context.server.limits.window_bytes || self.coalescer.is_delaying();
             let max_pending = if is_delayed { MAX_UNVERIFIED_REGIONS as usize } else { 6 };
