@@ -73,6 +73,8 @@ impl Transaction<'_> {
         if std::mem::take(&mut record.config.is_new) {
             let is_absent = |member: &mut Member| !supporters.contains(&member.location.replica_id);
             for Member { location, .. } in record.config.members.extract_if(.., is_absent) {
+                let detail = format!("replica_id={}: it missed the first election", location.replica_id);
+                self.log_event(EventKind::LearnerPlaced, Some(&record.config.name), Some(location.server_id), detail);
                 record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
             }
         }

@@ -1,4 +1,5 @@
 use tervol_controller::Command;
+use tervol_controller::api::EventKind;
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -134,4 +135,16 @@ fn wait_for_all_replicas_of_new_volume() {
         fixture.seal(server_id, 0, true);
     }
     assert!(!fixture.get_config().is_new && fixture.core.poll_admin_reply().unwrap().1.is_ok());
+}
+
+#[test]
+fn log_member_that_misses_first_election_as_learner() {
+    let mut fixture = Fixture::new(3);
+    fixture.is_seal_automatic = false;
+    fixture.submit(build_creation("db", VOLUME_BYTES)).unwrap();
+    let servers: Vec<_> = fixture.servers.keys().copied().collect();
+    servers[..2].iter().for_each(|server_id| fixture.seal(*server_id, 0, true));
+    fixture.run_for(TIMEOUT * 4);
+    assert_eq!(fixture.get_config().learners[0].location.server_id, servers[2]);
+    assert_eq!(fixture.count_events(EventKind::LearnerPlaced), 1);
 }

@@ -91,7 +91,8 @@ impl VolumeState {
                 self.non_voters.remove(&server);
                 self.promoted_lsn = self.promoted_lsn.max(proof.target_lsn);
             }
-            "attached" => {
+            // A reservation has no generation.
+            "attached" if !event.detail.starts_with("reserved for") => {
                 let (generation, previous) = (event.parse_field("generation")?, self.attachment_generation);
                 ensure!(generation > previous, "generation={generation} does not exceed previous={previous}");
                 self.attachment_generation = generation;
