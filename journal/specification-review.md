@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read it against the NBD protocol, RFC 8446, Linux's I/O rules, openraft's storage
 contract and aws-lc's source, and compared every changed test with its predecessor. All findings came from reading. The
-regression tests were run with the fixes only.
+regression tests for the lock, the bitmaps and the revocations fail with their fixes removed; the others were run with the fixes only.
 
 ## Keeping guests off an import
 
@@ -50,4 +50,4 @@ creating a volume and locking it, and between a failure and its rollback.
 | The store's crash property | Allocated regions that were never written |
 | The soak's bit flips, and the leak test of aborted rebuilds | They skipped the slot files |
 
-With the stricter checks, seeds 1 to 3,000 of the simulator pass.
+With the stricter checks, seeds 1 to 3,000 of the simulator pass. With redirected writes made non-durable, 30 of 40 seeds fail.
