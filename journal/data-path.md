@@ -76,6 +76,9 @@ earlier changes were on.
 | Own record layer, shared frame buffers and send threads (ae4d937 against bf9cd72) | 1 MiB reads, MB/s | 1,266, 1,186 | 1,729, 1,827 |
 | The send threads alone | 1 MiB reads, MB/s | 1,035, 1,208 | 1,404, 1,428 |
 | A send thread polls for 300 µs after a large write | 1 MiB reads, MB/s | 1,531, 2,036, 1,768 | 1,986, 2,023, 2,094 |
+| Receiving on a thread, and encrypting beside sending (a13d405 against 12a65ed, with store changes between them) | 1 MiB writes, MB/s | 338, 379, 361 | 352, 458, 409 |
+| | 1 MiB reads, MB/s | 1,018, 1,284, 1,208 | 986, 1,306, 1,073 |
+| | Their CPU per read, µs | 2,567, 2,243, 2,304 | 3,117, 2,716, 3,047 |
 | CUBIC instead of BBR | 4 KiB reads, 1000/s | 55, 61, 52 | 68, 67, 58 |
 | | 1 MiB reads, MB/s | 1,565, 1,718, 1,790 | 1,531, 2,036, 1,768 |
 | The gateway replies after each batch | 4 KiB reads, 1000/s | 59, 59 | 78, 67 |
@@ -98,6 +101,10 @@ rustls runs the handshake and the key updates through its interface for kTLS, an
 records with aws-lc, whose AES-GCM uses VAES. The wire format stays TLS 1.3: the tests exchange data with rustls across
 key updates, and the fault tests' proxy is rustls. A first version asked rustls for its alert after a failed handshake
 by processing the input again, which panics; an existing test caught it.
+
+**Receiving on a thread** was built for sequential reads, because the gateway's thread and the primary's send thread
+were both saturated. That guess was wrong or incomplete: reads gained nothing and use a third more CPU. It stays for the
+writes. On that machine bf9cd72 read 624, 839 and 693 MB/s, and wrote 189, 211 and 205.
 
 **Lockstep.** With send threads, random reads were no faster, and the primary used only one core in total. All 128
 requests travelled as one batch, so the gateway, the primary and the disk took turns. Bounding the batches fixed that.
