@@ -173,3 +173,29 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
   20% of writes are rewrites, because waiting also delays the proof.
 - **A backup as the source** runs the whole lane rather than half of it. Splitting needs two cursors and gains nothing
   when the target is the bottleneck.
+
+## Which commit each figure is from
+
+| Figures in `docs/performance.md` | Commit |
+|---|---|
+| The main job, `skewed`, `disk-storm`, the fourth `network-storm` | 44a364f |
+| `idle-unthrottled` | cb29cb4, with trace output |
+| The controller's choices | 6fca221 |
+| `uniform` | 9dab1b4 |
+| The first saturation run | 94a2e1e |
+| All others | 876b9ed |
+
+## Open
+
+- The main job's p99 ratio is not better than with the first design, and probably worse: 1.8 to 3.0 now, while the
+  rebuild is up to twice as fast. With rebuilds limited to 2 MB/s it is 1.2. The tail was not attributed to the network,
+  the shared disk or the CPU. In the short main job on three machines (cb29cb4), the defaults gave 2.3, 1.0 and 2.4; a
+  link decrease of 35% with growth only at 97% use gave 2.1, 1.6 and 1.4; and a disk threshold of twice the baseline gave
+  1.6, 1.3 and 2.2, in 19 to 43 s instead of 10 to 26.
+- Disk storms miss both goals. The likely cause of the tail is that a throttled disk is fast until its cap and then
+  stalls, so each search for the limit delays the guests.
+- On one-core machines that guests keep busy, rebuilds stay near the minimum of 1 MB/s despite the raised threshold.
+- In one disk storm on separate machines, with a build that wrote traces to the capped disk, two servers were silent for
+  over a second before the kill and were evicted, and two sessions ended with `BaseLaneTimeout`. The run was discarded and
+  the cause was not traced.
+- While a log lane waits 4 s for overwrites, the lead of 256 regions limits the copy to about 64 MB/s.
