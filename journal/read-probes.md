@@ -18,7 +18,8 @@ and refuses to start, so rename it in `attachment.rs` first; the measurements us
 
 ## Safety of the gateway's probe
 Two sets of 4,000 simulator seeds had no stale read. The second had one other violation: at seed 1276 a rebuilt
-replica's snapshot differed at its promotion. The probe changes no stored data, but the cause was not traced.
+replica's snapshot differed at its promotion. The probe changes no stored data, and that seed passes once the
+store's fix in d0da227 is applied to the commit.
 
 Those seeds prove little, because a gateway that never waits for its witness passes them too. The two scenarios with a
 deposed primary do catch that gateway. The correct one returns no stale read in them, but fails their assertion that

@@ -58,3 +58,11 @@ tightened, after which seeds 0 to 14,999 had no violation.
 | A superseded primary's acknowledgment needs min(2, set size) holders | Sound. The latest election's winner must also hold the write, and a current primary always needs two |
 | For a superseded primary, any damaged member counted as a holder | Weaker than necessary. **Tightened:** the member must have flushed or proved the record, as for a current primary |
 | A run with a damaged sole member passes (see above) | **A relaxation, not a correction.** Such a run skipped the final checks of all its volumes. **Tightened:** only the unavailable volumes are exempt; in 5,000 seeds, 10 such runs had 9 healthy volumes, which passed. Still open: a member that reads back intact qualifies if any of its files had a bit flipped, so another liveness defect could hide among the 117 |
+
+## A false alarm after a forced recovery
+
+One of 105,000 seeds at 88e69e8 (2078637) reported a missing version at a promotion. The volume had been recovered from
+an unfinished rebuild, where the reference model adopts the survivor's content. It took a block's stamp from any stored
+version with the bytes that the head reads. A snapshot's version held written zeros where the head had a hole, so the
+model expected a version that the recovery rightly deleted with that snapshot. Only stamps that the head can see are
+adopted now, and the seed passes at that commit.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tervol_protocol::{BLOCK_SIZE, BootId, DiskId, Lsn, Position, ReplicaId, SnapshotId, get_region_blocks};
+use tervol_protocol::{
+    BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotId, get_region_blocks,
+};
 use tervol_storage::{DiskQueue, FileName, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
@@ -113,6 +115,12 @@ impl Audit {
     /// Applies the replica's log through `last_lsn`, and returns the blocks that a guest could then read.
     pub fn read_head(&mut self, replica_id: ReplicaId, last_lsn: Lsn) -> Image {
         self.store.apply_through(replica_id, last_lsn);
+        let replica = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id);
+        let RecoveredReplica { state, unapplied, .. } = replica.expect("the replica has a log");
+        let mut state = state.clone();
+        unapplied.iter().filter(|record| record.position.lsn <= last_lsn).for_each(|record| state.apply_record(record));
+        // A snapshot's version can have the same bytes as the head's version, or as a hole.
+        let head_stamps = state.catalog.compute_visible_stamps(HEAD_LAYER);
         let find_region = |first_region| self.store.find_allocated_region(replica_id, first_region);
         let regions: Vec<_> = std::iter::successors(find_region(0), |region| find_region(region + 1)).collect();
         let read_block = |block: u64| {
@@ -121,7 +129,8 @@ impl Audit {
             let read = self.store.read_versions(replica_id, block..block + 1, Lsn(0)..=Lsn(u64::MAX));
             let versions = self.disk.run_until(&self.queue, read).ok()?;
             let stored = versions.runs.iter().filter(|run| run.has_data).zip(versions.payload.data.chunks(BLOCK_SIZE));
-            let stamp = stored.filter(|(_, stored)| *stored == data).map(|(run, _)| run.stamp).max()?;
+            let stamps = stored.filter(|(_, stored)| *stored == data).map(|(run, _)| run.stamp);
+            let stamp = stamps.filter(|stamp| head_stamps.contains(*stamp)).max()?;
             Some((block, (stamp, data)))
         };
         regions.into_iter().flat_map(|region| get_region_blocks(region..region + 1)).filter_map(read_block).collect()
