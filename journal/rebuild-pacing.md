@@ -182,7 +182,7 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
 | `idle-unthrottled` | cb29cb4, with trace output |
 | The controller's choices | 6fca221 |
 | `uniform` | 9dab1b4 |
-| The first saturation run | 94a2e1e |
+| The saturation runs | 94a2e1e, 8c62c53 |
 | All others | 876b9ed |
 
 ## Open
@@ -192,6 +192,10 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
   the shared disk or the CPU. In the short main job on three machines (cb29cb4), the defaults gave 2.3, 1.0 and 2.4; a
   link decrease of 35% with growth only at 97% use gave 2.1, 1.6 and 1.4; and a disk threshold of twice the baseline gave
   1.6, 1.3 and 2.2, in 19 to 43 s instead of 10 to 26.
+- A limit of 20 MB/s per server gave 1.85, 1.34 and 1.32 there, in 16 to 26 s.
+- A disk threshold of twice the baseline together with `UNCONFIRMED_GROWTH` at 0.06 gave the default main job p99 ratios
+  of 2.5, 1.4 and 1.95 in 26 to 34 s, and `disk-storm` 3.3, 4.9 and 2.5 in 15 s. It was not adopted, because in the pacer's
+  test one unrelated stall every 2 s then drives the rate down to 14 MB/s. The threshold alone is the next thing to try.
 - Disk storms miss both goals. The likely cause of the tail is that a throttled disk is fast until its cap and then
   stalls, so each search for the limit delays the guests.
 - On one-core machines that guests keep busy, rebuilds stay near the minimum of 1 MB/s despite the raised threshold.
