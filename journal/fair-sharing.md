@@ -34,6 +34,10 @@ Alone, the four workloads reached 162 to 249, 507 to 798, 81 to 103 and 225 to 4
 Large writes are the hard case, and only small windows leave a margin there. Small requests tolerate 16 in flight. The choice is
 96, 32 and 8. It is a real trade-off, so `--fair-sharing off` restores the first row for one volume.
 
+With that choice, five runs on shared 8-core virtual machines (commit 45a55f4, baseline p99 2.3 to 4.8 ms) had worst ratios of 1.1,
+1.9, 1.9, 2.2 and 4.7. The last began with a baseline of 25 ms, so its machine was disturbed. The idle machine's figures are in
+`docs/performance.md`.
+
 ## Wrong guesses
 
 - **Shared virtual machines are no good for this ratio.** The first guess measured 0.9 to 1.3 on one whose baseline p99 was 4 ms,
