@@ -88,3 +88,44 @@ of them of all servers.
 Two observations were not diagnosed. A replica of less than 512 MiB did not finish rebuilding during the 170 s of faults in
 run 4, and its last session took 69 s at a limit of 12 MB/s. The controller also starts a session for a server that was
 destroyed a second earlier, which ends 0.3 s later; run 5 showed that again.
+
+## After the store's rewrite
+
+Another model that wrote none of the code repeated the check after the store and the transport were rewritten, and
+extended it to what had been added.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1 to P5 for writes that bypass the WAL | disk-format.md | 1 to 3% of requests are aligned 1 or 2 MiB; before, under 0.2% of writes covered a region |
+| A snapshot holds earlier writes, no later ones, and a prefix of the rest | snapshots.md | It is one read of every sector in the register check |
+| A snapshot never changes, also on rebuilt replicas | snapshots.md | Repeated reads across failovers and `set-primary`; offline export of three replicas |
+| A clone has the snapshot's content, whatever happens to its source | snapshots.md | Its histories start from that content, while other workers write, roll back and delete the source |
+| A rollback restores the content, and keeps the size and all snapshots | snapshots.md | A read-back directly after it; the final snapshot list |
+| A resize adds zeros, and a snapshot keeps its size | volumes.md | The size and content of each read-back |
+| Full and incremental streams recreate snapshots, also across rollbacks | backup.md | The restored volume joins the pool, with both snapshots |
+| A handoff's destination reads current data | volumes.md | Two reading connections in the same history |
+
+Not checked: forced recovery, limits, grants, a handoff's takeover, and dirty bitmaps other than through streams.
+
+A rollback writes old values again, which breaks the uniqueness that the register check needs. Each rollback and clone
+therefore starts a new history, whose initial content is a set of writes at time 1. Per-sector linearizability alone
+would accept a snapshot that holds a later write but not an earlier one to another sector. Moving the start of its read
+to the send time of the last write that it holds rejects that.
+
+**A clone could inherit destroyed blocks** (found by reading the store; no run hit it). A replica applies the deletion
+of a snapshot, overwrites or punches its blocks, and loses power before the commit marker is durable. After the restart
+it still lists the snapshot. A learner of a clone that is placed there at that moment clones it, and the proof reads no
+data below the watermark, so the learner would be promoted with blocks that fail their checksums. The store now refuses
+to clone a snapshot whose deletion is in the unapplied log. Requiring a fully recovered source instead would have turned
+every returning server's clone into a full copy.
+
+**The event log missed two kinds of learners**: a clone's absent replica, and a member that missed the first election.
+The event check reported a rebuild of a voting member. Both now log `learner_placed`.
+
+**A command failed although a leader had existed for 12 s.** Its request went to a controller that lost power, and TCP
+reported that after 15 s. The client's 10 s timeout had passed, so it tried no one again. Its last round now starts after
+the timeout.
+
+The store's property tests did not combine rebuilds with clones. One now does; 2,800 seeds of it passed. Other suspected
+races were already excluded by the code: reuse of a redirected chunk before its marker is durable, a punch or a table
+merge against a write in place, and a clone's checkpoint ahead of its source's.
