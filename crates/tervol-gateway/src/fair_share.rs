@@ -21,6 +21,11 @@ const MAX_WINDOW: f64 = (32 << 20) as f64;
 const SATURATING_BACKLOG: f64 = (224 << 10) as f64;
 /// The time constant of that mean. Shorter bursts are not delayed.
 const BACKLOG_DURATION: Duration = Duration::from_millis(100);
+/// Cost per second: 8,192 small requests, or 64 MiB. A volume below it is not restricted, and a restricted one keeps it.
+/// On a slow path an ordinary load also has a deep backlog, which would grow without bound under a small window.
+const GUARANTEED_RATE: f64 = (64 << 20) as f64;
+/// The window until the first round has measured a latency.
+const INITIAL_WINDOW: f64 = (512 << 10) as f64;
 const ROUNDS_PER_PROBE: u32 = 8;
 
 /// Returns the share of a window that an operation takes.
@@ -57,6 +62,8 @@ pub(crate) struct FairShare {
     update_time: Timestamp,
     load: QueueLoad,
     mean_backlog: f64,
+    /// Of the completed cost per second.
+    mean_rate: f64,
     is_saturating: bool,
     /// `None` while the volume is not restricted.
     controller: Option<WindowController>,
@@ -66,6 +73,8 @@ pub(crate) struct FairShare {
 struct WindowController {
     phase: Phase,
     window: f64,
+    /// What sustains `GUARANTEED_RATE` at the latency of each of the last two rounds. The lower counts.
+    guaranteed_windows: [f64; 2],
     /// In seconds. The lowest counts, so that one stalled flush does not open the window.
     probe_latencies: [Option<f64>; 3],
     /// The send time and the cost of what is in flight. Matching answers in this order gives the right mean latency.
@@ -98,7 +107,13 @@ impl FairShare {
         // The cap makes the classification as quick to end as to begin, however deep the backlog.
         let sample = (previous.backlog as f64).min(4.0 * SATURATING_BACKLOG);
         self.mean_backlog += (sample - self.mean_backlog) * elapsed.div_duration_f64(elapsed + BACKLOG_DURATION);
-        self.is_saturating = self.mean_backlog > SATURATING_BACKLOG / if self.is_saturating { 2.0 } else { 1.0 };
+        let completed_cost = (load.completed - previous.completed) as f64;
+        self.mean_rate +=
+            (completed_cost - self.mean_rate * elapsed.as_secs_f64()) / (elapsed + BACKLOG_DURATION).as_secs_f64();
+        self.is_saturating = match self.is_saturating {
+            true => self.mean_backlog > SATURATING_BACKLOG / 2.0 && self.mean_rate > GUARANTEED_RATE * 0.75,
+            false => self.mean_backlog > SATURATING_BACKLOG && self.mean_rate > GUARANTEED_RATE,
+        };
         // The total falls when a stream ends. The latencies of a failover say nothing about the next path.
         let sent_cost = (load.in_flight + load.completed).checked_sub(previous.in_flight + previous.completed);
         let Some(sent_cost) = sent_cost.filter(|_| self.is_saturating && now < self.contention_deadline) else {
@@ -107,6 +122,7 @@ impl FairShare {
         };
         let controller = self.controller.get_or_insert_with(|| WindowController {
             window: MIN_WINDOW,
+            guaranteed_windows: [INITIAL_WINDOW; 2],
             sends: [(now, previous.in_flight)].into(),
             ..Default::default()
         });
@@ -117,8 +133,16 @@ impl FairShare {
 }
 
 impl WindowController {
+    fn get_min_window(&self) -> f64 {
+        self.guaranteed_windows[0].min(self.guaranteed_windows[1]).clamp(MIN_WINDOW, MAX_WINDOW)
+    }
+
     fn get_window(&self) -> f64 {
-        if let Phase::Running { .. } = self.phase { self.window } else { MIN_WINDOW }
+        if let Phase::Running { .. } = self.phase {
+            self.window.max(self.get_min_window())
+        } else {
+            self.get_min_window()
+        }
     }
 
     fn record_completion(&mut self, now: Timestamp, mut cost: u64) {
@@ -138,7 +162,7 @@ impl WindowController {
     fn advance(&mut self, now: Timestamp, load: QueueLoad) {
         let (latency_sum, completed) = self.round;
         self.phase = match self.phase {
-            Phase::Draining if load.in_flight as f64 <= MIN_WINDOW => Phase::Probing,
+            Phase::Draining if load.in_flight as f64 <= self.get_min_window() => Phase::Probing,
             Phase::Probing if completed >= 4.0 * MIN_WINDOW => {
                 self.probe_latencies.rotate_right(1);
                 self.probe_latencies[0] = Some(latency_sum / completed);
@@ -158,6 +182,9 @@ impl WindowController {
             }
             _ => return,
         };
+        if completed > 0.0 {
+            self.guaranteed_windows = [GUARANTEED_RATE * latency_sum / completed, self.guaranteed_windows[0]];
+        }
         (self.round_start, self.round) = (now, (0.0, 0.0));
     }
 }

@@ -18,6 +18,11 @@ struct Outcome {
 
 /// Runs a closed loop of `queue_depth` small operations.
 fn run_path(delay: Duration, queue_depth: u64, has_neighbor: bool) -> Outcome {
+    run_loaded_path(|_| delay, queue_depth, has_neighbor)
+}
+
+/// `compute_delay` gets the count of operations in flight.
+fn run_loaded_path(compute_delay: impl Fn(u32) -> Duration, queue_depth: u64, has_neighbor: bool) -> Outcome {
     let (cost, mut share, mut completion_times) = (compute_cost(4096), FairShare::default(), VecDeque::new());
     let mut load = QueueLoad { backlog: queue_depth * cost, ..QueueLoad::default() };
     let (mut now, mut idle_time) = (Timestamp::default(), Timestamp::default());
@@ -31,7 +36,10 @@ fn run_path(delay: Duration, queue_depth: u64, has_neighbor: bool) -> Outcome {
                 outcome.utilization += SERVICE_TIME.div_duration_f64(RUN_DURATION / 2);
             }
             idle_time = idle_time.max(now) + SERVICE_TIME;
-            completion_times.push_back(idle_time + delay);
+            completion_times.push_back(
+                (idle_time + compute_delay((load.in_flight / cost) as u32))
+                    .max(completion_times.back().copied().unwrap_or(now)),
+            );
             load.in_flight += cost;
         }
         share.record_load(now, load);
@@ -59,5 +67,19 @@ fn open_window_on_long_path() {
 #[test]
 fn leave_moderate_load_unrestricted() {
     let [alone, shared] = [false, true].map(|has_neighbor| run_path(Duration::from_millis(5), 24, has_neighbor));
+    assert_eq!(alone.utilization, shared.utilization);
+}
+
+#[test]
+fn sustain_guaranteed_rate_where_latency_rises_with_depth() {
+    // Like group commit on a slow disk: by its latency alone, the window would stay near 5,000 operations per second.
+    let compute_delay = |count| Duration::from_millis(2) + Duration::from_micros(60) * count;
+    let rate = run_loaded_path(compute_delay, 1000, true).utilization / SERVICE_TIME.as_secs_f64();
+    assert!(rate > 7500.0, "rate={rate}");
+}
+
+#[test]
+fn leave_deep_queue_below_guaranteed_rate_unrestricted() {
+    let [alone, shared] = [false, true].map(|has_neighbor| run_path(Duration::from_millis(20), 100, has_neighbor));
     assert_eq!(alone.utilization, shared.utilization);
 }
