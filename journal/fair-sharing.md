@@ -46,6 +46,11 @@ With that choice, five runs on shared 8-core virtual machines (commit 45a55f4, b
   timestamps. It overestimates whenever the window has just grown, so a model path with 5 ms of delay stayed at 7% utilization.
   Real runs on loopback could not show that. The window now keeps send times, and the test requires 60%.
 
+- **A deep backlog was taken to mean saturation.** On separate machines, writes take 4 ms, so an open-loop volume at 5,000 writes/s
+  has one too. The window held two such volumes at 6,500 to 8,100 writes/s together, with a p99 of 4 to 6 s, against 20 ms without
+  it. Every test so far had used a closed loop on loopback. A volume now has a guaranteed rate: below it there is no window, and
+  the window is at least that rate times the latency. An open-loop volume above that rate can still be held below its demand.
+
 ## Open
 
 In four of the six runs above, the light volume's p99 was 4 to 19 ms in the baseline that starts 3 s after the heavy volume's last
