@@ -45,9 +45,12 @@ creating a volume and locking it, and between a failure and its rollback.
 | Check | What it let pass |
 |---|---|
 | The simulator's durability check, unless it audited | A redirected write whose data was not durable |
-| The simulator's healing | Any timeout for which the controller allowed a lossless recovery, even without injected damage |
+| The simulator's healing | Any timeout for which the controller allowed a lossless recovery, even without injected damage, and a lossy one if only another replica on the sole member's server was damaged |
 | The store's corruption property | Another replica's data in a replica that is no clone |
 | The store's crash property | Allocated regions that were never written |
 | The soak's bit flips, and the leak test of aborted rebuilds | They skipped the slot files |
 
-With the stricter checks, seeds 1 to 3,000 of the simulator pass. With redirected writes made non-durable, 30 of 40 seeds fail.
+With the stricter checks, seeds 1 to 12,000 of the simulator pass. With redirected writes made non-durable, 30 of 40 seeds fail.
+
+Adopting only the head's versions after a forced recovery (e135ceb) loosens nothing: a block that it leaves out is a hole in the model,
+and any replica that then has data there fails the comparison.

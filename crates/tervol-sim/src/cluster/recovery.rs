@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tervol_controller::AdminRequest;
 use tervol_controller::api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
-use tervol_protocol::{AttachmentGeneration, Position, VolumeConfig};
+use tervol_protocol::{AttachmentGeneration, Position, ReplicaLocation, VolumeConfig};
 
 use super::{Simulation, parse_volume_name};
-use crate::audit::Audit;
+use crate::audit::{Audit, Difference};
 use crate::ledger::SnapshotImage;
 use crate::{Address, Violation};
 
@@ -72,7 +72,8 @@ impl Simulation {
             if !members.iter().any(|member| self.servers[self.find_server(&member.location)].is_corrupted) {
                 continue;
             }
-            let is_sole_member_damaged = members.len() == 1;
+            let is_sole_member_damaged =
+                matches!(&members[..], [member] if self.is_replica_damaged(config, &member.location));
             let plan = match self.recover_volume(&name)? {
                 None if is_sole_member_damaged => self.recover_volume_from(&name, last_server)?,
                 plan => plan,
@@ -84,6 +85,16 @@ impl Simulation {
             is_recovered = true;
         }
         Ok(is_recovered)
+    }
+
+    /// Damage elsewhere on its server does not count.
+    fn is_replica_damaged(&self, config: &VolumeConfig, location: &ReplicaLocation) -> bool {
+        let (disk, ledger) = (&self.servers[self.find_server(location)].disk, &self.checker.ledgers[&config.volume_id]);
+        let audit = Audit::open(disk.content.clone(), &self.config.store);
+        match audit.and_then(|mut audit| audit.compare_replica(location.replica_id, ledger)) {
+            Ok(_) => disk.flipped_offsets.iter().any(|(file, _)| file.get_replica_id() == Some(location.replica_id)),
+            Err(difference) => matches!(difference, Difference::Detected(_)),
+        }
     }
 
     /// Called at every commit of a recovery, and with `elected` at every election, before the election is checked.
