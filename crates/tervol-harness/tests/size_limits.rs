@@ -18,7 +18,13 @@ fn rebuild_only_the_data_of_a_16_tib_volume() -> Result<()> {
 #[test]
 fn restart_server_with_many_large_replicas() -> Result<()> {
     let (volume_size, stride, wal_size) = (ByteSize::gib(200), ByteSize::gib(2), ByteSize::mib(8));
-    let figures = full_server::measure_server(&full_server::Arguments { replicas: 20, volume_size, stride, wal_size })?;
+    let figures = full_server::measure_server(&full_server::Arguments {
+        replicas: 20,
+        volume_size,
+        stride,
+        wal_size,
+        memory_limit: ByteSize::gib(1),
+    })?;
     assert!(figures.get_figure("peak_mib").is_some_and(|mib| mib < 1024.0), "{figures}");
     Ok(())
 }

@@ -112,6 +112,8 @@ pub struct Acknowledgment {
     pub is_disk_full: bool,
     /// Another volume is using the follower's server.
     pub has_neighbor: bool,
+    /// The receive window: no further append is sent while this much is unacknowledged.
+    pub window_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -145,6 +145,8 @@ pub struct ServerState {
     guest_traffic_time: Option<Timestamp>,
     recent_volumes: tervol_protocol::RecentVolumes,
     pub(crate) retained_bytes: u64,
+    /// The followers that hold records which are not yet durable.
+    pub(crate) busy_follower_count: u64,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) ingress_pacer: LinkPacer,
     pub(crate) egress_pacer: LinkPacer,
@@ -166,6 +168,7 @@ impl ServerState {
             guest_traffic_time: None,
             recent_volumes: Default::default(),
             retained_bytes: 0,
+            busy_follower_count: 0,
             rate_limiter: RateLimiter::default(),
             ingress_pacer: LinkPacer::default(),
             egress_pacer: LinkPacer::default(),
@@ -174,6 +177,12 @@ impl ServerState {
 
     pub fn get_retained_bytes(&self) -> u64 {
         self.retained_bytes
+    }
+
+    /// A follower cannot release a record before it is durable, so on a slow server only this window bounds the
+    /// followers' memory. They share half of the retention budget; the rest is for the primaries.
+    pub(crate) fn get_receive_window_bytes(&self) -> u64 {
+        self.limits.server_retention_bytes / 2 / self.busy_follower_count.max(1)
     }
 
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.

@@ -234,7 +234,9 @@ impl Follower {
             (self.acknowledged_lsn, self.is_reply_requested) = (durable_lsn, false);
             let (probe_sequence, is_disk_full) = (self.probe_sequence, context.server.is_disk_full);
             let has_neighbor = context.server.has_neighbor(local.header.volume_id);
-            let acknowledgment = Acknowledgment { durable_lsn, probe_sequence, is_disk_full, has_neighbor };
+            let window_bytes = context.server.get_receive_window_bytes();
+            let acknowledgment =
+                Acknowledgment { durable_lsn, probe_sequence, is_disk_full, has_neighbor, window_bytes };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }
     }

@@ -83,6 +83,8 @@ pub struct Replica {
     snapshot_reads: SnapshotReads,
     /// This replica's part of `ServerState::retained_bytes`.
     accounted_bytes: u64,
+    /// Whether `ServerState::busy_follower_count` includes this replica.
+    is_busy_follower: bool,
 }
 
 impl Replica {
@@ -105,6 +107,7 @@ impl Replica {
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
             accounted_bytes: 0,
+            is_busy_follower: false,
         };
         replica.apply_config(context);
         replica
@@ -113,6 +116,7 @@ impl Replica {
     /// Returns the replica's share of the retention budget.
     pub fn close(self, server: &mut ServerState) {
         server.retained_bytes -= self.accounted_bytes;
+        server.busy_follower_count -= u64::from(self.is_busy_follower);
     }
 
     pub fn get_id(&self) -> ReplicaId {
@@ -351,6 +355,9 @@ impl Replica {
         let retained_bytes = self.local.log.get_retained_bytes();
         context.server.retained_bytes = context.server.retained_bytes - self.accounted_bytes + retained_bytes;
         self.accounted_bytes = retained_bytes;
+        context.server.busy_follower_count -= u64::from(self.is_busy_follower);
+        self.is_busy_follower = matches!(self.role, Role::Follower(_)) && !self.local.log.is_flushed();
+        context.server.busy_follower_count += u64::from(self.is_busy_follower);
         let counters = &mut context.server.counters;
         counters.peak_retained_log_bytes = counters.peak_retained_log_bytes.max(context.server.retained_bytes);
         is_waiting

@@ -17,7 +17,7 @@ const SHALLOW_BULK_BYTES: usize = 256 << 10;
 const DEEP_BYTES: usize = 2 << 20;
 const DEEP_BULK_BYTES: usize = 6 << 20;
 const GUEST_BYTES: usize = 32 << 20;
-const COMPUTE_JOB_COUNT: usize = 4;
+pub(crate) const COMPUTE_JOB_COUNT: usize = 4;
 const BULK_WRITE_INDEX: usize = 4;
 
 /// WAL writes have no class: they are never queued.

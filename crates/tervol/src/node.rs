@@ -198,11 +198,7 @@ pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
 
 /// Divides `memory_limit` among the store and the retained log. Three sixteenths remain for the region directory.
 fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, ReplicationLimits)> {
-    let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
-    ensure!(
-        memory_limit >= MIN_MEMORY_LIMIT,
-        "memory_limit={memory_limit} is less than the minimum of {MIN_MEMORY_LIMIT}"
-    );
+    let memory_limit = validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?;
     let mut store = StoreOptions::with_memory_limit(memory_limit.0);
     store.wal_bytes = config.wal_size.map_or(Ok(store.wal_bytes), validate_wal_size)?;
     if let Some(cache_size) = config.metadata_cache_size {
@@ -215,6 +211,18 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
     store.min_redirect_bytes = config.redirect_threshold.map_or(store.min_redirect_bytes, |threshold| threshold.0);
     let (volume_retention_bytes, server_retention_bytes) = (memory_limit.0 / 16 * 3, memory_limit.0 / 16 * 5);
     Ok((store, ReplicationLimits { volume_retention_bytes, server_retention_bytes, ..ReplicationLimits::default() }))
+}
+
+fn validate_memory_limit(memory_limit: ByteSize) -> Result<ByteSize> {
+    ensure!(
+        memory_limit >= MIN_MEMORY_LIMIT,
+        "memory_limit={memory_limit} is less than the minimum of {MIN_MEMORY_LIMIT}"
+    );
+    Ok(memory_limit)
+}
+
+pub fn parse_memory_limit(text: &str) -> Result<u64> {
+    Ok(validate_memory_limit(text.parse().map_err(|error| anyhow!("{error}"))?)?.0)
 }
 
 /// Rounds down to whole MiB.

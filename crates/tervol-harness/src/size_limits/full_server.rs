@@ -27,13 +27,18 @@ pub struct Arguments {
     pub stride: ByteSize,
     #[arg(long, default_value = "256MiB")]
     pub wal_size: ByteSize,
+    #[arg(long, default_value = "1GiB")]
+    pub memory_limit: ByteSize,
 }
 
 pub fn measure_server(arguments: &Arguments) -> Result<Figures> {
     let cluster = LocalCluster::start(ClusterOptions {
         server_count: 3,
         replacement_delay: Duration::from_secs(3600),
-        extra_arguments: vec!["--wal-size".into(), arguments.wal_size.0.to_string()],
+        extra_arguments: vec![
+            format!("--wal-size={}", arguments.wal_size.0),
+            format!("--memory-limit={}", arguments.memory_limit.0),
+        ],
         ..ClusterOptions::default()
     })?;
     let (size_bytes, mut figures) = (arguments.volume_size.0, Figures::default());

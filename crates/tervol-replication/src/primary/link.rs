@@ -81,6 +81,8 @@ pub(crate) struct Link {
     seen_lsn: Lsn,
     sent_appends: VecDeque<SentAppend>,
     in_flight_bytes: u64,
+    /// From the last acknowledgment. Never zero, so that one append can always be in flight.
+    receive_window_bytes: u64,
     sent_commit_lsn: Lsn,
     sent_probe_sequence: u64,
     round: u64,
@@ -115,6 +117,7 @@ impl Link {
             seen_lsn: Lsn(0),
             sent_appends: VecDeque::new(),
             in_flight_bytes: 0,
+            receive_window_bytes: u64::MAX,
             sent_commit_lsn: Lsn(0),
             sent_probe_sequence: 0,
             round: 0,
@@ -197,6 +200,7 @@ impl Link {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.is_disk_full = acknowledgment.is_disk_full;
         self.has_neighbor = acknowledgment.has_neighbor;
+        self.receive_window_bytes = acknowledgment.window_bytes.max(1);
         self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);
         if self.state != LinkState::Streaming {
             // A learner's position is set by its session. A backup acknowledges only a log that it has matched.
@@ -257,6 +261,7 @@ impl Link {
         }
         self.announcement.is_heartbeat &= !self.liveness.is_heartbeat_skipped(context.server);
         let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
+        let window_bytes = window_bytes.min(self.receive_window_bytes);
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
         self.arrival_credit_bytes = self.arrival_credit_bytes.min(MAX_ARRIVAL_CREDIT_BYTES) + arrived_bytes;
         while self.sent_lsn < sendable_lsn && self.in_flight_bytes < window_bytes {

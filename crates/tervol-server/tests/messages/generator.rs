@@ -213,6 +213,7 @@ impl<'a> Generator<'a> {
         match self.choose_index(17) {
             0..6 => FollowerMessage::Acknowledge(Acknowledgment {
                 has_neighbor: true,
+                window_bytes: 1 << 20,
                 durable_lsn: self.choose_lsn(),
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,

@@ -24,6 +24,7 @@ define_tests!(
     gateway_limits_its_streams_on_a_lossy_path,
     repeated_mismatch_report_counts_once,
     recovered_log_stays_within_its_bound,
+    slow_server_limits_what_all_its_backups_receive,
 );
 
 /// Every change is merged into the table, and no ack is audited while the injected damage exists.
@@ -175,5 +176,34 @@ fn recovered_log_stays_within_its_bound(seed: u64) -> Outcome {
     simulation.submit_write(client, 0..300 << 10);
     simulation.run_for(Duration::from_millis(20))?;
     simulation.crash_server(a, CrashKind::PowerLoss);
+    simulation.finish().map(drop)
+}
+
+/// One window per volume would exceed the server's budget. The other two servers commit the writes meanwhile.
+fn slow_server_limits_what_all_its_backups_receive(seed: u64) -> Outcome {
+    const SLOW_SERVER: usize = 0;
+    const WRITE_BYTES: u64 = 8 << 10;
+    let mut config = SimulationConfig::new(seed);
+    (config.server_count, config.volume_count, config.audit_probability) = (3, 12, 0.0);
+    (config.store.wal_bytes, config.replication_limits.server_retention_bytes) = (8 << 20, 2 << 20);
+    let mut simulation = Simulation::start(config)?;
+    let volumes: Vec<_> = (0..12).filter(|volume| simulation.find_primary(*volume) != Some(SLOW_SERVER)).collect();
+    let clients: Vec<_> =
+        volumes.iter().map(|volume| simulation.attach_volume(0, *volume, false)).collect::<Outcome<_>>()?;
+    simulation.stall_disk(SLOW_SERVER, |_| true);
+    for round in 0..192 / volumes.len() {
+        let writes: Vec<_> = clients.iter().map(|client| simulation.submit_write(*client, 0..WRITE_BYTES)).collect();
+        writes.into_iter().try_for_each(|write| simulation.wait_for_success(TIMEOUT, write))?;
+        if round == 0 {
+            // The replies to the next heartbeats carry the smaller window.
+            simulation.run_for(SETTLE_DURATION)?;
+        }
+    }
+    let replicas = volumes.iter().filter_map(|volume| simulation.inspect_replica(SLOW_SERVER, *volume));
+    let pending_bytes: u64 =
+        replicas.map(|replica| (replica.last_position.lsn.0 - replica.durable_lsn.0) * WRITE_BYTES).sum();
+    let tolerance_bytes = volumes.len() as u64 * WRITE_BYTES;
+    assert!(pending_bytes.abs_diff(1 << 20) <= tolerance_bytes, "seed={seed} pending_bytes={pending_bytes}");
+    simulation.resume_disk(SLOW_SERVER);
     simulation.finish().map(drop)
 }

@@ -5,11 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
 use super::ring::Ring;
 use super::{Directory, DiskCompletion, DiskOperation, DiskOutput, DiskQueue, DiskRequest};
 use crate::StoreError;
+use crate::scheduler::COMPUTE_JOB_COUNT;
 
 /// This many reads at once show that the event loop is busy, so they go to the ring with a kernel thread.
 const MIN_OFFLOADED_READ_COUNT: usize = 8;
@@ -27,9 +29,29 @@ pub struct FileDisk {
     ring: Option<Ring>,
     read_ring: Option<Ring>,
     directory: Arc<Directory>,
+    compute_pool: ComputePool,
     /// Holds at most one completion per request in flight.
     pool_sender: mpsc::UnboundedSender<DiskCompletion>,
     pool_receiver: mpsc::UnboundedReceiver<DiskCompletion>,
+}
+
+/// Computations allocate large buffers, and the allocator keeps several MiB of them per thread. The flushes of many
+/// replicas grow the shared pool to over a hundred threads, so computations have their own. See `journal/memory.md`.
+struct ComputePool(Option<Runtime>);
+
+impl ComputePool {
+    fn new() -> Self {
+        let mut builder = Builder::new_current_thread();
+        builder.thread_name("tervol-compute").max_blocking_threads(COMPUTE_JOB_COUNT);
+        Self(Some(builder.build().expect("a runtime without drivers opens nothing")))
+    }
+}
+
+impl Drop for ComputePool {
+    fn drop(&mut self) {
+        // Dropping a runtime would block, which panics inside another one.
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl FileDisk {
@@ -48,7 +70,14 @@ impl FileDisk {
     pub fn open_without_io_uring(directory: &Path) -> Result<Self, StoreError> {
         let (pool_sender, pool_receiver) = mpsc::unbounded_channel();
         let directory = Arc::new(Directory::open(directory, true)?);
-        Ok(Self { directory, ring: None, read_ring: None, pool_sender, pool_receiver })
+        Ok(Self {
+            directory,
+            compute_pool: ComputePool::new(),
+            ring: None,
+            read_ring: None,
+            pool_sender,
+            pool_receiver,
+        })
     }
 
     /// Starts all requests of `queue`.
@@ -67,11 +96,16 @@ impl FileDisk {
 
     fn submit_to_pool(&self, request: DiskRequest) {
         let (directory, sender) = (self.directory.clone(), self.pool_sender.clone());
-        tokio::task::spawn_blocking(move || {
+        let is_computation = matches!(request.operation, DiskOperation::Compute(_));
+        let execute_request = move || {
             let result = directory.execute(request.operation);
             drop(directory);
             let _ = sender.send(DiskCompletion { id: request.id, result });
-        });
+        };
+        match &self.compute_pool.0 {
+            Some(runtime) if is_computation => runtime.spawn_blocking(execute_request),
+            _ => tokio::task::spawn_blocking(execute_request),
+        };
     }
 
     /// Delivers a batch of the available completions to `queue` without a system call, and returns their number.
@@ -125,5 +159,23 @@ impl FileDisk {
             }
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn run_computations_on_a_bounded_number_of_dedicated_threads() {
+        let (directory, queue) = (tempfile::tempdir().unwrap(), DiskQueue::new());
+        let mut disk = FileDisk::open(directory.path()).unwrap();
+        let jobs = futures::future::try_join_all((0..200).map(|_| queue.compute(std::thread::current)));
+        let threads = disk.run_until(&queue, jobs).await.unwrap();
+        assert!(threads.iter().all(|thread| thread.name() == Some("tervol-compute")), "threads={threads:?}");
+        let thread_count = threads.iter().map(|thread| thread.id()).collect::<HashSet<_>>().len();
+        assert!(thread_count <= COMPUTE_JOB_COUNT, "thread_count={thread_count}");
     }
 }

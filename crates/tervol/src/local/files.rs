@@ -115,7 +115,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 poll_duration: None,
                 send_threads: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),
-                memory_limit: None,
+                memory_limit: state.settings.memory_bytes.map(ByteSize),
                 metadata_cache_size: None,
                 redirect_threshold: None,
             };

@@ -33,6 +33,9 @@ pub struct Settings {
     /// WAL size of each newly formatted server [default: 256MiB]
     #[arg(long = "wal-size", value_name = "SIZE", value_parser = crate::node::parse_wal_size)]
     pub wal_bytes: Option<u64>,
+    /// Memory budget of each server [default: 1GiB]
+    #[arg(long = "memory-limit", value_name = "SIZE", value_parser = crate::node::parse_memory_limit)]
+    pub memory_bytes: Option<u64>,
 }
 
 impl Settings {
@@ -43,6 +46,7 @@ impl Settings {
             replacement_delay: self.replacement_delay.or(previous.replacement_delay),
             failure_timeout: self.failure_timeout.or(previous.failure_timeout),
             wal_bytes: self.wal_bytes.or(previous.wal_bytes),
+            memory_bytes: self.memory_bytes.or(previous.memory_bytes),
         }
     }
 
