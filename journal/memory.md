@@ -25,7 +25,7 @@ with more checkpoints, used more memory. The heaps were not inspected; the evide
 | mimalloc 2 instead of 3, without the window | 347 | | | |
 | `MIMALLOC_PURGE_DELAY=10` | 135 | | | |
 | `MIMALLOC_PURGE_DELAY=0` | | 157 | | |
-| Four compute threads (chosen) | 125 | | 156 | 264 |
+| Four compute threads (chosen) | 128 | | 156 | 264 |
 
 A short purge delay also works, but makes every reuse of a buffer fault its pages in again. The scheduler already allowed
 only four computations at once, so their own threads remove no parallelism. The effect on throughput was not measured on an
