@@ -64,5 +64,6 @@ tightened, after which seeds 0 to 14,999 had no violation.
 One of 105,000 seeds at 88e69e8 (2078637) reported a missing version at a promotion. The volume had been recovered from
 an unfinished rebuild, where the reference model adopts the survivor's content. It took a block's stamp from any stored
 version with the bytes that the head reads. A snapshot's version held written zeros where the head had a hole, so the
-model expected a version that the recovery rightly deleted with that snapshot. Only stamps that the head can see are
-adopted now, and the seed passes at that commit.
+model expected a version that the recovery rightly deleted with that snapshot. Adopting only stamps that the
+head can see was half a fix: 175,000 more seeds had one (2317599) where the head's own tombstone hid such zeros. The model
+now takes the newest visible version, tombstones included, and both seeds pass at that commit.

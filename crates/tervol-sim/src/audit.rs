@@ -119,7 +119,7 @@ impl Audit {
         let RecoveredReplica { state, unapplied, .. } = replica.expect("the replica has a log");
         let mut state = state.clone();
         unapplied.iter().filter(|record| record.position.lsn <= last_lsn).for_each(|record| state.apply_record(record));
-        // A snapshot's version can have the same bytes as the head's version, or as a hole.
+        // Equal bytes do not identify the head's version: a snapshot can hold written zeros where the head has a hole.
         let head_stamps = state.catalog.compute_visible_stamps(HEAD_LAYER);
         let find_region = |first_region| self.store.find_allocated_region(replica_id, first_region);
         let regions: Vec<_> = std::iter::successors(find_region(0), |region| find_region(region + 1)).collect();
@@ -128,10 +128,9 @@ impl Audit {
                 self.disk.run_until(&self.queue, self.store.read_blocks(replica_id, block..block + 1)).ok()?.data;
             let read = self.store.read_versions(replica_id, block..block + 1, Lsn(0)..=Lsn(u64::MAX));
             let versions = self.disk.run_until(&self.queue, read).ok()?;
-            let stored = versions.runs.iter().filter(|run| run.has_data).zip(versions.payload.data.chunks(BLOCK_SIZE));
-            let stamps = stored.filter(|(_, stored)| *stored == data).map(|(run, _)| run.stamp);
-            let stamp = stamps.filter(|stamp| head_stamps.contains(*stamp)).max()?;
-            Some((block, (stamp, data)))
+            let visible = versions.runs.iter().filter(|run| head_stamps.contains(run.stamp));
+            let newest = visible.max_by_key(|run| run.stamp)?;
+            newest.has_data.then_some((block, (newest.stamp, data)))
         };
         regions.into_iter().flat_map(|region| get_region_blocks(region..region + 1)).filter_map(read_block).collect()
     }

@@ -204,11 +204,8 @@ fn open_generated_fixture() -> Result<()> {
 #[test]
 fn open_committed_fixtures() -> Result<()> {
     let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "gz") {
-            check_fixture(&path).with_context(|| format!("cannot open {path:?}"))?;
-        }
-    }
-    Ok(())
+    let mut paths = fs::read_dir(&directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "gz"));
+    ensure!(!paths.is_empty(), "directory={directory:?} has no archive");
+    paths.iter().try_for_each(|path| check_fixture(path).with_context(|| format!("cannot open {path:?}")))
 }
