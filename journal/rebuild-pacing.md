@@ -185,9 +185,34 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
 | The saturation runs | 94a2e1e, 8c62c53 |
 | All others | 876b9ed |
 
+## The second design against the first
+
+The short main job on an idle 32-core machine, alternating. The newer commit also has the new store and transport.
+
+| | bf9cd72 | 02862fb |
+|---|---|---|
+| `p99_ratio` | 1.96, 1.80, 2.00, 2.04 | 3.45, 2.18, 2.64, 2.68 |
+| `p999_ratio` | 1.59, 1.39, 1.54, 1.38 | 3.53, 2.74, 1.62, 2.61 |
+| Write p99 without a fault, ms | 3.2, 2.9, 3.1, 3.1 | 2.3, 2.4, 2.3, 2.3 |
+| Write p99 during the rebuild, all volumes, ms | 5.4, 4.5, 4.7, 5.1 | 5.0, 3.8, 5.1, 5.8 |
+| Write p99.9 during the rebuild, ms | 7.8, 6.5, 7.0, 7.2 | 9.5, 7.4, 8.7, 10.8 |
+| `unaffected_p99_ratio` | 1.15, 1.43, 1.20, 1.63 | 2.75, 1.76, 4.01, 3.05 |
+| Full redundancy, s | 13.7, 17.0, 17.3, 13.5 | 11.1, 18.1, 10.3, 11.3 |
+
+Most of the ratio's rise is the faster baseline, but p99.9 is worse in absolute terms, and so is the ratio of volumes that
+lost no replica. The guess that a constant was too aggressive was wrong. The default main job on seven 8-core machines,
+each rotating through the variants:
+
+| Variant of 02862fb | Runs | Median `p99_ratio` | Range |
+|---|---|---|---|
+| Unchanged | 9 | 2.01 | 1.55 to 2.36 |
+| Disk `SLOW_FACTOR` 2 | 10 | 2.05 | 1.67 to 3.55 |
+| Link `MAX_GROWTH` 0.08 and `DECREASE_FRACTION` 0.35 | 9 | 1.96 | 0.95 to 3.20 |
+| Both | 9 | 2.11 | 1.91 to 2.89 |
+
 ## Open
 
-- The main job's p99 ratio is not better than with the first design, and probably worse: 1.8 to 3.0 now, while the
+- The main job's p99 ratio is worse than with the first design: 1.8 to 3.0 now, while the
   rebuild is up to twice as fast. With rebuilds limited to 2 MB/s it is 1.2. The tail was not attributed to the network,
   the shared disk or the CPU. In the short main job on three machines (cb29cb4), the defaults gave 2.3, 1.0 and 2.4; a
   link decrease of 35% with growth only at 97% use gave 2.1, 1.6 and 1.4; and a disk threshold of twice the baseline gave
@@ -195,7 +220,7 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
 - A limit of 20 MB/s per server gave 1.85, 1.34 and 1.32 there, in 16 to 26 s.
 - A disk threshold of twice the baseline together with `UNCONFIRMED_GROWTH` at 0.06 gave the default main job p99 ratios
   of 2.5, 1.4 and 1.95 in 26 to 34 s, and `disk-storm` 3.3, 4.9 and 2.5 in 15 s. It was not adopted, because in the pacer's
-  test one unrelated stall every 2 s then drives the rate down to 14 MB/s. The threshold alone is the next thing to try.
+  test one unrelated stall every 2 s then drives the rate down to 14 MB/s. The threshold alone gains nothing (above).
 - Disk storms miss both goals. The likely cause of the tail is that a throttled disk is fast until its cap and then
   stalls, so each search for the limit delays the guests.
 - On one-core machines that guests keep busy, rebuilds stay near the minimum of 1 MB/s despite the raised threshold.

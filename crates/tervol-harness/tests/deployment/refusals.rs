@@ -224,7 +224,8 @@ fn end_guest_access_with_grant() -> Result<()> {
         run_line(&cluster, &format!("volume clone {name} first clone-{name}"))?;
         let connect =
             |command: String| anyhow::Ok(tervol_nbd::client::NbdClient::connect(&run_line(&cluster, &command)?)?);
-        assert_eq!(connect(format!("snapshot uri {name} first")).is_ok(), name == "web-1");
+        let snapshot_uri = run_line(&cluster, &format!("snapshot uri {name} first"))?;
+        assert_eq!(tervol_nbd::client::NbdClient::connect(&snapshot_uri).is_ok(), name == "web-1");
         // The tenants that share a template must not reach each other's clones.
         assert_error(connect(format!("volume uri clone-{name}")).map(drop), "not granted");
         run_line(&cluster, &format!("grant add gateway-1 clone-{name}"))?;
