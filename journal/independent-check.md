@@ -112,6 +112,22 @@ therefore starts a new history, whose initial content is a set of writes at time
 would accept a snapshot that holds a later write but not an earlier one to another sector. Moving the start of its read
 to the send time of the last write that it holds rejects that.
 
+| Run | Commit | Machines | Faults | Requests | Snapshots, clones, rollbacks | Event check |
+|---|---|---|---|---|---|---|
+| 6 | a13d405 | 11 | 44, with 22 power losses | 702,899 | 919, 126, 176 | Failed: a missing event |
+| 7 | 4b3fe33 | 11 | 46, with 15 power losses | 460,468 | 623, 104, 107 | Failed: a missing event |
+| 8 | a58f3f5 | 11 | 47, with 21 power losses | 900,466 | 993, 156, 216 | Passed |
+| 9 | a13d405 | 1 | 40 | 499,133 | 567, 87, 47 | Failed: a missing event |
+| 10 | 4b3fe33 | 1 | 70 | 755,847 | 630, 78, 81 | Failed: a missing event |
+| 11 | 4b3fe33 | 1 | 59 | 1,022,375 | 1,210, 175, 128 | Not run |
+| 12 | a58f3f5 | 1 | 60 | 1,294,555 | 797, 124, 74 | Passed |
+
+No history, snapshot or exported replica had a violation. All runs but 12 used the build without `O_DIRECT`. On separate
+machines half of the servers had a 16 MiB WAL and half 64 MiB, and 18 of the 58 power losses hit all servers. Run 8 wrote
+8,530 times past the WAL, and lost three servers' power while a destroyed one was being replaced. Run 11 had four servers,
+an 8 MiB WAL, a `redirect_threshold` of 16 KiB and a 64 KiB metadata cache. It was ended after 59 of 130 faults, because the
+shared disk was saturated; its longest request took 11.0 s.
+
 **A clone could inherit destroyed blocks** (found by reading the store; no run hit it). A replica applies the deletion
 of a snapshot, overwrites or punches its blocks, and loses power before the commit marker is durable. After the restart
 it still lists the snapshot. A learner of a clone that is placed there at that moment clones it, and the proof reads no
