@@ -210,6 +210,11 @@ each rotating through the variants:
 | Link `MAX_GROWTH` 0.08 and `DECREASE_FRACTION` 0.35 | 9 | 1.96 | 0.95 to 3.20 |
 | Both | 9 | 2.11 | 1.91 to 2.89 |
 
+The store that supports snapshots is not the cause. Alternating its commit with its parent, which already had the first
+version of the new link pacer, gave a `p99_ratio` of 4.26, 4.00 and 2.28 for d5d53ed and 3.18, 2.05 and 3.69 for fa4f9ca.
+Write p99 without a fault was 3.0, 3.2 and 2.9 ms against 2.8, 2.9 and 2.9, and full redundancy took 15.7, 15.8 and 16.8 s
+against 16.6, 18.0 and 18.2 s. That leaves the link pacer and the transport, which both changed before d5d53ed.
+
 ## Open
 
 - The main job's p99 ratio is worse than with the first design: 1.8 to 3.0 now, while the
