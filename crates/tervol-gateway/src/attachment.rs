@@ -1,60 +1,32 @@
-//! One attached volume: its stream to the primary, and the detection of that primary's failure.
+//! One attached volume and its stream to the primary.
+
+mod flow_control;
+mod saved_state;
+mod takeover;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
-    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane,
-    MAX_STREAM_BYTES, MAX_TRANSFER_BYTES, Message, NetworkOutput, NodeId, OperationOutput, Position, StreamId,
-    Timestamp, VolumeConfig, VolumeSummary,
+    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message,
+    NetworkOutput, NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
 };
 
-use crate::fair_share::{FairShare, compute_cost};
-use crate::gateway::Outputs;
+pub(crate) use self::flow_control::ServerLoad;
+pub(crate) use self::saved_state::SavedAttachment;
+use self::takeover::Role;
+use crate::failure_detector::FailureDetector;
+use crate::fair_share::FairShare;
+use crate::outputs::Outputs;
 use crate::rate_limiter::RateLimiter;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, IoError, IoRequest};
 
-/// The streams to one server get equal shares of this many unanswered bytes, so that together they fit the queue of
-/// their connection. Unlike a common pool, a share cannot be held by a stalled volume.
-const MAX_SERVER_BYTES: u64 = 256 << 20;
-
-/// After this many ping intervals without a request, only one in `IDLE_PING_STRIDE` has a ping, as long as the primary
-/// answers. That spares its server most of the cost of an idle volume, and delays no request.
-const IDLE_TICK_COUNT: u64 = 15;
-const IDLE_PING_STRIDE: u64 = 20;
-
-/// What another process needs to continue an attachment.
-#[derive(serde::Serialize, serde::Deserialize)]
-pub(crate) struct SavedAttachment {
-    config: VolumeConfig,
-    stream_id: StreamId,
-    last_saved: Position,
-    lock_token: Option<u64>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ServerLoad {
-    /// The attached volumes that the server leads.
-    pub volume_count: u64,
-    /// When it last completed an operation.
-    pub last_progress: Timestamp,
-}
-
 #[derive(Clone, Copy)]
 enum StreamState {
     Opening,
     Open { request_count: u64, reply_count: u64 },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    Holder,
-    /// The destination of a handoff, which reads while another gateway writes.
-    Standby,
-    /// A standby that has a write. It sends nothing until it is the holder.
-    TakingOver,
 }
 
 pub(crate) struct AttachedVolume {
@@ -80,16 +52,7 @@ pub(crate) struct AttachedVolume {
     next_tick: Timestamp,
     /// The earliest `Open` after the end of the next open stream.
     next_reopen: Timestamp,
-    /// When the primary last showed that it is alive, moved forward by this process's own pauses.
-    last_heard: Timestamp,
-    /// When the primary's server last completed an operation of any volume, moved forward likewise.
-    last_server_progress: Timestamp,
-    /// Until then, a reset may be the primary's reaction to a pause of this process.
-    pause_grace_end: Timestamp,
-    idle_tick_count: u64,
-    is_ping_answered: bool,
-    is_primary_suspected: bool,
-    is_config_suspected: bool,
+    detector: FailureDetector,
 }
 
 impl AttachedVolume {
@@ -118,32 +81,10 @@ impl AttachedVolume {
             outage_start: now,
             next_tick: now,
             next_reopen: now,
-            last_heard: now,
-            last_server_progress: now,
-            pause_grace_end: now,
-            idle_tick_count: 0,
-            is_ping_answered: false,
-            is_primary_suspected: false,
-            is_config_suspected: false,
+            detector: FailureDetector::new(now, timeouts),
         };
         volume.limiter.set_limits(volume.config.limits);
         volume.switch_primary(now, outputs);
-        volume
-    }
-
-    pub fn save_state(&self) -> SavedAttachment {
-        SavedAttachment {
-            config: self.config.clone(),
-            stream_id: self.stream_id,
-            last_saved: self.last_saved,
-            lock_token: self.lock_token,
-        }
-    }
-
-    pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
-        let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
-        (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
-        volume.lock_token = saved.lock_token;
         volume
     }
 
@@ -155,35 +96,17 @@ impl AttachedVolume {
         VolumeSummary { name: self.config.name.clone(), size_bytes: self.config.size_bytes }
     }
 
-    pub fn is_holder(&self) -> bool {
-        self.role == Role::Holder
-    }
-
     pub fn get_deadline(&self) -> Timestamp {
         let deadline = self.limit_deadline.map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
-        if self.primary.is_some() && !self.is_primary_suspected {
-            deadline.min(self.get_silence_deadline())
+        if self.primary.is_some() && !self.detector.is_primary_suspected {
+            deadline.min(self.detector.get_silence_deadline())
         } else {
             deadline
         }
     }
 
-    /// Volumes share a connection, so on a slow link a ping can wait behind the data of other volumes. Their
-    /// completions therefore extend the timeout, up to a limit.
-    fn get_silence_deadline(&self) -> Timestamp {
-        let last_progress = if self.is_config_suspected { self.last_heard } else { self.last_server_progress };
-        let deadline = self.last_heard.max(last_progress) + self.timeouts.failure_timeout;
-        deadline.min(self.last_heard + self.timeouts.congestion_timeout)
-    }
-
     pub fn get_primary(&self) -> Option<NodeId> {
         self.primary
-    }
-
-    /// Applies the state that this volume shares with the others on its primary's server.
-    pub fn update_server_load(&mut self, load: ServerLoad) {
-        self.last_server_progress = self.last_server_progress.max(load.last_progress);
-        self.queue.byte_limit = (MAX_SERVER_BYTES / load.volume_count).clamp(MAX_TRANSFER_BYTES, MAX_STREAM_BYTES);
     }
 
     pub fn is_unused(&self) -> bool {
@@ -203,21 +126,11 @@ impl AttachedVolume {
         range: Range<u64>,
         outputs: &mut Outputs,
     ) {
-        if self.role == Role::Standby
-            && matches!(request, IoRequest::Write { .. } | IoRequest::Trim { .. } | IoRequest::WriteZeros { .. })
-        {
-            self.role = Role::TakingOver;
-            self.request_takeover(outputs);
-        }
-        self.idle_tick_count = 0;
+        self.take_over_for_write(request, outputs);
+        self.detector.record_activity();
         self.queue.part_bytes = self.fair_share.find_part_bytes();
         outputs.counters.restricted_requests += u64::from(self.queue.part_bytes.is_some());
         self.queue.push_request(client_id, tag, request, range, outputs);
-    }
-
-    fn request_takeover(&self, outputs: &mut Outputs) {
-        let (volume_id, generation) = (self.config.volume_id, self.get_generation());
-        outputs.send_control(ControlRequest::TakeOver { volume_id, generation });
     }
 
     /// `config` is newer than the current one. Returns false if it ends the attachment `own`.
@@ -228,21 +141,13 @@ impl AttachedVolume {
         config: VolumeConfig,
         outputs: &mut Outputs,
     ) -> bool {
-        let successor = config
-            .takeover
-            .filter(|takeover| takeover.standby_generation == own.generation)
-            .map(|takeover| takeover.generation);
-        let generation = successor.unwrap_or(own.generation);
-        if !config.has_attachment(Attachment { generation, ..own }) {
+        let has_taken_over = self.finish_takeover(own, &config, outputs);
+        if !has_taken_over && !config.has_attachment(own) {
             return false;
-        }
-        if successor.is_some() {
-            (self.role, self.stream_id.generation) = (Role::Holder, generation);
-            outputs.counters.takeovers += 1;
         }
         self.limiter.set_limits(config.limits);
         let previous = std::mem::replace(&mut self.config, config);
-        if successor.is_some()
+        if has_taken_over
             || previous.epoch != self.config.epoch
             || previous.find_primary_location() != self.config.find_primary_location()
         {
@@ -258,7 +163,7 @@ impl AttachedVolume {
             node_id
         });
         self.end_stream(now, outputs);
-        self.record_liveness(now);
+        self.detector.record_liveness(now);
         self.outage_start = now;
         self.next_tick = now;
     }
@@ -274,16 +179,9 @@ impl AttachedVolume {
         }
         self.stream_id.epoch = self.config.epoch;
         self.stream_id.sequence += 1;
-        self.idle_tick_count = 0;
+        self.detector.record_activity();
         self.stream_state = StreamState::Opening;
         self.queue.requeue_in_flight(outputs);
-    }
-
-    fn record_liveness(&mut self, now: Timestamp) {
-        self.last_heard = now;
-        self.is_ping_answered = true;
-        self.is_primary_suspected = false;
-        self.is_config_suspected = false;
     }
 
     /// Handles every reply but a holder's `Fenced`.
@@ -304,17 +202,17 @@ impl AttachedVolume {
                 outputs.counters.opened_streams += 1;
                 self.stream_state = StreamState::Open { request_count: 0, reply_count: 0 };
                 self.next_tick = now + self.timeouts.ping_interval;
-                self.record_liveness(now);
+                self.detector.record_liveness(now);
                 self.send_operations(now, outputs);
             }
-            (GuestReplyBody::Waiting, _) => self.record_liveness(now),
+            (GuestReplyBody::Waiting, _) => self.detector.record_liveness(now),
             (GuestReplyBody::Contended, _) => self.record_contention(now),
             (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
                 if reply_sequence > *reply_count =>
             {
                 let has_gap = reply_sequence > *reply_count + 1;
                 *reply_count = reply_sequence;
-                self.record_liveness(now);
+                self.detector.record_liveness(now);
                 if let Ok(OperationOutput::Saved(position)) = result {
                     self.last_saved = self.last_saved.max(position);
                 }
@@ -328,7 +226,7 @@ impl AttachedVolume {
             }
             (GuestReplyBody::Pong { reply_count: sent_count }, StreamState::Open { reply_count, .. }) => {
                 let has_gap = sent_count > *reply_count;
-                self.record_liveness(now);
+                self.detector.record_liveness(now);
                 if has_gap {
                     outputs.counters.reply_gaps += 1;
                     self.end_stream(now, outputs);
@@ -338,7 +236,7 @@ impl AttachedVolume {
             (GuestReplyBody::StreamClosed, _) => self.end_stream(now, outputs),
             // A standby is also fenced by its own takeover, which only a config can tell it.
             (GuestReplyBody::NotPrimary | GuestReplyBody::Fenced, _) => {
-                self.is_config_suspected = true;
+                self.detector.is_config_suspected = true;
                 self.end_stream(now, outputs);
             }
             _ => outputs.counters.stale_replies += 1,
@@ -349,53 +247,35 @@ impl AttachedVolume {
         if Some(peer) != self.primary {
             return;
         }
-        self.discount_pause(now);
-        // If the primary is dead, the reconnection is refused, and that is reported.
-        let is_caused_by_pause = now < std::mem::take(&mut self.pause_grace_end);
-        if !is_caused_by_pause {
+        self.detector.discount_pause(now, &mut self.next_tick);
+        if !self.detector.take_pause_grace(now) {
             self.suspect_primary(now, outputs);
         }
         self.end_stream(now, outputs);
     }
 
     fn suspect_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        if !self.is_primary_suspected {
-            self.is_primary_suspected = true;
+        if !self.detector.is_primary_suspected {
+            self.detector.is_primary_suspected = true;
             self.next_tick = now;
             outputs.counters.primary_suspicions += 1;
         }
     }
 
-    /// A tick that is far overdue shows that this process did not run, so it could not have heard the primary.
-    fn discount_pause(&mut self, now: Timestamp) {
-        let delay = now - self.next_tick;
-        if delay > self.timeouts.ping_interval / 2 {
-            self.last_heard = now.min(self.last_heard + delay);
-            self.last_server_progress = now.min(self.last_server_progress + delay);
-            self.pause_grace_end = now + self.timeouts.ping_interval;
-            self.next_tick = now;
-        }
-    }
-
     pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        self.discount_pause(now);
+        self.detector.discount_pause(now, &mut self.next_tick);
         self.send_operations(now, outputs);
-        if self.primary.is_some() && now >= self.get_silence_deadline() {
+        if self.primary.is_some() && now >= self.detector.get_silence_deadline() {
             self.suspect_primary(now, outputs);
         }
         if now < self.next_tick {
             return;
         }
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
-        self.idle_tick_count = if is_idle { self.idle_tick_count + 1 } else { 0 };
-        if self.idle_tick_count > IDLE_TICK_COUNT
-            && !self.idle_tick_count.is_multiple_of(IDLE_PING_STRIDE)
-            && self.is_ping_answered
-        {
-            (self.last_heard, self.next_tick) = (now, now + self.timeouts.ping_interval);
+        if !self.detector.start_tick(now, is_idle) {
+            self.next_tick = now + self.timeouts.ping_interval;
             return;
         }
-        self.is_ping_answered = false;
         let (body, delay) = match self.stream_state {
             StreamState::Opening => (
                 if self.is_holder() {
@@ -412,52 +292,15 @@ impl AttachedVolume {
         self.send_request(body, outputs);
         self.next_tick = now + delay;
         let volume_id = self.config.volume_id;
-        if self.is_primary_suspected {
+        if self.detector.is_primary_suspected {
             outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch: self.config.epoch });
         }
         if self.role == Role::TakingOver {
             self.request_takeover(outputs);
         }
         // The controller pushes each new config, but that message may be lost.
-        if self.is_primary_suspected || self.is_config_suspected || self.primary.is_none() {
+        if self.detector.is_primary_suspected || self.detector.is_config_suspected || self.primary.is_none() {
             outputs.send_control(ControlRequest::GetVolume { volume_id });
-        }
-    }
-
-    /// Another volume uses this gateway or one of the volume's servers.
-    pub fn record_contention(&mut self, now: Timestamp) {
-        if !self.config.limits.is_sharing_disabled {
-            self.fair_share.record_contention(now + self.timeouts.failure_timeout / 2);
-        }
-    }
-
-    pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        self.fair_share.record_load(now, self.queue.get_load());
-        self.start_operations(now, outputs);
-        self.fair_share.record_load(now, self.queue.get_load());
-    }
-
-    fn start_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        self.limit_deadline = None;
-        while let StreamState::Open { request_count, .. } = &mut self.stream_state
-            && self.role != Role::TakingOver
-            && let Some((charged_count, charged_bytes)) = self.queue.find_next_cost()
-        {
-            let in_flight = self.queue.get_load().in_flight;
-            if in_flight > 0
-                && self.fair_share.find_window().is_some_and(|window| in_flight + compute_cost(charged_bytes) > window)
-            {
-                return;
-            }
-            if self.limiter.get_ready_time() > now {
-                self.limit_deadline = Some(self.limiter.get_ready_time());
-                return;
-            }
-            let Some(operation) = self.queue.start_operation(*request_count + 1) else { return };
-            self.limiter.charge_operation(now, charged_count, charged_bytes);
-            *request_count += 1;
-            let body = GuestRequestBody::Operation { sequence: *request_count, operation };
-            self.send_request(body, outputs);
         }
     }
 

@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::IoRequest;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counters {
     /// From the arrival of an NBD request to its result. Only the runtime, which has a clock, sets it.
@@ -36,4 +38,29 @@ pub struct Counters {
     pub takeovers: u64,
     /// Requests of a volume whose window fair sharing restricted.
     pub restricted_requests: u64,
+}
+
+impl Counters {
+    /// Returns the request's offset and length.
+    pub(crate) fn count_request(&mut self, request: &IoRequest) -> (u64, u64) {
+        let (request_count, byte_count, offset, length) = match *request {
+            IoRequest::Read { offset, length } => (&mut self.read_requests, Some(&mut self.read_bytes), offset, length),
+            IoRequest::Write { offset, ref data } => {
+                (&mut self.write_requests, Some(&mut self.write_bytes), offset, data.len() as u64)
+            }
+            IoRequest::WriteZeros { offset, length } => {
+                (&mut self.write_requests, Some(&mut self.write_bytes), offset, length)
+            }
+            IoRequest::Trim { offset, length } => (&mut self.trim_requests, None, offset, length),
+            IoRequest::GetAllocation { offset, length } | IoRequest::GetChanges { offset, length, .. } => {
+                (&mut self.allocation_requests, None, offset, length)
+            }
+            IoRequest::Flush => (&mut self.flush_requests, None, 0, 0),
+        };
+        *request_count += 1;
+        if let Some(byte_count) = byte_count {
+            *byte_count = byte_count.saturating_add(length);
+        }
+        (offset, length)
+    }
 }

@@ -1,82 +1,30 @@
-//! The gateway's state machine: clients, attachments and requests to the controller.
+//! The gateway's state machine: its clients, and the routing of their requests to attached volumes.
 
+mod commands;
 pub(crate) mod saved_state;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    AttachError, Attachment, AttachmentGeneration, BootId, ControlCommand, ControlRequest, GatewayId, GuestReply,
-    GuestReplyBody, Lane, Message, NetworkOutput, Node, NodeId, Revision, SNAPSHOT_SEPARATOR, SnapshotListing,
-    Timestamp, VolumeConfig, VolumeId,
+    AttachmentGeneration, BootId, GatewayId, GuestReply, GuestReplyBody, Message, NetworkOutput, Node, NodeId,
+    SNAPSHOT_SEPARATOR, SnapshotListing, Timestamp, VolumeId,
 };
 
 use crate::attachment::{AttachedVolume, ServerLoad};
+use crate::control_requests::{ControlRequests, Detach};
 use crate::lock_token::split_locked_name;
+use crate::outputs::Outputs;
 use crate::readers::ReaderSet;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoOutput, IoRequest, QueryId};
-
-/// Limit on unanswered listings, and separately on unanswered attaches.
-const MAX_PENDING_CONTROL_REQUESTS: usize = 1024;
+use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoRequest, QueryId};
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
     pub name: String,
     pub boot_id: BootId,
     pub failure_timeout: Duration,
-}
-
-/// Everything that the core produces. The driver drains both queues after each `advance`.
-#[derive(Default)]
-pub(crate) struct Outputs {
-    pub network: VecDeque<NetworkOutput>,
-    pub events: VecDeque<GuestEvent>,
-    pub counters: Counters,
-}
-
-impl Outputs {
-    pub fn send_control(&mut self, request: ControlRequest) {
-        let message = Message::ControlRequest(Box::new(request));
-        self.network.push_back(NetworkOutput::Send {
-            destination: NodeId::Controller,
-            lane: Lane::Foreground,
-            message,
-        });
-    }
-
-    pub fn complete_request(&mut self, client_id: ClientId, tag: u64, result: Result<IoOutput, IoError>) {
-        self.counters.failed_requests += u64::from(result.is_err());
-        self.events.push_back(GuestEvent::Completed { client_id, tag, result });
-    }
-}
-
-struct PendingQuery {
-    name: Option<String>,
-    next_send: Timestamp,
-    deadline: Timestamp,
-}
-
-struct WaitingClient {
-    client_id: ClientId,
-    is_forced: bool,
-    deadline: Timestamp,
-}
-
-/// Outlives its clients: the controller may have granted the attachment, which must then be detached.
-struct PendingAttach {
-    name: String,
-    lock_token: Option<u64>,
-    clients: Vec<WaitingClient>,
-    next_send: Timestamp,
-}
-
-struct PendingDetach {
-    generation: AttachmentGeneration,
-    /// A revision at which the attachment existed.
-    revision: Revision,
-    next_send: Timestamp,
 }
 
 /// The driver calls [`Node::advance`] after any batch of calls, then drains [`Node::poll_network_output`] and
@@ -94,10 +42,7 @@ pub struct GatewayCore {
     /// Volumes with requests that were submitted since the last `advance`.
     submitted_volumes: Vec<VolumeId>,
     recent_volumes: tervol_protocol::RecentVolumes,
-    queries: BTreeMap<QueryId, PendingQuery>,
-    /// By request ID.
-    attaches: BTreeMap<u64, PendingAttach>,
-    detaches: BTreeMap<VolumeId, PendingDetach>,
+    control_requests: ControlRequests,
     /// No timer is due earlier, so `advance` on the data path does not visit every volume.
     deadline: Timestamp,
     outputs: Outputs,
@@ -105,21 +50,20 @@ pub struct GatewayCore {
 
 impl GatewayCore {
     pub fn new(options: GatewayOptions) -> Self {
+        let timeouts = Timeouts::new(options.failure_timeout);
         Self {
             gateway_id: GatewayId::from_name(&options.name),
             boot_id: options.boot_id,
-            timeouts: Timeouts::new(options.failure_timeout),
+            timeouts,
             // `VolumeList` carries no boot ID, so the request IDs of different boots must differ.
             last_id: (options.boot_id.0 << 33) >> 1,
             clients: FxHashMap::default(),
             volumes: BTreeMap::new(),
-            readers: ReaderSet::new(Timeouts::new(options.failure_timeout)),
+            readers: ReaderSet::new(timeouts),
             server_loads: FxHashMap::default(),
             submitted_volumes: Vec::new(),
             recent_volumes: Default::default(),
-            queries: BTreeMap::new(),
-            attaches: BTreeMap::new(),
-            detaches: BTreeMap::new(),
+            control_requests: ControlRequests::new(options.boot_id, timeouts),
             deadline: Timestamp::default(),
             outputs: Outputs::default(),
         }
@@ -153,7 +97,6 @@ impl GatewayCore {
         }
         let (name, lock_token) = split_locked_name(name);
         let is_forced = is_forced && lock_token.is_none();
-        let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
         if let Err(error) = self.check_lock(name, lock_token) {
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(error) });
         } else if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
@@ -161,24 +104,17 @@ impl GatewayCore {
             volume.lock_token = lock_token;
             self.clients.insert(client_id, Ok(volume.config.volume_id));
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
-        } else if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
-            attach.lock_token = lock_token;
-            attach.clients.push(client);
-        } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach = PendingAttach { name: name.to_owned(), lock_token, clients: vec![client], next_send: now };
-            self.attaches.insert(client_id.0, attach);
-            self.deadline = now;
         } else {
-            let result = Err(ControlError::TooManyRequests { pending_limit: MAX_PENDING_CONTROL_REQUESTS });
-            self.outputs.events.push_back(GuestEvent::Attached { client_id, result });
+            self.control_requests.start_attach(now, client_id, name, lock_token, is_forced, &mut self.outputs);
+            self.deadline = now;
         }
         client_id
     }
 
     fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
         let volumes = self.volumes.values().filter(|volume| volume.config.name == name && !volume.is_unused());
-        let attaches = self.attaches.values().filter(|attach| attach.name == name && !attach.clients.is_empty());
-        let mut tokens = volumes.map(|volume| volume.lock_token).chain(attaches.map(|attach| attach.lock_token));
+        let pending_token = self.control_requests.find_pending_lock(name);
+        let mut tokens = volumes.map(|volume| volume.lock_token).chain(pending_token);
         match tokens.find(|other| *other != token) {
             None => Ok(()),
             Some(None) => Err(ControlError::InUse { name: name.to_owned() }),
@@ -197,9 +133,7 @@ impl GatewayCore {
             Some(Err(_)) => {}
             None => {
                 self.readers.release_client(client_id, &mut self.outputs);
-                for attach in self.attaches.values_mut() {
-                    attach.clients.retain(|client| client.client_id != client_id);
-                }
+                self.control_requests.release_client(client_id);
             }
         }
     }
@@ -207,7 +141,7 @@ impl GatewayCore {
     /// Answered by [`GuestEvent::Completed`] with the same `tag`. A request has no timeout: it waits through any
     /// failover. Overlapping writes and trims of a volume take effect in submission order.
     pub fn submit_request(&mut self, client_id: ClientId, tag: u64, request: IoRequest) {
-        let (offset, length) = self.count_request(&request);
+        let (offset, length) = self.outputs.counters.count_request(&request);
         if self.readers.contains_client(client_id) {
             return self.readers.submit_request(client_id, tag, request, (offset, length), &mut self.outputs);
         }
@@ -252,7 +186,7 @@ impl GatewayCore {
 
     /// Returns whether the controller may still record an attachment of this process.
     pub fn has_attachments(&self) -> bool {
-        !(self.volumes.is_empty() && self.attaches.is_empty() && self.detaches.is_empty())
+        !self.volumes.is_empty() || self.control_requests.has_attachment_changes()
     }
 
     fn allocate_id(&mut self) -> u64 {
@@ -260,42 +194,10 @@ impl GatewayCore {
         self.last_id
     }
 
-    /// Returns the request's offset and length.
-    fn count_request(&mut self, request: &IoRequest) -> (u64, u64) {
-        let counters = &mut self.outputs.counters;
-        let (request_count, byte_count, offset, length) = match *request {
-            IoRequest::Read { offset, length } => {
-                (&mut counters.read_requests, Some(&mut counters.read_bytes), offset, length)
-            }
-            IoRequest::Write { offset, ref data } => {
-                (&mut counters.write_requests, Some(&mut counters.write_bytes), offset, data.len() as u64)
-            }
-            IoRequest::WriteZeros { offset, length } => {
-                (&mut counters.write_requests, Some(&mut counters.write_bytes), offset, length)
-            }
-            IoRequest::Trim { offset, length } => (&mut counters.trim_requests, None, offset, length),
-            IoRequest::GetAllocation { offset, length } | IoRequest::GetChanges { offset, length, .. } => {
-                (&mut counters.allocation_requests, None, offset, length)
-            }
-            IoRequest::Flush => (&mut counters.flush_requests, None, 0, 0),
-        };
-        *request_count += 1;
-        if let Some(byte_count) = byte_count {
-            *byte_count = byte_count.saturating_add(length);
-        }
-        (offset, length)
-    }
-
     fn start_query(&mut self, now: Timestamp, name: Option<String>) -> QueryId {
         let query_id = QueryId(self.allocate_id());
-        if self.queries.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let deadline = now + self.timeouts.control_timeout;
-            self.queries.insert(query_id, PendingQuery { name, next_send: now, deadline });
-            self.deadline = now;
-        } else {
-            let result = Err(ControlError::TooManyRequests { pending_limit: MAX_PENDING_CONTROL_REQUESTS });
-            self.outputs.events.push_back(GuestEvent::Listed { query_id, result });
-        }
+        self.control_requests.start_query(now, query_id, name, &mut self.outputs);
+        self.deadline = now;
         query_id
     }
 
@@ -314,94 +216,6 @@ impl GatewayCore {
         }
         volume.handle_reply(now, source, reply.stream_id, reply.body, &mut self.outputs);
         self.deadline = self.deadline.min(if volume.is_unused() { now } else { volume.get_deadline() });
-    }
-
-    fn handle_command(&mut self, now: Timestamp, command: ControlCommand) {
-        self.deadline = now;
-        // Another cluster uses the same volume IDs for other volumes.
-        let own_cluster_id = self.volumes.values().next().map(|volume| volume.config.cluster_id);
-        let cluster_id = match &command {
-            ControlCommand::AttachResult { result: Ok(config), .. } => Some(config.cluster_id),
-            command => command.find_cluster_id(),
-        };
-        if own_cluster_id.zip(cluster_id).is_some_and(|(own, other)| own != other) {
-            return;
-        }
-        match command {
-            ControlCommand::Volume(config) => self.handle_config(now, config),
-            ControlCommand::VolumeDeleted { volume_id, .. } => {
-                self.detaches.remove(&volume_id);
-                self.end_attachment(volume_id, IoError::VolumeDeleted);
-            }
-            // A deposed leader may not know the grant yet, but its revision then precedes the attachment.
-            ControlCommand::NotGranted { volume_id, revision, .. } => {
-                if self.detaches.get(&volume_id).is_some_and(|detach| revision > detach.revision) {
-                    self.detaches.remove(&volume_id);
-                }
-                if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
-                    self.end_attachment(volume_id, IoError::Fenced);
-                }
-            }
-            ControlCommand::SnapshotList { request_id, revision, listing, .. } => {
-                self.readers.handle_listing(ClientId(request_id), revision, listing, &mut self.outputs);
-            }
-            ControlCommand::VolumeList { request_id, volumes } => {
-                let query_id = QueryId(request_id);
-                if self.queries.remove(&query_id).is_some() {
-                    self.outputs.events.push_back(GuestEvent::Listed { query_id, result: Ok(volumes) });
-                }
-            }
-            ControlCommand::AttachResult { boot_id, request_id, result } if boot_id == self.boot_id => {
-                if let Some(attach) = self.attaches.remove(&request_id) {
-                    self.finish_attach(now, attach, result);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn handle_config(&mut self, now: Timestamp, config: VolumeConfig) {
-        let gateway_id = self.gateway_id;
-
-        if let Some(detach) = self.detaches.get(&config.volume_id)
-            && config.revision > detach.revision
-            && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })
-        {
-            self.detaches.remove(&config.volume_id);
-        }
-        if let Some(volume) = self.volumes.get_mut(&config.volume_id)
-            && config.revision > volume.config.revision
-        {
-            let (volume_id, own) = (config.volume_id, Attachment { gateway_id, generation: volume.get_generation() });
-            if !volume.update_config(now, own, config, &mut self.outputs) {
-                self.end_attachment(volume_id, IoError::Fenced);
-            }
-        }
-    }
-
-    fn finish_attach(&mut self, now: Timestamp, attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
-        let result = result.and_then(|config| {
-            match config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id) {
-                Some(attachment) => Ok((config, attachment.generation)),
-                _ => Err(AttachError::AttachedElsewhere { name: attach.name }),
-            }
-        });
-        let result = result.map_err(ControlError::from).map(|(config, generation)| {
-            let volume_id = config.volume_id;
-            self.end_attachment(volume_id, IoError::Fenced);
-            self.detaches.remove(&volume_id);
-            self.outputs.counters.attachments += 1;
-            let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
-            volume.client_count = attach.clients.len();
-            volume.lock_token = attach.lock_token;
-            self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
-            let summary = volume.get_summary();
-            self.volumes.insert(volume_id, volume);
-            summary
-        });
-        for client in attach.clients {
-            self.outputs.events.push_back(GuestEvent::Attached { client_id: client.client_id, result: result.clone() });
-        }
     }
 
     /// Fails all current and future requests of the volume's clients.
@@ -423,7 +237,7 @@ impl GatewayCore {
         self.volumes.retain(|&volume_id, volume| {
             if volume.is_unused() {
                 let (generation, revision) = (volume.get_generation(), volume.config.revision);
-                self.detaches.insert(volume_id, PendingDetach { generation, revision, next_send: now });
+                self.control_requests.start_detach(now, Detach { volume_id, generation, revision });
                 return false;
             }
             if let Some(primary) = volume.get_primary() {
@@ -433,44 +247,6 @@ impl GatewayCore {
             self.deadline = self.deadline.min(volume.get_deadline());
             true
         });
-    }
-
-    /// Sends or repeats the requests to the controller that are due, and expires clients that waited too long.
-    fn advance_control_requests(&mut self, now: Timestamp) {
-        let mut schedule_send = |next_send: &mut Timestamp| {
-            let is_due = now >= *next_send;
-            if is_due {
-                *next_send = now + self.timeouts.ping_interval;
-            }
-            self.deadline = self.deadline.min(*next_send);
-            is_due
-        };
-        let timeout_error = ControlError::ControllerUnavailable { timeout: self.timeouts.control_timeout };
-        for (query_id, _) in self.queries.extract_if(.., |_, query| now >= query.deadline) {
-            self.outputs.events.push_back(GuestEvent::Listed { query_id, result: Err(timeout_error.clone()) });
-        }
-        for (query_id, query) in &mut self.queries {
-            if schedule_send(&mut query.next_send) {
-                self.outputs
-                    .send_control(ControlRequest::ListVolumes { request_id: query_id.0, name: query.name.clone() });
-            }
-        }
-        for (&volume_id, detach) in &mut self.detaches {
-            if schedule_send(&mut detach.next_send) {
-                self.outputs.send_control(ControlRequest::Detach { volume_id, generation: detach.generation });
-            }
-        }
-        for (&request_id, attach) in &mut self.attaches {
-            for WaitingClient { client_id, .. } in attach.clients.extract_if(.., |client| now >= client.deadline) {
-                self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(timeout_error.clone()) });
-            }
-            if schedule_send(&mut attach.next_send) {
-                // A client that has left must not fence another gateway.
-                let is_forced = attach.clients.iter().any(|client| client.is_forced);
-                let (boot_id, name) = (self.boot_id, attach.name.clone());
-                self.outputs.send_control(ControlRequest::Attach { boot_id, request_id, name, is_forced });
-            }
-        }
     }
 }
 
@@ -498,7 +274,9 @@ impl Node for GatewayCore {
         if now >= self.deadline {
             self.deadline = now + self.timeouts.failure_timeout;
             self.advance_volumes(now);
-            self.advance_control_requests(now);
+            if let Some(deadline) = self.control_requests.advance(now, &mut self.outputs) {
+                self.deadline = self.deadline.min(deadline);
+            }
         }
         for volume_id in self.submitted_volumes.drain(..) {
             if let Some(volume) = self.volumes.get_mut(&volume_id) {

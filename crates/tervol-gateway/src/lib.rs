@@ -3,13 +3,16 @@
 //! [`GatewayCore`] is sans-I/O and deterministic. The [`runtime`] module connects it to NBD clients and the network.
 
 mod attachment;
+mod control_requests;
 mod counters;
+mod failure_detector;
 mod fair_share;
 #[cfg(test)]
 mod fair_share_tests;
 mod gateway;
 mod guest;
 mod lock_token;
+mod outputs;
 mod part;
 mod range_order;
 mod rate_limiter;

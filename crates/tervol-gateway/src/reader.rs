@@ -7,7 +7,7 @@ use tervol_protocol::{
     SnapshotListing, SnapshotSummary, Timestamp,
 };
 
-use crate::gateway::Outputs;
+use crate::outputs::Outputs;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, IoError, IoRequest};

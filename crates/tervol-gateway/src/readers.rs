@@ -7,8 +7,8 @@ use tervol_protocol::{
     VolumeSummary, format_snapshot_name,
 };
 
-use crate::gateway::Outputs;
 use crate::gateway::saved_state::SavedClient;
+use crate::outputs::Outputs;
 use crate::reader::SnapshotReader;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest};

@@ -15,7 +15,7 @@ use slab::Slab;
 use tervol_protocol::{MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, OperationOutput};
 
 use crate::fair_share::{QueueLoad, compute_cost};
-use crate::gateway::Outputs;
+use crate::outputs::Outputs;
 use crate::part::{Part, PartOutput, split_request};
 use crate::range_order::RangeOrder;
 use crate::{ClientId, IoError, IoOutput, IoRequest};

@@ -4,18 +4,17 @@
 //! client that was fenced stays fenced, even if its volume is free again.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{
-    AttachmentGeneration, ControlRequest, Revision, SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
-};
+use tervol_protocol::{ControlRequest, SnapshotListing, SnapshotSummary, Timestamp, VolumeId};
 
-use super::{GatewayCore, PendingDetach};
+use super::GatewayCore;
 use crate::attachment::{AttachedVolume, SavedAttachment};
+use crate::control_requests::Detach;
 use crate::{ClientId, IoError};
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedState {
     attachments: Vec<SavedAttachment>,
-    detaches: Vec<(VolumeId, AttachmentGeneration, Revision)>,
+    detaches: Vec<Detach>,
     clients: Vec<SavedClient>,
 }
 
@@ -35,7 +34,7 @@ impl GatewayCore {
         };
         SavedState {
             attachments: self.volumes.values().map(AttachedVolume::save_state).collect(),
-            detaches: self.detaches.iter().map(|(id, detach)| (*id, detach.generation, detach.revision)).collect(),
+            detaches: self.control_requests.list_detaches(),
             clients: client_ids.iter().map(save_client).collect(),
         }
     }
@@ -49,8 +48,8 @@ impl GatewayCore {
             self.outputs.send_control(ControlRequest::GetVolume { volume_id });
             self.volumes.insert(volume_id, volume);
         }
-        for (volume_id, generation, revision) in state.detaches {
-            self.detaches.insert(volume_id, PendingDetach { generation, revision, next_send: now });
+        for detach in state.detaches {
+            self.control_requests.start_detach(now, detach);
         }
         let restore_client = |client| {
             let client_id = ClientId(self.allocate_id());

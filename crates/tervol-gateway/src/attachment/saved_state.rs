@@ -1,0 +1,34 @@
+//! The part of an attachment that survives a restart of the gateway.
+
+use tervol_protocol::{Position, StreamId, Timestamp, VolumeConfig};
+
+use super::AttachedVolume;
+use crate::outputs::Outputs;
+use crate::timeouts::Timeouts;
+
+/// What another process needs to continue an attachment.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct SavedAttachment {
+    config: VolumeConfig,
+    stream_id: StreamId,
+    last_saved: Position,
+    lock_token: Option<u64>,
+}
+
+impl AttachedVolume {
+    pub fn save_state(&self) -> SavedAttachment {
+        SavedAttachment {
+            config: self.config.clone(),
+            stream_id: self.stream_id,
+            last_saved: self.last_saved,
+            lock_token: self.lock_token,
+        }
+    }
+
+    pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
+        let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
+        (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
+        volume.lock_token = saved.lock_token;
+        volume
+    }
+}

@@ -1,0 +1,177 @@
+//! Listings, attaches and detaches that the controller has not answered yet, and their retries.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{AttachmentGeneration, BootId, ControlRequest, Revision, Timestamp, VolumeId, VolumeSummary};
+
+use crate::outputs::Outputs;
+use crate::timeouts::Timeouts;
+use crate::{ClientId, ControlError, GuestEvent, QueryId};
+
+/// Limit on unanswered listings, and separately on unanswered attaches.
+const MAX_PENDING_CONTROL_REQUESTS: usize = 1024;
+
+const TOO_MANY_REQUESTS: ControlError = ControlError::TooManyRequests { pending_limit: MAX_PENDING_CONTROL_REQUESTS };
+
+struct PendingQuery {
+    name: Option<String>,
+    next_send: Timestamp,
+    deadline: Timestamp,
+}
+
+pub(crate) struct WaitingClient {
+    pub client_id: ClientId,
+    is_forced: bool,
+    deadline: Timestamp,
+}
+
+/// Outlives its clients: the controller may have granted the attachment, which must then be detached.
+pub(crate) struct PendingAttach {
+    pub name: String,
+    pub lock_token: Option<u64>,
+    pub clients: Vec<WaitingClient>,
+    next_send: Timestamp,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Detach {
+    pub volume_id: VolumeId,
+    pub generation: AttachmentGeneration,
+    /// A revision at which the attachment existed.
+    pub revision: Revision,
+}
+
+struct PendingDetach {
+    detach: Detach,
+    next_send: Timestamp,
+}
+
+/// A started request is first sent by the next [`Self::advance`].
+pub(crate) struct ControlRequests {
+    boot_id: BootId,
+    timeouts: Timeouts,
+    queries: BTreeMap<QueryId, PendingQuery>,
+    /// By request ID.
+    attaches: BTreeMap<u64, PendingAttach>,
+    detaches: BTreeMap<VolumeId, PendingDetach>,
+}
+
+impl ControlRequests {
+    pub fn new(boot_id: BootId, timeouts: Timeouts) -> Self {
+        Self { boot_id, timeouts, queries: BTreeMap::new(), attaches: BTreeMap::new(), detaches: BTreeMap::new() }
+    }
+
+    pub fn start_query(&mut self, now: Timestamp, query_id: QueryId, name: Option<String>, outputs: &mut Outputs) {
+        if self.queries.len() >= MAX_PENDING_CONTROL_REQUESTS {
+            return outputs.events.push_back(GuestEvent::Listed { query_id, result: Err(TOO_MANY_REQUESTS) });
+        }
+        let deadline = now + self.timeouts.control_timeout;
+        self.queries.insert(query_id, PendingQuery { name, next_send: now, deadline });
+    }
+
+    pub fn finish_query(&mut self, query_id: QueryId, volumes: Vec<VolumeSummary>, outputs: &mut Outputs) {
+        if self.queries.remove(&query_id).is_some() {
+            outputs.events.push_back(GuestEvent::Listed { query_id, result: Ok(volumes) });
+        }
+    }
+
+    /// Joins the pending attach of `name`, if there is one.
+    pub fn start_attach(
+        &mut self,
+        now: Timestamp,
+        client_id: ClientId,
+        name: &str,
+        lock_token: Option<u64>,
+        is_forced: bool,
+        outputs: &mut Outputs,
+    ) {
+        let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
+        if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
+            attach.lock_token = lock_token;
+            attach.clients.push(client);
+        } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
+            let attach = PendingAttach { name: name.to_owned(), lock_token, clients: vec![client], next_send: now };
+            self.attaches.insert(client_id.0, attach);
+        } else {
+            outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(TOO_MANY_REQUESTS) });
+        }
+    }
+
+    pub fn take_attach(&mut self, request_id: u64) -> Option<PendingAttach> {
+        self.attaches.remove(&request_id)
+    }
+
+    /// Returns the `lock_token` of the clients that wait for `name`, if there are any.
+    pub fn find_pending_lock(&self, name: &str) -> Option<Option<u64>> {
+        let attach = self.attaches.values().find(|attach| attach.name == name && !attach.clients.is_empty())?;
+        Some(attach.lock_token)
+    }
+
+    pub fn release_client(&mut self, client_id: ClientId) {
+        for attach in self.attaches.values_mut() {
+            attach.clients.retain(|client| client.client_id != client_id);
+        }
+    }
+
+    pub fn start_detach(&mut self, now: Timestamp, detach: Detach) {
+        self.detaches.insert(detach.volume_id, PendingDetach { detach, next_send: now });
+    }
+
+    pub fn finish_detach_if(&mut self, volume_id: VolumeId, is_finished: impl FnOnce(Detach) -> bool) {
+        if self.detaches.get(&volume_id).is_some_and(|pending| is_finished(pending.detach)) {
+            self.detaches.remove(&volume_id);
+        }
+    }
+
+    pub fn list_detaches(&self) -> Vec<Detach> {
+        self.detaches.values().map(|pending| pending.detach).collect()
+    }
+
+    pub fn has_attachment_changes(&self) -> bool {
+        !(self.attaches.is_empty() && self.detaches.is_empty())
+    }
+
+    /// Sends or repeats the requests that are due, and fails clients that waited for `control_timeout`. Returns when it
+    /// must be called again.
+    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+        let mut deadline: Option<Timestamp> = None;
+        let mut schedule_send = |next_send: &mut Timestamp| {
+            let is_due = now >= *next_send;
+            if is_due {
+                *next_send = now + self.timeouts.ping_interval;
+            }
+            deadline = Some(deadline.map_or(*next_send, |deadline| deadline.min(*next_send)));
+            is_due
+        };
+        let timeout_error = ControlError::ControllerUnavailable { timeout: self.timeouts.control_timeout };
+        for (query_id, _) in self.queries.extract_if(.., |_, query| now >= query.deadline) {
+            outputs.events.push_back(GuestEvent::Listed { query_id, result: Err(timeout_error.clone()) });
+        }
+        for (query_id, query) in &mut self.queries {
+            if schedule_send(&mut query.next_send) {
+                outputs.send_control(ControlRequest::ListVolumes { request_id: query_id.0, name: query.name.clone() });
+            }
+        }
+        for PendingDetach { detach, next_send } in self.detaches.values_mut() {
+            if schedule_send(next_send) {
+                outputs.send_control(ControlRequest::Detach {
+                    volume_id: detach.volume_id,
+                    generation: detach.generation,
+                });
+            }
+        }
+        for (&request_id, attach) in &mut self.attaches {
+            for WaitingClient { client_id, .. } in attach.clients.extract_if(.., |client| now >= client.deadline) {
+                outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(timeout_error.clone()) });
+            }
+            if schedule_send(&mut attach.next_send) {
+                // A client that has left must not fence another gateway.
+                let is_forced = attach.clients.iter().any(|client| client.is_forced);
+                let (boot_id, name) = (self.boot_id, attach.name.clone());
+                outputs.send_control(ControlRequest::Attach { boot_id, request_id, name, is_forced });
+            }
+        }
+        deadline
+    }
+}

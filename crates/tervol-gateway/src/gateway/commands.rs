@@ -1,0 +1,90 @@
+//! Applies what the controller sends: configs, deletions and the answers to requests.
+
+use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, VolumeConfig};
+
+use super::GatewayCore;
+use crate::attachment::AttachedVolume;
+use crate::control_requests::PendingAttach;
+use crate::{ClientId, ControlError, GuestEvent, IoError, QueryId};
+
+impl GatewayCore {
+    pub(super) fn handle_command(&mut self, now: Timestamp, command: ControlCommand) {
+        self.deadline = now;
+        // Another cluster uses the same volume IDs for other volumes.
+        let own_cluster_id = self.volumes.values().next().map(|volume| volume.config.cluster_id);
+        let cluster_id = match &command {
+            ControlCommand::AttachResult { result: Ok(config), .. } => Some(config.cluster_id),
+            command => command.find_cluster_id(),
+        };
+        if own_cluster_id.zip(cluster_id).is_some_and(|(own, other)| own != other) {
+            return;
+        }
+        match command {
+            ControlCommand::Volume(config) => self.handle_config(now, config),
+            ControlCommand::VolumeDeleted { volume_id, .. } => {
+                self.control_requests.finish_detach_if(volume_id, |_| true);
+                self.end_attachment(volume_id, IoError::VolumeDeleted);
+            }
+            // A deposed leader may not know the grant yet, but its revision then precedes the attachment.
+            ControlCommand::NotGranted { volume_id, revision, .. } => {
+                self.control_requests.finish_detach_if(volume_id, |detach| revision > detach.revision);
+                if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
+                    self.end_attachment(volume_id, IoError::Fenced);
+                }
+            }
+            ControlCommand::SnapshotList { request_id, revision, listing, .. } => {
+                self.readers.handle_listing(ClientId(request_id), revision, listing, &mut self.outputs);
+            }
+            ControlCommand::VolumeList { request_id, volumes } => {
+                self.control_requests.finish_query(QueryId(request_id), volumes, &mut self.outputs);
+            }
+            ControlCommand::AttachResult { boot_id, request_id, result } if boot_id == self.boot_id => {
+                if let Some(attach) = self.control_requests.take_attach(request_id) {
+                    self.finish_attach(now, attach, result);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_config(&mut self, now: Timestamp, config: VolumeConfig) {
+        let gateway_id = self.gateway_id;
+        self.control_requests.finish_detach_if(config.volume_id, |detach| {
+            config.revision > detach.revision
+                && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })
+        });
+        if let Some(volume) = self.volumes.get_mut(&config.volume_id)
+            && config.revision > volume.config.revision
+        {
+            let (volume_id, own) = (config.volume_id, Attachment { gateway_id, generation: volume.get_generation() });
+            if !volume.update_config(now, own, config, &mut self.outputs) {
+                self.end_attachment(volume_id, IoError::Fenced);
+            }
+        }
+    }
+
+    fn finish_attach(&mut self, now: Timestamp, attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
+        let result = result.and_then(|config| {
+            match config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id) {
+                Some(attachment) => Ok((config, attachment.generation)),
+                _ => Err(AttachError::AttachedElsewhere { name: attach.name }),
+            }
+        });
+        let result = result.map_err(ControlError::from).map(|(config, generation)| {
+            let volume_id = config.volume_id;
+            self.end_attachment(volume_id, IoError::Fenced);
+            self.control_requests.finish_detach_if(volume_id, |_| true);
+            self.outputs.counters.attachments += 1;
+            let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
+            volume.client_count = attach.clients.len();
+            volume.lock_token = attach.lock_token;
+            self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
+            let summary = volume.get_summary();
+            self.volumes.insert(volume_id, volume);
+            summary
+        });
+        for client in attach.clients {
+            self.outputs.events.push_back(GuestEvent::Attached { client_id: client.client_id, result: result.clone() });
+        }
+    }
+}
