@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::future::LocalBoxFuture;
 
@@ -299,7 +299,7 @@ impl Engine {
     }
 
     /// Returns `None` if the range is unreadable, which callers treat as damage.
-    pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<BytesMut> {
+    pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {
         let _permit = self.acquire_permit(class, Direction::Read, length).await;
         let start_time = self.get_time();
         let result = self.disk.read(file, offset, length).await;

@@ -120,7 +120,7 @@ impl FileView {
 
 /// The results of coalesced reads.
 #[derive(Default)]
-struct PageBuffers(Vec<(Range<u64>, Option<BytesMut>)>);
+struct PageBuffers(Vec<(Range<u64>, Option<Bytes>)>);
 
 impl PageBuffers {
     /// `pages` is ascending.
@@ -247,7 +247,7 @@ impl View {
         let locate_key = |key: u64| self.locate_data((key >> 40) as u32, key % (1 << 40));
         let mut buffers = PageBuffers::read(&self.engine, keys, class, locate_key).await;
         if let ([(_, Some(data))], true) = (&mut buffers.0[..], is_in_order) {
-            return LoadedBlocks { data: std::mem::take(data).freeze(), unreadable_positions: Vec::new() };
+            return LoadedBlocks { data: std::mem::take(data), unreadable_positions: Vec::new() };
         }
 
         let (mut data, mut unreadable_positions) = (BytesMut::with_capacity(entries.len() * BLOCK_SIZE), Vec::new());

@@ -97,7 +97,7 @@ impl Directory {
                         byte_count => read_length += byte_count,
                     }
                 }
-                return Ok(DiskOutput::Data(buffer));
+                return Ok(DiskOutput::Data(buffer.freeze()));
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
                 let handle = self.get_file(file)?;

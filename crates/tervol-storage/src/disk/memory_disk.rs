@@ -186,7 +186,7 @@ impl MemoryDisk {
                 for page in (offset / PAGE_BYTES..).take(length / PAGE_SIZE) {
                     buffer.extend_from_slice(file.pages.get(&page).map_or(&[0; PAGE_SIZE], |data| data));
                 }
-                return Ok(DiskOutput::Data(buffer));
+                return Ok(DiskOutput::Data(buffer.freeze()));
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
                 self.write_pages(file, offset, &data, is_durable)?;

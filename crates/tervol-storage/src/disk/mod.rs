@@ -1,6 +1,7 @@
 //! The boundary between storage logic and whatever executes its I/O.
 
 mod buffer;
+mod buffer_pool;
 mod directory;
 mod file_disk;
 mod file_name;
@@ -12,9 +13,10 @@ mod ring;
 use std::any::Any;
 use std::io;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 pub(crate) use buffer::{allocate_buffer, allocate_zeroed_buffer};
+pub(crate) use buffer_pool::PooledBuffer;
 pub(crate) use directory::Directory;
 pub use file_disk::FileDisk;
 pub use file_name::FileName;
@@ -125,7 +127,7 @@ pub struct DiskCompletion {
 
 pub enum DiskOutput {
     Done,
-    Data(BytesMut),
+    Data(Bytes),
     Offset(Option<u64>),
     Files(Vec<FileName>),
     Space(DiskSpace),

@@ -1,6 +1,6 @@
 //! Typed wrappers around [`DiskQueue::submit`].
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use super::{DiskOperation, DiskOutput, DiskQueue, DiskSpace, FileName};
 use crate::StoreError;
@@ -20,7 +20,7 @@ impl DiskQueue {
         self.execute(DiskOperation::SyncDirectory).await.map(drop)
     }
 
-    pub(crate) async fn read(&self, file: FileName, offset: u64, length: usize) -> Result<BytesMut, StoreError> {
+    pub(crate) async fn read(&self, file: FileName, offset: u64, length: usize) -> Result<Bytes, StoreError> {
         match self.execute(DiskOperation::Read { file, offset, length }).await? {
             DiskOutput::Data(data) => Ok(data),
             _ => unreachable!("a read returns data"),

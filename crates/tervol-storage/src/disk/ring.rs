@@ -6,14 +6,13 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
 use io_uring::{IoUring, opcode, squeue, types};
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::directory::{Directory, get_write_flags};
-use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, allocate_buffer};
+use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, PooledBuffer};
 
 /// Exceeds the number of requests that the store keeps in flight.
 const ENTRY_COUNT: u32 = 1024;
@@ -30,8 +29,7 @@ pub(super) struct Ring {
 struct RingRequest {
     id: u64,
     operation: DiskOperation,
-    /// Empty until the kernel has filled its capacity.
-    read_buffer: Option<BytesMut>,
+    read_buffer: Option<PooledBuffer>,
     _file: Arc<File>,
 }
 
@@ -78,14 +76,14 @@ impl Ring {
             let flags = get_write_flags(*is_durable).bits().cast_signed();
             opcode::Write::new(descriptor, data.as_ptr(), length as u32).offset(offset).rw_flags(flags).build()
         } else {
-            let buffer = read_buffer.insert(allocate_buffer(length)).spare_capacity_mut();
-            opcode::Read::new(descriptor, buffer.as_mut_ptr().cast(), length as u32).offset(offset).build()
+            let buffer = read_buffer.insert(PooledBuffer::allocate(length));
+            opcode::Read::new(descriptor, buffer.as_mut_ptr(), length as u32).offset(offset).build()
         };
         // io_uring tries a request in the submitting thread if its file can be polled, even if the file system (FUSE)
         // then sleeps. A hung disk would stop the event loop.
         let entry = if directory.supports_nowait() { entry } else { entry.flags(squeue::Flags::ASYNC) };
         let entry = entry.user_data(self.requests.vacant_key() as u64);
-        // SAFETY: `requests` keeps the heap buffer and the file alive until the completion; `drop` leaks them.
+        // SAFETY: `requests` keeps the buffer and the file alive until the completion; `drop` leaks them.
         if unsafe { self.ring.get_mut().submission().push(&entry) }.is_err() {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
@@ -111,11 +109,7 @@ impl Ring {
         let RingRequest { id, operation, read_buffer, .. } = self.requests.remove(entry.user_data() as usize);
         let result = match usize::try_from(entry.result()) {
             Ok(length) if length == operation.get_transfer_bytes() => {
-                Ok(read_buffer.map_or(DiskOutput::Done, |mut buffer| {
-                    // SAFETY: the buffer has this capacity, and the kernel has written `length` bytes to it.
-                    unsafe { buffer.set_len(length) };
-                    DiskOutput::Data(buffer)
-                }))
+                Ok(read_buffer.map_or(DiskOutput::Done, |buffer| DiskOutput::Data(buffer.freeze())))
             }
             Ok(_) => Err(io::ErrorKind::Interrupted.into()),
             Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
