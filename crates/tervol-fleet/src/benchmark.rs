@@ -2,7 +2,7 @@
 
 mod operations;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -213,10 +213,18 @@ impl Benchmark {
 
     /// Waits for the end of an outage's effects, and prints them.
     async fn report_recovery(&self, step: &str, before: &ClusterStatus) -> Result<()> {
+        let read_cpu_seconds = |name| self.processes.read_cpu_seconds(name).map(|seconds| (name, seconds));
+        let cpu_seconds = CONTROLLER_NAMES.into_iter().map(read_cpu_seconds).collect::<Result<BTreeMap<_, _>>>()?;
         let started_at = Instant::now();
         let status = self.wait_for_health().await?;
         print_figure(step, "recovery_seconds", started_at.elapsed().as_secs_f64());
-        for (name, kind) in [("placed_replicas", EventKind::LearnerPlaced), ("sessions", EventKind::SessionStarted)] {
+        let cpu_seconds = self.processes.read_cpu_seconds(&status.leader)? - cpu_seconds[status.leader.as_str()];
+        print_figure(step, "recovery_cpu_seconds", cpu_seconds);
+        for (name, kind) in [
+            ("placed_replicas", EventKind::LearnerPlaced),
+            ("elections", EventKind::PrimaryElected),
+            ("sessions", EventKind::SessionStarted),
+        ] {
             print_figure(step, name, (count_events(&status, kind) - count_events(before, kind)) as f64);
         }
         print_figure(step, "leader_peak_mib", self.processes.read_memory_mib(&status.leader, "VmHWM")?);

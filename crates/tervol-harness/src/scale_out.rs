@@ -2,6 +2,7 @@
 //!
 //! The clients follow one schedule from a common start time, so their clocks must agree to within a second.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -23,7 +24,10 @@ use crate::{CheckedVolume, Load, LoadOptions, LoadReport};
 const PHASE_MARGIN: Duration = Duration::from_secs(2);
 /// Between the phases, for the backlog of the closed loop to drain.
 const PHASE_GAP: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Each poll starts a process on a machine that generates load.
+const CLIENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ScaleOutCommand {
@@ -53,12 +57,12 @@ pub struct ClientArguments {
     start_time: SystemTime,
     #[arg(long)]
     output: PathBuf,
-    #[arg(long, default_value_t = 24)]
+    #[arg(long, default_value_t = 50)]
     volumes: usize,
-    #[arg(long, default_value = "64MiB")]
+    #[arg(long, default_value = "16MiB")]
     volume_size: ByteSize,
     /// Requests in flight per volume in the closed loop
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 2)]
     queue_depth: usize,
     /// Requests per second of this client in the open loop
     #[arg(long, default_value_t = 1500.0)]
@@ -66,9 +70,17 @@ pub struct ClientArguments {
     /// Of the closed loop, and of the open loop without a fault
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     phase_duration: Duration,
-    /// Of the last phase, in which a server is to be destroyed
-    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
-    fault_duration: Duration,
+    /// The later phases are skipped
+    #[arg(long, value_enum, default_value_t = Phase::Fault)]
+    last_phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+enum Phase {
+    ClosedLoop,
+    OpenLoop,
+    /// The open loop continues until a server has been destroyed and its replicas are replaced
+    Fault,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,12 +92,12 @@ struct PhaseResult {
 }
 
 /// Written only if every answer was right.
-type ClientResult = [PhaseResult; 3];
+type ClientResult = BTreeMap<Phase, PhaseResult>;
 
 pub fn run_command_line(command: &ScaleOutCommand) -> Result<()> {
     match command {
         ScaleOutCommand::Client(arguments) => return run_client(arguments),
-        ScaleOutCommand::Watch => print!("{}", watch_recovery()?),
+        ScaleOutCommand::Watch => print!("{}", watch_recovery(WATCH_POLL_INTERVAL)?),
         ScaleOutCommand::Summary { servers, results } => print!("{}", summarize_results(*servers, results)?),
     }
     Ok(())
@@ -120,17 +132,26 @@ fn run_client(arguments: &ClientArguments) -> Result<()> {
         LoadOptions { requests_per_second: None, max_in_flight: arguments.queue_depth, ..options.clone() },
     )?;
     sleep(phase_duration);
-    let closed_loop = summarize_phase(&load.stop(), Duration::ZERO)?;
+    let mut result = ClientResult::from([(Phase::ClosedLoop, summarize_phase(&load.stop(), Duration::ZERO)?)]);
 
-    sleep(((start_time + phase_duration + PHASE_GAP).duration_since(SystemTime::now())).unwrap_or_default());
-    let load =
-        Load::start(&volumes, LoadOptions { requests_per_second: Some(arguments.rate), volume_skew: 1.0, ..options })?;
-    sleep(phase_duration);
-    let report = load.take_report();
-    let open_loop = summarize_phase(&report, Duration::ZERO)?;
-    eprintln!("A server may be destroyed from now on");
-    sleep(arguments.fault_duration);
-    let result: ClientResult = [closed_loop, open_loop, summarize_phase(&load.stop(), report.duration)?];
+    if arguments.last_phase >= Phase::OpenLoop {
+        sleep(((start_time + phase_duration + PHASE_GAP).duration_since(SystemTime::now())).unwrap_or_default());
+        let load = Load::start(
+            &volumes,
+            LoadOptions { requests_per_second: Some(arguments.rate), volume_skew: 1.0, ..options },
+        )?;
+        sleep(phase_duration);
+        let report = load.take_report();
+        result.insert(Phase::OpenLoop, summarize_phase(&report, Duration::ZERO)?);
+        if arguments.last_phase == Phase::Fault {
+            eprintln!("A server may be destroyed from now on");
+            watch_recovery(CLIENT_POLL_INTERVAL)?;
+            sleep(PHASE_MARGIN);
+            result.insert(Phase::Fault, summarize_phase(&load.stop(), report.duration)?);
+        } else {
+            load.stop().check_no_errors()?;
+        }
+    }
 
     for volume in &volumes {
         volume.read_back()?;
@@ -173,8 +194,11 @@ fn summarize_results(server_count: u32, paths: &[PathBuf]) -> Result<Figures> {
     let results = results.collect::<Result<Vec<_>>>()?;
     let mut figures = Figures::default();
     figures.add_figure("clients", results.len() as f64);
-    for (index, phase) in ["closed_loop", "open_loop", "fault"].into_iter().enumerate() {
-        let (mut histogram, phases) = (create_histogram(), results.iter().map(|result| &result[index]));
+    for (key, phase) in [(Phase::ClosedLoop, "closed_loop"), (Phase::OpenLoop, "open_loop"), (Phase::Fault, "fault")] {
+        if !results.iter().all(|result| result.contains_key(&key)) {
+            continue;
+        }
+        let (mut histogram, phases) = (create_histogram(), results.iter().map(|result| &result[&key]));
         for (microseconds, count) in phases.clone().flat_map(|phase| &phase.write_latencies) {
             histogram.record_n(*microseconds, *count)?;
         }
@@ -189,23 +213,27 @@ fn summarize_results(server_count: u32, paths: &[PathBuf]) -> Result<Figures> {
     Ok(figures)
 }
 
-fn wait_for_status(condition: impl Fn(&Value) -> bool) -> Result<Value> {
+fn wait_for_status(interval: Duration, condition: impl Fn(&Value) -> bool) -> Result<Value> {
+    let start_time = Instant::now();
     loop {
         let status = serde_json::from_str(&run_tervol(&["status", "--json"])?)?;
         if condition(&status) {
             return Ok(status);
         }
-        sleep(POLL_INTERVAL);
+        ensure!(start_time.elapsed() < STATUS_TIMEOUT, "unexpected status after timeout={STATUS_TIMEOUT:?}: {status}");
+        sleep(interval);
     }
 }
 
-fn watch_recovery() -> Result<Figures> {
+fn watch_recovery(interval: Duration) -> Result<Figures> {
     let is_healthy = |status: &Value| status["degraded_volume_count"] == 0 && status["unavailable_volume_count"] == 0;
-    let before = wait_for_status(is_healthy)?;
-    wait_for_status(|status| status["online_server_count"].as_u64() < before["online_server_count"].as_u64())?;
+    let before = wait_for_status(interval, is_healthy)?;
+    wait_for_status(interval, |status| {
+        status["online_server_count"].as_u64() < before["online_server_count"].as_u64()
+    })?;
     let start_time = Instant::now();
-    wait_for_status(|status| !is_healthy(status))?;
-    let after = wait_for_status(is_healthy)?;
+    wait_for_status(interval, |status| !is_healthy(status))?;
+    let after = wait_for_status(interval, is_healthy)?;
     let mut figures = Figures::default();
     figures.add_figure("recovery_seconds", start_time.elapsed().as_secs_f64());
     for kind in ["learner_placed", "session_started"] {

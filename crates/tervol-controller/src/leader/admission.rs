@@ -1,30 +1,16 @@
 //! Starts rebuild sessions within the slots of their sources and targets.
 
-use tervol_protocol::{ConfigVersion, ReplicaId, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{Timestamp, VolumeId};
 
 use super::Leader;
+use super::admission_queue::Candidate;
 use super::servers::Resource;
 use crate::api::BaseSource;
 use crate::{ClusterState, Command};
 
-/// A learner that is ready for a session.
-#[derive(Clone, Copy)]
-pub(super) struct Candidate {
-    pub survivor_count: usize,
-    pub is_catch_up: bool,
-    pub config_version: ConfigVersion,
-    pub replica_id: ReplicaId,
-    pub primary: ServerId,
-    /// Other possible sources of the base lane.
-    pub backups: [Option<(ReplicaId, ServerId)>; 2],
-    pub target: ServerId,
-    /// The candidate replaces a running session, whose source slot it inherits.
-    pub is_preempting: bool,
-}
-
 impl Leader {
     pub(super) fn admit_rebuilds(&mut self, now: Timestamp, state: &ClusterState) {
-        let mut queue: Vec<_> = self.admission_queue.iter().map(|(id, candidate)| (*id, *candidate)).collect();
+        let mut queue = self.admission_queue.list_due_candidates(state);
         let get_priority = |candidate: &Candidate| (candidate.survivor_count, !candidate.is_catch_up);
         queue.sort_by_key(|(_, candidate)| get_priority(candidate));
         for group in queue.chunk_by(|left, right| get_priority(&left.1) == get_priority(&right.1)) {
@@ -79,7 +65,7 @@ impl Leader {
         if is_primary_full && backup.is_none() {
             return false;
         }
-        self.admission_queue.remove(&volume_id);
+        self.admission_queue.set_candidate(volume_id, None);
         let command =
             Command::StartSession { volume_id, config_version, replica_id, source: backup.map(|backup| backup.0) };
         let source = backup.map_or(primary, |backup| backup.1);

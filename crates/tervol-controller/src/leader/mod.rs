@@ -5,6 +5,8 @@
 
 mod admin;
 mod admission;
+mod admission_queue;
+mod conditions;
 mod election;
 mod failover;
 mod handover;
@@ -24,15 +26,18 @@ mod telemetry;
 mod verify;
 mod view;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rustc_hash::FxHashMap;
 use tervol_protocol::{
     ControlCommand, NetworkOutput, NodeId, ServerId, Session, SessionEndReason, Timestamp, VolumeConfig, VolumeId,
 };
 
 use self::admin::Operation;
 pub use self::admin::{AdminReply, AdminRequest};
-use self::admission::Candidate;
+use self::admission_queue::{AdmissionQueue, Candidate};
+use self::conditions::ConditionIndex;
 use self::election::Election;
 use self::failover::FailureDetector;
 use self::handover::HandoverPlanner;
@@ -50,11 +55,13 @@ pub(crate) struct Leader {
     /// Source of nonces, verify IDs and request IDs. The upper half is the term, so no two leaders share a value.
     last_unique_id: u64,
     servers: ServerTable,
-    trackers: BTreeMap<VolumeId, VolumeTracker>,
+    /// Has every volume that this leader has reconciled.
+    trackers: FxHashMap<VolumeId, Box<VolumeTracker>>,
     dirty_volumes: BTreeSet<VolumeId>,
     timers: BTreeSet<(Timestamp, VolumeId)>,
-    admission_queue: BTreeMap<VolumeId, Candidate>,
-    is_admission_due: bool,
+    admission_queue: AdmissionQueue,
+    /// A status refreshes it through a shared reference.
+    conditions: RefCell<ConditionIndex>,
     operations: BTreeMap<u64, Operation>,
     admin_replies: VecDeque<(u64, Result<AdminReply, ApiError>)>,
     verifications: BTreeMap<u64, Verification>,
@@ -82,17 +89,23 @@ struct PendingCommand {
     reservations: Vec<Reservation>,
 }
 
+impl PendingCommand {
+    fn iter_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.reservations.iter().map(|(server_id, _)| *server_id)
+    }
+}
+
 impl Leader {
     pub fn new(now: Timestamp, options: ControllerOptions, term: u64, state: &ClusterState) -> Self {
         Self {
             options,
             last_unique_id: term << 32,
             servers: ServerTable::new(now, options.failure_timeout, state),
-            trackers: BTreeMap::new(),
+            trackers: FxHashMap::default(),
             dirty_volumes: state.get_unsettled_volumes().clone(),
             timers: BTreeSet::new(),
-            admission_queue: BTreeMap::new(),
-            is_admission_due: false,
+            admission_queue: AdmissionQueue::default(),
+            conditions: RefCell::default(),
             operations: BTreeMap::new(),
             admin_replies: VecDeque::new(),
             verifications: BTreeMap::new(),
@@ -150,7 +163,9 @@ impl Leader {
         {
             self.servers.release(&pending.reservations);
             // A command without effect frees its slots too.
-            self.is_admission_due = true;
+            if applied.changes.is_empty() {
+                self.admission_queue.record_freed_slots(pending.iter_servers());
+            }
             self.dirty_volumes.insert(volume_id);
         }
         if let Command::SetServerMode { server_id, .. } = command {
@@ -158,7 +173,9 @@ impl Leader {
         }
         self.record_update(state, command);
         self.release_operation(command);
-        self.is_admission_due |= matches!(command, Command::SetRebuildLimits { .. }) || !applied.changes.is_empty();
+        if let Command::SetRebuildLimits { .. } = command {
+            self.admission_queue.record_freed_slots(state.get_servers().keys().copied());
+        }
         for change in &applied.changes {
             self.publish_change(state, change);
         }
@@ -178,11 +195,11 @@ impl Leader {
             self.dirty_volumes.insert(volume_id);
         }
         while let Some(volume_id) = self.dirty_volumes.pop_first() {
-            self.reconcile_volume(now, state, volume_id);
+            let candidate = self.reconcile_volume(now, state, volume_id);
+            self.admission_queue.set_candidate(volume_id, candidate);
+            self.update_condition(now, state, volume_id);
         }
-        if std::mem::take(&mut self.is_admission_due) {
-            self.admit_rebuilds(now, state);
-        }
+        self.admit_rebuilds(now, state);
         let deadlines = [
             self.advance_operations(now, state),
             self.advance_verifications(now, state),
@@ -192,25 +209,25 @@ impl Leader {
         deadlines.into_iter().flatten().fold(self.servers.get_next_sweep_time(), Timestamp::min)
     }
 
-    fn reconcile_volume(&mut self, now: Timestamp, state: &ClusterState, volume_id: VolumeId) {
-        self.admission_queue.remove(&volume_id);
+    /// Returns the volume's learner if it waits for a session.
+    fn reconcile_volume(&mut self, now: Timestamp, state: &ClusterState, volume_id: VolumeId) -> Option<Candidate> {
         let record = state.get_volumes().get(&volume_id);
         let tracker = self.trackers.entry(volume_id).or_default();
         if let Some(pending) = tracker.pending.take_if(|pending| pending.deadline <= now || record.is_none()) {
             self.servers.release(&pending.reservations);
-            self.is_admission_due = true;
+            self.admission_queue.record_freed_slots(pending.iter_servers());
         }
         let Some(record) = record else {
             self.set_timer(volume_id, None);
             self.trackers.remove(&volume_id);
-            return;
+            return None;
         };
         if tracker.pending.is_some() {
-            return;
+            return None;
         }
 
         let view = VolumeView::new(now, self.options, state, record, &self.servers);
-        let mut slow_server = None;
+        let (mut slow_server, mut waiting_candidate) = (None, None);
         let proposal = if record.config.primary.is_none() {
             tracker.election.decide(&view, &tracker.detector)
         } else if let Some(cause) = tracker.detector.decide(&view) {
@@ -226,8 +243,7 @@ impl Leader {
                 }
                 Some(RepairStep::Propose(command, reservations)) => Some((command, reservations)),
                 Some(RepairStep::Admit(candidate)) => {
-                    self.admission_queue.insert(volume_id, candidate);
-                    self.is_admission_due = true;
+                    waiting_candidate = Some(candidate);
                     None
                 }
                 None => None,
@@ -240,6 +256,7 @@ impl Leader {
         if let Some(server_id) = slow_server {
             self.servers.mark_slow(now, server_id);
         }
+        waiting_candidate
     }
 
     fn propose_for_volume(
@@ -309,6 +326,13 @@ impl Leader {
         let recipients: BTreeSet<_> = config.into_iter().chain(&change.previous_config).flat_map(iter_nodes).collect();
         for recipient in recipients {
             self.outbox.send_volume(state, recipient, volume_id);
+        }
+        if let Some(previous) = change
+            .previous_config
+            .as_ref()
+            .filter(|config| config.learners.iter().any(|learner| learner.session_id.is_some()))
+        {
+            self.admission_queue.record_freed_slots(previous.iter_locations().map(|location| location.server_id));
         }
         self.dirty_volumes.insert(volume_id);
     }

@@ -10,7 +10,7 @@ use tervol_protocol::{
     Timestamp,
 };
 
-use super::admission::Candidate;
+use super::admission_queue::Candidate;
 use super::placement::{PlacementRequest, choose_server};
 use super::progress::SessionProgress;
 use super::servers::{Reservation, Resource};

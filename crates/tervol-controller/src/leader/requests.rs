@@ -2,10 +2,11 @@
 
 use tervol_protocol::{
     Attachment, BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings,
-    Registration, ServerId, SessionEndReason, Timestamp, VolumeId, VolumeSummary,
+    Registration, ServerId, SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
 };
 
 use super::{Leader, VolumeTracker};
+use crate::api::ServerMode;
 use crate::state::is_proposal_resolved;
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
 
@@ -44,16 +45,17 @@ impl Leader {
         if let Some(telemetry) = &heartbeat.telemetry {
             self.record_telemetry(state, server_id, telemetry);
         }
-        // In a mass outage most volumes are reported twice per timeout, which alone would saturate the leader.
-        let reports = &self.servers.get_observation(server_id).reports;
-        let is_skipped = self.servers.mass_outage_at.is_some_and(|time| now - time < self.options.failure_timeout)
-            && reports.len() == heartbeat.volumes.len()
-            && heartbeat
-                .volumes
-                .iter()
-                .all(|report| report.rebuilds.is_empty() && reports.get(&report.volume_id) == Some(report));
-        self.dirty_volumes.extend(reports.keys().filter(|_| !is_skipped));
-        for report in heartbeat.volumes.iter().filter(|_| !is_skipped) {
+        let observation = self.servers.get_observation(server_id);
+        let (reports, is_first_contact) = (&observation.reports, observation.is_unheard());
+        self.dirty_volumes
+            .extend(reports.keys().filter(|id| heartbeat.volumes.iter().all(|report| report.volume_id != **id)));
+        // In a mass outage most volumes are reported twice per timeout. Only rates and slowness depend on repetitions.
+        let is_news = |report: &&VolumeReport| {
+            !report.rebuilds.is_empty()
+                || !report.slow_members.is_empty()
+                || reports.get(&report.volume_id) != Some(report)
+        };
+        for report in Vec::from_iter(heartbeat.volumes.iter().filter(is_news)) {
             let record = state.get_volumes().get(&report.volume_id);
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;
@@ -77,7 +79,15 @@ impl Leader {
             }
         }
         if self.servers.record_heartbeat(now, server_id, heartbeat) {
-            self.mark_server_dirty(state, server_id);
+            if is_first_contact
+                && server.mode == ServerMode::Active
+                && self.servers.get_observation(server_id).is_online()
+            {
+                // A volume that a new leader had no reason to reconcile is settled, and an active server gives none.
+                self.dirty_volumes.extend(server.load.volumes.iter().filter(|id| self.trackers.contains_key(id)));
+            } else {
+                self.mark_server_dirty(state, server_id);
+            }
         }
         let limits = state.get_limits();
         let settings = RebuildSettings {

@@ -69,6 +69,10 @@ impl ServerObservation {
         self.heard_at.is_some() && self.lost_since.is_none()
     }
 
+    pub fn is_unheard(&self) -> bool {
+        self.heard_at.is_none() && self.lost_since.is_none()
+    }
+
     pub fn is_slow(&self) -> bool {
         self.slow_until.is_some()
     }

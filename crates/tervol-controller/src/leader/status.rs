@@ -1,10 +1,9 @@
 //! Read-only answers of the API.
 
-use std::cmp::Reverse;
-
 use tervol_protocol::{Learner, RebuildPhase, ReplicaLocation, ServerId, Session, Timestamp};
 
 use super::Leader;
+use super::conditions::RepairStage;
 use super::maintenance::find_stop_blocker;
 use super::view::VolumeView;
 use crate::api::{
@@ -27,30 +26,15 @@ impl<'a> StatusReader<'a> {
         Self { now, state, leader }
     }
 
-    /// Visits only the volumes that are unsettled, are reported by their primary, or have a server that is not online.
+    /// Visits the servers, the running rebuilds, and the volumes that have changed since they were last reconciled.
     pub fn get_cluster_status(&self) -> ClusterStatus {
-        let mut volume_ids = self.state.get_unsettled_volumes().clone();
-        let mut online_server_count = 0;
-        for (record, server) in self.state.get_servers().values().zip(self.leader.servers.iter_observations()) {
-            if server.is_online() {
-                online_server_count += usize::from(is_listed(record));
-                volume_ids.extend(server.reports.keys());
-            } else {
-                volume_ids.extend(&record.load.volumes);
-            }
-        }
-        let mut volumes: Vec<_> = (volume_ids.iter())
-            .filter_map(|volume_id| self.state.get_volumes().get(volume_id))
-            .map(|record| {
-                let is_rebuilding = record.config.learners.iter().any(|learner| learner.session_id.is_some());
-                (self.build_view(record).compute_health(), is_rebuilding, record)
-            })
-            .filter(|(health, is_rebuilding, _)| *health != Health::Healthy || *is_rebuilding)
-            .collect();
-        volumes.sort_by_key(|(health, is_rebuilding, _)| Reverse((*health, *is_rebuilding)));
-        let count_volumes = |expected| volumes.iter().filter(|(health, ..)| *health == expected).count();
+        self.leader.refresh_conditions(self.now, self.state);
+        let conditions = self.leader.conditions.borrow();
+        let servers = self.state.get_servers().values().zip(self.leader.servers.iter_observations());
+        let online_server_count = servers.filter(|(record, server)| is_listed(record) && server.is_online()).count();
+        let count_volumes = |expected| conditions.count_volumes(|condition| condition.health.0 == expected);
         ClusterStatus {
-            health: volumes.first().map_or(Health::Healthy, |(health, ..)| *health),
+            health: conditions.groups.keys().next().map_or(Health::Healthy, |condition| condition.health.0),
             leader: String::new(),
             controllers: Vec::new(),
             server_count: self.state.get_servers().values().filter(|record| is_listed(record)).count(),
@@ -58,12 +42,13 @@ impl<'a> StatusReader<'a> {
             volume_count: self.state.get_volumes().len(),
             degraded_volume_count: count_volumes(Health::Degraded),
             unavailable_volume_count: count_volumes(Health::Unavailable),
-            rebuild_count: volumes.iter().filter(|(_, is_rebuilding, _)| *is_rebuilding).count(),
-            repair: self.summarize_repair(volumes.iter().map(|(.., record)| *record)),
+            rebuild_count: conditions.count_volumes(|condition| condition.stage == RepairStage::Rebuilding),
+            repair: self.summarize_repair(&conditions),
             offline_servers: self.list_offline_servers(),
             event_counts: self.state.get_event_counts().clone(),
-            degraded_volumes: (volumes.iter().take(MAX_DEGRADED_VOLUME_COUNT))
-                .map(|(.., record)| self.describe_volume(record))
+            degraded_volumes: (conditions.groups.values().flat_map(|group| &group.volume_ids))
+                .take(MAX_DEGRADED_VOLUME_COUNT)
+                .map(|volume_id| self.describe_volume(&self.state.get_volumes()[volume_id]))
                 .collect(),
         }
     }

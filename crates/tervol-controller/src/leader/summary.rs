@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
-use tervol_protocol::{REPLICA_COUNT, ServerId, Session};
+use tervol_protocol::{ServerId, Session};
 
 use super::StatusReader;
+use super::conditions::{ConditionIndex, RepairStage};
 use super::progress::SessionProgress;
 use super::status::is_listed;
 use crate::VolumeRecord;
@@ -13,39 +14,38 @@ use crate::api::{ApiError, OfflineServer, RepairSummary, ServerMode, ServerStatu
 const MAX_OFFLINE_SERVER_COUNT: usize = 200;
 
 impl<'a> StatusReader<'a> {
-    /// `records` holds every volume that is not healthy or is rebuilding.
-    pub(super) fn summarize_repair(&self, records: impl Iterator<Item = &'a VolumeRecord>) -> RepairSummary {
-        let replacement_delay_seconds = self.leader.options.replacement_delay.as_secs();
-        let mut summary = RepairSummary { replacement_delay_seconds, ..RepairSummary::default() };
+    pub(super) fn summarize_repair(&self, conditions: &ConditionIndex) -> RepairSummary {
+        let count_replicas = |count| conditions.count_volumes(|condition| condition.in_sync_count == count);
+        let count_stage = |stage| conditions.count_volumes(|condition| condition.stage == stage);
+        let mut summary = RepairSummary {
+            replacement_delay_seconds: self.leader.options.replacement_delay.as_secs(),
+            no_replica_volume_count: count_replicas(0),
+            one_replica_volume_count: count_replicas(1),
+            two_replica_volume_count: count_replicas(2),
+            queued_volume_count: count_stage(RepairStage::Queued),
+            blocked_volume_count: count_stage(RepairStage::Blocked),
+            waiting_volume_count: count_stage(RepairStage::Waiting),
+            ..RepairSummary::default()
+        };
+        let iter_groups = |stage| {
+            conditions.groups.iter().filter(move |(condition, _)| condition.stage == stage).map(|(_, group)| group)
+        };
         // Sizes of the volumes whose amount of data is unknown and known, and the amount of the latter.
-        let (mut unmeasured_size, mut measured_size, mut measured_bytes) = (0.0, 0.0, 0.0);
+        let mut unmeasured_size: f64 = iter_groups(RepairStage::Queued).map(|group| group.size_bytes as f64).sum();
+        let (mut measured_size, mut measured_bytes) = (0.0, 0.0);
         let (mut completion_rate, mut longest_seconds) = (0.0, 0);
-        for record in records {
-            let (config, view) = (&record.config, self.build_view(record));
-            let in_sync_count = view.count_in_sync();
-            match in_sync_count {
-                0 => summary.no_replica_volume_count += 1,
-                1 => summary.one_replica_volume_count += 1,
-                2 => summary.two_replica_volume_count += 1,
-                _ => {}
-            }
-            let has_session = config.learners.iter().any(|learner| learner.session_id.is_some());
-            let tracker = self.leader.trackers.get(&config.volume_id);
-            if let Some(progress) = self.find_progress(record).filter(|progress| progress.report.total_bytes > 0) {
-                measured_size += config.size_bytes as f64;
-                measured_bytes += progress.report.total_bytes as f64;
-                summary.remaining_bytes += progress.report.total_bytes.saturating_sub(progress.report.completed_bytes);
-                summary.bytes_per_second += progress.transfer_rate as u64;
-                completion_rate += progress.completion_rate;
-                longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds().unwrap_or(0));
-            } else if has_session || self.leader.admission_queue.contains_key(&config.volume_id) {
-                summary.queued_volume_count += usize::from(!has_session);
-                unmeasured_size += config.size_bytes as f64;
-            } else if tracker.is_some_and(|tracker| tracker.repair.placement_error.is_some()) {
-                summary.blocked_volume_count += 1;
-            } else if in_sync_count < REPLICA_COUNT {
-                summary.waiting_volume_count += 1;
-            }
+        for volume_id in iter_groups(RepairStage::Rebuilding).flat_map(|group| &group.volume_ids) {
+            let record = &self.state.get_volumes()[volume_id];
+            let Some(progress) = self.find_progress(record).filter(|progress| progress.report.total_bytes > 0) else {
+                unmeasured_size += record.config.size_bytes as f64;
+                continue;
+            };
+            measured_size += record.config.size_bytes as f64;
+            measured_bytes += progress.report.total_bytes as f64;
+            summary.remaining_bytes += progress.report.total_bytes.saturating_sub(progress.report.completed_bytes);
+            summary.bytes_per_second += progress.transfer_rate as u64;
+            completion_rate += progress.completion_rate;
+            longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds().unwrap_or(0));
         }
         let data_fraction = if measured_size > 0.0 { measured_bytes / measured_size } else { 1.0 };
         summary.remaining_bytes += (unmeasured_size * data_fraction) as u64;

@@ -7,13 +7,13 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
-use tervol_protocol::{ClusterId, Node};
+use tervol_protocol::{ClusterId, NetworkOutput, Node};
 use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
 
 use super::duplicates::DuplicateFilter;
 use super::monitoring::answer_scrape;
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
-use crate::api::ApiError;
+use crate::api::{ApiError, Event};
 use crate::{Command, ControllerCore};
 
 /// Commands that arrive while this many entries are uncommitted wait in the core and form a larger batch.
@@ -43,7 +43,8 @@ pub(super) async fn drive_core(
     loop {
         let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
         duplicates.filter_events(&mut events);
-        let deadline = {
+        let (mut outputs, mut commands, mut new_events) = (Vec::new(), Vec::new(), Vec::new());
+        let (deadline, is_leading) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
             let write_result = completed_write.take();
@@ -69,48 +70,66 @@ pub(super) async fn drive_core(
                 logged_sequence = core.get_state().get_events().back().map_or(0, |event| event.sequence);
             }
             super::revocation::publish_revocations(&context.credentials, core.get_state());
-            network.set_leader_term(core.is_leading().then_some(first_index));
+
             events.drain(..).for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);
-            network.send_outputs(core);
+            outputs.extend(std::iter::from_fn(|| core.poll_network_output()));
             while let Some((request_id, reply)) = core.poll_admin_reply() {
                 // The client may have disconnected.
                 admin_waiters.remove(&request_id).map(|waiter| waiter.send(reply));
             }
             if writes.len() < MAX_WRITES_IN_FLIGHT {
-                let mut commands = core.take_commands();
-                let hashes = duplicates.filter_commands(&mut commands);
-                let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
-                writes.extend(chunks.map(|(commands, hashes)| write_batch(build_batch(commands), hashes.to_vec())));
+                commands = core.take_commands();
             }
             if core.is_leading() {
-                log_new_events(core, &mut logged_sequence);
+                new_events = list_events_after(core, logged_sequence);
             }
-            shared.origin + deadline.0
+            (shared.origin + deadline.0, core.is_leading())
         };
+        // Raft applies entries meanwhile, because these system calls do not hold the core.
+        let hashes = duplicates.filter_commands(&mut commands);
+        let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
+        for (commands, hashes) in chunks {
+            writes.push(write_batch(build_batch(commands), hashes.to_vec()));
+        }
+        network.set_leader_term(is_leading.then_some(first_index));
+        for output in outputs {
+            if let NetworkOutput::Send { destination, lane, message } = output {
+                network.send(destination, lane, message);
+            }
+        }
+        network.flush();
+        for event in new_events {
+            tracing::info!(sequence = event.sequence, kind = %event.kind, volume = event.volume, server = event.server, "{}", event.detail);
+            logged_sequence = event.sequence;
+        }
         tokio::select! {
-                    () = network.receive_events(&mut events) => {}
-                    () = shared.input_signal.notified() => {}
-                    () = tokio::time::sleep_until(deadline.into()) => {}
-                    Some(mut result) = writes.next() => {
-        // One turn of the loop can take long, so it takes all completed writes.
-        while let Ok((_, hashes)) = &result { duplicates.release_commands(hashes);
-        let Some(Some(next_result)) = writes.next().now_or_never() else { break };
-        result = next_result; }
-        if result.is_err() {
-                            // The metrics may not show the cause yet; do not spin until they do.
-                            tokio::time::sleep(context.failure_timeout / 20).await;
-                        }
-                        completed_write = Some(result);
-                    }
-                    result = raft_metrics.changed() => {
-                        if result.is_err() {
-                            find_leading_term(context, &raft_metrics.borrow_watched())?;
-                            return Err(RuntimeError::Raft("its task has exited".into()));
-                        }
-                    }
-                    scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
+            // A new write starts when it is first polled, so it must not wait behind a batch of messages.
+            biased;
+            Some(mut result) = writes.next() => {
+                // One turn of the loop can take long, so it takes all completed writes.
+                while let Ok((_, hashes)) = &result {
+                    duplicates.release_commands(hashes);
+                    let Some(Some(next_result)) = writes.next().now_or_never() else { break };
+                    result = next_result;
                 }
+                if result.is_err() {
+                    // The metrics may not show the cause yet; do not spin until they do.
+                    tokio::time::sleep(context.failure_timeout / 20).await;
+                }
+                completed_write = Some(result);
+            }
+            result = raft_metrics.changed() => {
+                if result.is_err() {
+                    find_leading_term(context, &raft_metrics.borrow_watched())?;
+                    return Err(RuntimeError::Raft("its task has exited".into()));
+                }
+            }
+            scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
+            () = network.receive_events(&mut events) => {}
+            () = shared.input_signal.notified() => {}
+            () = tokio::time::sleep_until(deadline.into()) => {}
+        }
     }
 }
 
@@ -144,10 +163,7 @@ fn build_batch(commands: &[Command]) -> Batch {
     Batch([&[Command::SetClock { unix_milliseconds }], commands].concat().into())
 }
 
-fn log_new_events(core: &ControllerCore, logged_sequence: &mut u64) {
+fn list_events_after(core: &ControllerCore, sequence: u64) -> Vec<Event> {
     let events = core.get_state().get_events();
-    for event in events.range(events.partition_point(|event| event.sequence <= *logged_sequence)..) {
-        tracing::info!(sequence = event.sequence, kind = %event.kind, volume = event.volume, server = event.server, "{}", event.detail);
-        *logged_sequence = event.sequence;
-    }
+    events.range(events.partition_point(|event| event.sequence <= sequence)..).cloned().collect()
 }

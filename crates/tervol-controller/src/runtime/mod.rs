@@ -6,6 +6,7 @@ mod duplicates;
 mod enrollment;
 mod http_api;
 mod http_server;
+mod leader_watch;
 mod log_store;
 mod monitoring;
 mod raft_rpc;
@@ -238,7 +239,7 @@ async fn run_raft(
         enrollment::enable_voting(context, database, raft).await?;
         recovery::wait_for_log(context, log_reader).await;
         raft.runtime_config().elect(true);
-        Ok(())
+        Ok(leader_watch::watch_peers(context, raft).await)
     };
     tokio::try_join!(enable_elections, driver, trigger_snapshots(raft, context.failure_timeout)).map(|_| ())
 }

@@ -1,6 +1,8 @@
 //! Both ends of the RPCs between controllers: JSON over the API listener, for the controller role only.
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -36,6 +38,8 @@ pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries and snapshots travel in their stored encoding, so the two formats share one version.
 const VERSION_HEADER: &str = "tervol-format-version";
 const RPC_TIMEOUTS: u32 = 3;
+/// How long a member holds a request whose only purpose is to fail when its process exits.
+const WATCH_TIMEOUTS: u32 = 2;
 const MAX_BODY_BYTES: usize = 1 << 30;
 
 /// [`AppendResult`], which has no serde implementation.
@@ -68,6 +72,17 @@ impl Peers {
     fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
         let (name, address) = &self.members[&member_id];
         self.http.post(format!("https://{address}/raft/v1/{name}/{method}")).header(VERSION_HEADER, FORMAT_VERSION)
+    }
+
+    /// Returns true if the member refuses connections. While it runs, the answer takes `WATCH_TIMEOUTS`.
+    pub async fn has_exited(&self, member_id: u64) -> bool {
+        let Err(error) = self.build_request(member_id, "watch").timeout(self.timeout).send().await else {
+            return false;
+        };
+        let causes = std::iter::successors(error.source(), |&cause| cause.source());
+        causes
+            .filter_map(|cause| cause.downcast_ref::<io::Error>())
+            .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -159,6 +174,7 @@ pub(super) fn build_router(name: &str) -> Router<Arc<Context>> {
         .route("/snapshot", post(handle_snapshot))
         .route("/enrollment", post(handle_enrollment))
         .route("/history", post(handle_history))
+        .route("/watch", post(handle_watch))
         .route("/barrier", post(handle_barrier))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(admit_controller));
@@ -247,6 +263,10 @@ async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<(
 
 async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<History> {
     context.find_history().await.map(Json).ok_or(UNAVAILABLE)
+}
+
+async fn handle_watch(State(context): State<Arc<Context>>) {
+    tokio::time::sleep(context.failure_timeout * WATCH_TIMEOUTS).await;
 }
 
 async fn handle_barrier(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<Barrier> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use tervol_controller::api::{Health, ReplicaState, VolumeStatus};
 use tervol_controller::{AdminRequest, ClusterState};
 use tervol_protocol::*;
 
@@ -55,6 +56,24 @@ fn check_indexes(state: &ClusterState) {
     }
 }
 
+/// The cluster's status comes from an index, and a volume's from its record.
+fn check_status(fixture: &Fixture) {
+    let Ok(reader) = fixture.core.read_status(fixture.now) else { return };
+    let (mut status, mut expected) = (reader.get_cluster_status(), reader.list_volumes("", 1000).volumes);
+    expected.retain(|volume| volume.health != Health::Healthy || !volume.rebuilds.is_empty());
+    status.degraded_volumes.sort_by_key(|volume| volume.name.clone());
+    assert_eq!(status.degraded_volumes, expected);
+    let count_volumes =
+        |is_counted: &dyn Fn(&VolumeStatus) -> bool| expected.iter().filter(|volume| is_counted(volume)).count();
+    let count_in_sync =
+        |volume: &VolumeStatus| volume.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync).count();
+    assert_eq!(status.degraded_volume_count, count_volumes(&|volume| volume.health == Health::Degraded));
+    assert_eq!(status.unavailable_volume_count, count_volumes(&|volume| volume.health == Health::Unavailable));
+    assert_eq!(status.rebuild_count, count_volumes(&|volume| !volume.rebuilds.is_empty()));
+    assert_eq!(status.repair.one_replica_volume_count, count_volumes(&|volume| count_in_sync(volume) == 1));
+    assert_eq!(status.repair.two_replica_volume_count, count_volumes(&|volume| count_in_sync(volume) == 2));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -64,6 +83,7 @@ proptest! {
         for (action, index) in actions {
             execute_action(&mut fixture, action, index);
             check_indexes(fixture.core.get_state());
+            check_status(&fixture);
         }
         let mut state: ClusterState = postcard::from_bytes(&postcard::to_stdvec(fixture.core.get_state()).unwrap()).unwrap();
         prop_assert_eq!(&state, fixture.core.get_state());
