@@ -29,8 +29,8 @@ pub(crate) struct PendingRecord {
 }
 
 impl PendingRecord {
-    pub fn list_chunks(&self) -> Vec<u32> {
-        self.redirect.iter().flat_map(|redirect| redirect.write.iter_chunks()).collect()
+    pub fn iter_chunks(&self) -> impl Iterator<Item = u32> {
+        self.redirect.iter().flat_map(|redirect| redirect.write.iter_chunks())
     }
 }
 
@@ -44,13 +44,21 @@ pub(crate) struct NewVersion {
 
 impl ReplicaState {
     pub fn truncate_log(&mut self, last_lsn: Lsn) {
+        self.streams = Default::default();
         while let Some(pending) = self.unapplied.pop_back_if(|pending| pending.record.position.lsn > last_lsn) {
             self.abandon_chunks(&pending);
         }
     }
 
+    /// `pending` has left `unapplied`. The chunk of a stream is freed only with the last record that refers to it.
     fn abandon_chunks(&mut self, pending: &PendingRecord) {
-        pending.list_chunks().into_iter().for_each(|chunk| self.map.free_extent(Extent::Chunk(chunk)));
+        for chunk in pending.iter_chunks() {
+            self.streams.close_chunks(|_, other| other == chunk);
+            let mut reserved_chunks = self.unapplied.iter().flat_map(PendingRecord::iter_chunks);
+            if !self.map.chunks.used.contains(chunk) && !reserved_chunks.any(|other| other == chunk) {
+                self.map.free_extent(Extent::Chunk(chunk));
+            }
+        }
     }
 
     pub fn release_marked_redirects(&mut self, durable_ticket: WalTicket) {
@@ -128,17 +136,26 @@ impl ReplicaState {
                     self.apply_inline_piece(blocks, stamp, checksums, data);
                     continue;
                 }
-                Piece::Chunk(chunk) => *chunk,
+                Piece::Chunk(chunk) | Piece::Part(chunk) => *chunk,
             };
             let (region, indexes) = (get_region(blocks.start), get_indexes(&blocks));
             self.next_sequential_block = blocks.end;
             self.map.chunks.mark_used(chunk..chunk + 1);
             self.unmarked_redirects.push_back((region, None));
-            if self.map.allocated_regions.contains(region) {
-                self.map.garbage_regions.insert(region);
-            }
-            if indexes.len() == REGION_BLOCK_COUNT || self.find_home(region, stamp).is_none() {
-                self.set_home(region, chunk, stamp);
+            let is_part = matches!(piece, Piece::Part(_));
+            if is_part && indexes.end < REGION_BLOCK_COUNT {
+                // The last part takes this back. If the stream ends earlier, a complete merge finds the dead versions.
+                self.map.relocation_count += indexes.len() as u64;
+            } else {
+                if is_part {
+                    self.map.relocation_count = self.map.relocation_count.saturating_sub(indexes.start as u64);
+                }
+                if self.map.allocated_regions.contains(region) {
+                    self.map.garbage_regions.insert(region);
+                }
+                if is_part || indexes.len() == REGION_BLOCK_COUNT || self.find_home(region, stamp).is_none() {
+                    self.set_home(region, chunk, stamp);
+                }
             }
             for (index, &checksum) in indexes.zip(checksums) {
                 let version = NewVersion { index, stamp, checksum, is_logged: true };

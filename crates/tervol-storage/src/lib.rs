@@ -29,6 +29,7 @@ mod region;
 mod region_map;
 mod replica;
 mod scheduler;
+mod sequential;
 mod signal;
 mod store;
 mod table;

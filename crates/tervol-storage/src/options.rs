@@ -26,6 +26,7 @@ pub struct StoreOptions {
     pub checkpoint_interval: Duration,
     /// The part of a write that lies in one region bypasses the WAL if it has at least this size. Above 1 MiB all data
     /// is written twice; below, large random writes fragment the volume. See `journal/block-layout.md`.
+    /// Once a sequential stream has this size, its writes of at least an eighth of it bypass the WAL too.
     pub min_redirect_bytes: u64,
 }
 

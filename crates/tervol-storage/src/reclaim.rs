@@ -115,7 +115,8 @@ impl Engine {
         let retention = replica.update_state(|state| {
             state.release_marked_redirects(durable_ticket);
             let is_replayable = !state.has_unmarked_redirect(region) && state.reset_count == state.durable_reset_count;
-            (is_replayable && state.map.punch_regions.remove(region)).then(|| state.get_retention())
+            (is_replayable && state.close_region(region) && state.map.punch_regions.remove(region))
+                .then(|| state.get_retention())
         });
         let Some(retention) = retention else { return };
         // The view keeps new versions out of the addresses that it finds dead.

@@ -11,24 +11,41 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, Payload, Position, Record, RecordBody, ReplicaId};
+use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, Payload, Position, REGION_BYTES, Record, RecordBody, ReplicaId};
 
 use crate::apply::PendingRecord;
-use crate::disk::{PAGE_SIZE, allocate_buffer};
+use crate::disk::PooledBuffer;
 use crate::engine::Engine;
 use crate::geometry::{
-    END_BLOCK, END_CHUNK, Extent, REGION_BLOCK_COUNT, get_index_in_region, get_regions, intersect_region,
-    locate_address,
+    END_BLOCK, END_CHUNK, Extent, REGION_BLOCK_COUNT, Region, get_index_in_region, get_indexes, get_regions,
+    intersect_region, locate_address,
 };
 use crate::replica::Replica;
+use crate::sequential::Stream;
+use crate::view::FileView;
 use crate::wal::{WalEntry, WalTicket};
 use crate::{DiskQueue, FileName, StoreError};
+
+/// A stream's write is redirected from this fraction of `min_redirect_bytes`, 128 KiB by default. For a shorter one, the
+/// second flush costs more than the second copy.
+const MIN_STREAM_WRITE_DIVISOR: u64 = 8;
 
 /// The blocks of a write that lie in one region.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Piece {
     Inline(Bytes),
     Chunk(u32),
+    /// In a chunk that the consecutive writes of a stream fill from its start.
+    Part(u32),
+}
+
+impl Piece {
+    fn get_chunk(&self) -> Option<u32> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Chunk(chunk) | Self::Part(chunk) => Some(*chunk),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,7 +88,12 @@ impl RedirectedWrite {
     }
 
     pub(crate) fn iter_chunks(&self) -> impl Iterator<Item = u32> {
-        self.pieces.iter().filter_map(|piece| if let Piece::Chunk(chunk) = piece { Some(*chunk) } else { None })
+        self.pieces.iter().filter_map(Piece::get_chunk)
+    }
+
+    pub(crate) fn has_part(&self, region: Region) -> bool {
+        let mut pieces = get_regions(&self.get_blocks()).zip(&self.pieces);
+        pieces.any(|(other, piece)| other == region && matches!(piece, Piece::Part(_)))
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
@@ -79,7 +101,7 @@ impl RedirectedWrite {
             && get_regions(&self.get_blocks()).len() == self.pieces.len()
             && self.iter_pieces().all(|(_, checksums, piece)| match piece {
                 Piece::Inline(data) => data.len() == checksums.len() * BLOCK_SIZE,
-                Piece::Chunk(chunk) => *chunk < END_CHUNK,
+                Piece::Chunk(chunk) | Piece::Part(chunk) => *chunk < END_CHUNK,
             })
     }
 
@@ -89,7 +111,7 @@ impl RedirectedWrite {
         for (blocks, checksums, piece) in self.iter_pieces() {
             match piece {
                 Piece::Inline(inline_data) => data.extend_from_slice(inline_data),
-                Piece::Chunk(chunk) => {
+                Piece::Chunk(chunk) | Piece::Part(chunk) => {
                     let (file, offset) = locate_piece(replica_id, &blocks, *chunk);
                     data.extend_from_slice(&disk.read(file, offset, checksums.len() * BLOCK_SIZE).await.ok()?);
                 }
@@ -117,37 +139,56 @@ impl Engine {
         let ticket = self.log_entry(replica.id, WalEntry::Append(record.clone()));
         if let Some(redirect) = redirect {
             self.wal.borrow_mut().hold_last_entry();
-            self.spawn_replica_task(replica, self.clone().write_redirect(replica.clone(), record, redirect, ticket));
+            // The record may be truncated before its chunks are written, and the view then delays their reuse.
+            let view = FileView::capture(replica, &(0..0), false);
+            self.spawn_replica_task(replica, self.clone().write_redirect(view, record, redirect, ticket));
         }
         ticket
     }
 
     fn plan_redirect(&self, replica: &Replica, record: &Record) -> Option<Rc<Redirect>> {
+        let state = &mut *replica.state.borrow_mut();
+        let continued_stream = state.streams.take_continued_stream(record);
         let RecordBody::Write { first_block, payload } = &record.body else { return None };
-        let min_bytes = self.options.min_redirect_bytes;
-        if (payload.data.len() as u64) < min_bytes || self.is_disk_full() || self.is_removing_files(replica.id) {
+        let (min_bytes, blocks) =
+            (self.options.min_redirect_bytes, *first_block..first_block + payload.get_block_count());
+        if (payload.data.len() as u64) < min_bytes / MIN_STREAM_WRITE_DIVISOR {
+            let extend_stream = |stream: Stream| Stream { blocks: stream.blocks.start..blocks.end, open_chunk: None };
+            continued_stream.into_iter().for_each(|stream| state.streams.insert_stream(extend_stream(stream)));
             return None;
         }
-        let blocks = *first_block..first_block + payload.get_block_count();
+        if min_bytes > REGION_BYTES || self.is_disk_full() || self.is_removing_files(replica.id) {
+            return None;
+        }
+        let (stream_start, mut open_chunk) =
+            continued_stream.map_or((blocks.start, None), |stream| (stream.blocks.start, stream.open_chunk));
         let plan_piece = |region| {
             let piece = intersect_region(&blocks, region);
-            let (start, count) = ((piece.start - first_block) as usize, (piece.end - piece.start) as usize);
-            let reserve_chunk = || replica.state.borrow_mut().map.chunks.reserve_units(1, count < REGION_BLOCK_COUNT);
-            let chunk = (count as u64 * BLOCK_BYTES >= min_bytes).then(reserve_chunk).flatten();
-            chunk.map_or_else(
-                || Piece::Inline(payload.data.slice(start * BLOCK_SIZE..(start + count) * BLOCK_SIZE)),
-                Piece::Chunk,
-            )
+            let (indexes, chunks) = (get_indexes(&piece), &mut state.map.chunks);
+            let is_partial = indexes.len() < REGION_BLOCK_COUNT;
+            if is_partial && indexes.start == 0 && (piece.start - stream_start) * BLOCK_BYTES >= min_bytes {
+                open_chunk = chunks.reserve_units(1, false);
+            }
+            if let Some(chunk) = open_chunk {
+                open_chunk.take_if(|_| indexes.end == REGION_BLOCK_COUNT);
+                return Piece::Part(chunk);
+            }
+            let (start, length) = ((piece.start - first_block) as usize * BLOCK_SIZE, indexes.len() * BLOCK_SIZE);
+            let chunk = (length as u64 >= min_bytes).then(|| chunks.reserve_units(1, is_partial)).flatten();
+            chunk.map_or_else(|| Piece::Inline(payload.data.slice(start..start + length)), Piece::Chunk)
         };
-        let (pieces, checksums) = (get_regions(&blocks).map(plan_piece).collect(), payload.checksums.clone());
-        let write = RedirectedWrite { position: record.position, first_block: *first_block, checksums, pieces };
-        let has_chunk = write.iter_chunks().next().is_some();
-        has_chunk.then(|| Rc::new(Redirect { write: Arc::new(write), has_succeeded: Cell::new(None) }))
+        let pieces: Vec<_> = get_regions(&blocks).map(plan_piece).collect();
+        state.streams.insert_stream(Stream { blocks: stream_start..blocks.end, open_chunk });
+        pieces.iter().any(|piece| piece.get_chunk().is_some()).then(|| {
+            let (position, checksums) = (record.position, payload.checksums.clone());
+            let write = Arc::new(RedirectedWrite { position, first_block: *first_block, checksums, pieces });
+            Rc::new(Redirect { write, has_succeeded: Cell::new(None) })
+        })
     }
 
     async fn write_redirect(
         self: Rc<Self>,
-        replica: Rc<Replica>,
+        view: FileView,
         record: Arc<Record>,
         redirect: Rc<Redirect>,
         ticket: WalTicket,
@@ -155,11 +196,12 @@ impl Engine {
         let RecordBody::Write { first_block, payload } = &record.body else {
             unreachable!("only writes are redirected")
         };
+        let replica = &view.replica;
         let writes = redirect.write.iter_pieces().filter_map(|(blocks, checksums, piece)| {
-            let Piece::Chunk(chunk) = *piece else { return None };
+            let chunk = piece.get_chunk()?;
             let start = (blocks.start - first_block) as usize * BLOCK_SIZE;
             Some(self.write_piece(
-                &replica,
+                replica,
                 blocks,
                 chunk,
                 payload.data.slice(start..start + checksums.len() * BLOCK_SIZE),
@@ -183,18 +225,13 @@ impl Engine {
         replica: &Replica,
         blocks: Range<u64>,
         chunk: u32,
-        mut data: Bytes,
+        data: Bytes,
     ) -> Result<(), StoreError> {
-        // The record may be truncated, and its chunk reused, before this write completes.
-        let _lock = replica.lock_stripe(chunk).await;
         let (file, offset) = locate_piece(replica.id, &blocks, chunk);
         self.create_replica_file(replica, file).await?;
-        if !data.as_ptr().addr().is_multiple_of(PAGE_SIZE) {
-            let mut buffer = allocate_buffer(data.len());
-            buffer.extend_from_slice(&data);
-            data = buffer.freeze();
-        }
+        let mut buffer = PooledBuffer::allocate(data.len());
+        buffer.copy_from_slice(&data);
         self.has_written.set(true);
-        self.disk.write_durably(file, offset, data).await
+        self.disk.write_durably(file, offset, buffer.freeze()).await
     }
 }

@@ -18,6 +18,7 @@ use crate::geometry::{Address, END_CHUNK, Region};
 use crate::index_log::IndexExtent;
 use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
 use crate::region::Retention;
+use crate::sequential::Streams;
 use crate::signal::{RunCounter, Signal};
 use crate::wal::{EntryId, WalEntry, WalTicket};
 use crate::writeback::DirtyBlock;
@@ -63,6 +64,8 @@ pub(crate) struct ReplicaState {
     pub map: BlockMap,
     /// The block after the last applied write.
     pub next_sequential_block: u64,
+    /// As of the last appended record.
+    pub streams: Streams,
     /// Regions with an applied redirected write, and the commit marker for it once that is queued. Until the marker is
     /// durable, a recovery would read the record from its chunk, so the chunk must not change.
     pub unmarked_redirects: VecDeque<(Region, Option<WalTicket>)>,
@@ -162,7 +165,7 @@ impl ReplicaState {
 
     /// Until this call no chunk is allocated, because WAL replay has yet to find those of redirected writes.
     pub fn initialize_chunks(&mut self) {
-        self.map.chunks.initialize(END_CHUNK, self.unapplied.iter().flat_map(PendingRecord::list_chunks));
+        self.map.chunks.initialize(END_CHUNK, self.unapplied.iter().flat_map(PendingRecord::iter_chunks));
     }
 
     pub fn allocate_sequence(&mut self) -> u64 {

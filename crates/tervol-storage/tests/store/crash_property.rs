@@ -1,12 +1,14 @@
 //! Random log operations, clones, reads, crashes and full disks, compared with a model.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rand::Rng;
+use rand::rngs::SmallRng;
 use tervol_protocol::*;
 use tervol_storage::{ReadError, WalTicket};
 
@@ -54,6 +56,8 @@ impl History {
 pub struct Workload {
     pub driver: Driver,
     pub histories: BTreeMap<ReplicaId, History>,
+    /// Receives the LSN and the earlier records.
+    pub generate_record: fn(&mut SmallRng, u64, &[Arc<Record>]) -> Arc<Record>,
     checks: Vec<Output<()>>,
     /// Checks that have captured their view but are not polled yet.
     delayed_checks: Vec<LocalBoxFuture<'static, ()>>,
@@ -67,6 +71,7 @@ impl Workload {
         Self {
             driver: Driver::with_random_options(seed),
             histories,
+            generate_record: |rng, lsn, _| generate_record(rng, lsn),
             checks: Vec::new(),
             delayed_checks: Vec::new(),
             next_epoch: 1,
@@ -145,7 +150,7 @@ impl Workload {
                 store.truncate(id, log.get_lsn(log.records.len()))
             }
             _ => {
-                let mut record = generate_record(rng, log.get_lsn(log.records.len() + 1).0);
+                let mut record = (self.generate_record)(rng, log.get_lsn(log.records.len() + 1).0, &log.records);
                 // A unique epoch tells a record from the truncated one that had its LSN.
                 Arc::make_mut(&mut record).position.epoch = Epoch(self.next_epoch);
                 log.records.push(record.clone());
@@ -259,13 +264,33 @@ impl Workload {
         self
     }
 
-    /// Deletes every snapshot and trims every block, after which no data may occupy space.
-    fn verify_reclamation(mut self) {
+    pub fn run_with_crashes(mut self) -> Self {
+        for _ in 0..8 {
+            let operation_count = self.driver.rng.random_range(0..900);
+            self.run_operations(operation_count);
+            if self.driver.rng.random_bool(0.3) {
+                let capacity_bytes = self.driver.disk.get_used_bytes() + self.driver.rng.random_range(0..40_000);
+                self.driver.disk.set_capacity(capacity_bytes);
+                self.run_operations(operation_count);
+            }
+            if self.driver.rng.random_bool(0.3) {
+                self.driver.disk.set_capacity(u64::MAX);
+                self.drain_operations();
+            }
+            assert!(self.driver.fatal_error.borrow().is_none(), "{:?}", self.driver.fatal_error);
+            self = self.restart_and_verify();
+            self.driver.disk.set_capacity(u64::MAX);
+        }
+        self
+    }
+
+    /// Deletes every snapshot and trims `blocks`, after which no data may occupy space.
+    pub fn verify_reclamation(mut self, blocks: Vec<Range<u64>>) {
         for (id, history) in &self.histories {
             let Some(log) = history.get_log() else { continue };
             let deletions = (0..SNAPSHOT_ID_COUNT).map(|id| RecordBody::DeleteSnapshot { id: SnapshotId(id) });
             for (count, body) in
-                (log.records.len() + 1..).zip(deletions.chain([RecordBody::Trim { blocks: TESTED_RANGES.into() }]))
+                (log.records.len() + 1..).zip(deletions.chain([RecordBody::Trim { blocks: blocks.clone() }]))
             {
                 let ticket = self.driver.store.append(*id, create_record(log.get_lsn(count).0, body));
                 self.driver.wait_for_ticket(ticket);
@@ -322,24 +347,6 @@ pub fn verify_content(driver: &mut Driver, id: ReplicaId, content: &Content) {
 #[test]
 fn keep_durable_entries_and_snapshots_across_crashes_and_full_disks() {
     crate::check_seeds(60, |seed| {
-        let mut workload = Workload::new(seed);
-        for _ in 0..8 {
-            let operation_count = workload.driver.rng.random_range(0..900);
-            workload.run_operations(operation_count);
-            if workload.driver.rng.random_bool(0.3) {
-                let capacity_bytes =
-                    workload.driver.disk.get_used_bytes() + workload.driver.rng.random_range(0..40_000);
-                workload.driver.disk.set_capacity(capacity_bytes);
-                workload.run_operations(operation_count);
-            }
-            if workload.driver.rng.random_bool(0.3) {
-                workload.driver.disk.set_capacity(u64::MAX);
-                workload.drain_operations();
-            }
-            assert!(workload.driver.fatal_error.borrow().is_none(), "{:?}", workload.driver.fatal_error);
-            workload = workload.restart_and_verify();
-            workload.driver.disk.set_capacity(u64::MAX);
-        }
-        workload.verify_reclamation();
+        Workload::new(seed).run_with_crashes().verify_reclamation(TESTED_RANGES.into());
     });
 }

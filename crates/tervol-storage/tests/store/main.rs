@@ -9,6 +9,7 @@ mod model;
 mod placement;
 mod rebuild_property;
 mod scenarios;
+mod sequential;
 mod snapshots;
 
 /// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` from `TERVOL_FIRST_SEED` on, and prints the seed that fails.

@@ -8,7 +8,7 @@ use crate::driver::{Driver, Fault};
 use crate::model::*;
 use crate::scenarios::*;
 
-fn start_with_default_thresholds() -> Driver {
+pub fn start_with_default_thresholds() -> Driver {
     let options = StoreOptions { wal_bytes: 4 << 20, min_redirect_bytes: REGION_BYTES, ..StoreOptions::new_tiny() };
     let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
     let ticket = create_complete_replica(&driver.store, REPLICA);

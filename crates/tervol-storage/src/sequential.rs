@@ -1,0 +1,64 @@
+//! Recognizes sequential streams, whose writes are redirected to one chunk per region, part by part.
+//!
+//! A chunk is open while its stream may add a part. Each part is written before its record commits, so nothing else may
+//! write, punch or free an open chunk, or one with unapplied parts. It therefore becomes a home only with its last part.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tervol_protocol::{Record, RecordBody};
+
+use crate::geometry::{Region, get_blocks, get_region};
+use crate::replica::ReplicaState;
+
+/// Per replica. The least recently extended one is forgotten first.
+const MAX_STREAM_COUNT: usize = 16;
+
+pub(crate) struct Stream {
+    /// What the stream has written so far.
+    pub blocks: Range<u64>,
+    /// Holds the blocks before `blocks.end` in the region of that block.
+    pub open_chunk: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Streams(VecDeque<Stream>);
+
+impl Streams {
+    /// Removes the stream that `record` continues. Closes each other chunk whose parts `record` could make dead, or
+    /// separate from the next part by a snapshot.
+    pub fn take_continued_stream(&mut self, record: &Record) -> Option<Stream> {
+        let position = self.0.iter().position(
+            |stream| matches!(record.body, RecordBody::Write { first_block, .. } if first_block == stream.blocks.end),
+        );
+        let continued_stream = position.and_then(|position| self.0.remove(position));
+        self.close_chunks(|region, _| match record.body {
+            RecordBody::CreateSnapshot { .. } | RecordBody::DeleteSnapshot { .. } => true,
+            _ => record.overlaps_blocks(&get_blocks(region)),
+        });
+        continued_stream
+    }
+
+    pub fn insert_stream(&mut self, stream: Stream) {
+        if self.0.len() == MAX_STREAM_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(stream);
+    }
+
+    /// `is_selected` receives the region and the chunk.
+    pub fn close_chunks(&mut self, is_selected: impl Fn(Region, u32) -> bool) {
+        for stream in &mut self.0 {
+            stream.open_chunk.take_if(|chunk| is_selected(get_region(stream.blocks.end), *chunk));
+        }
+    }
+}
+
+impl ReplicaState {
+    /// Must precede freeing or punching chunks of `region`. Returns false if that has to wait for an unapplied part.
+    pub fn close_region(&mut self, region: Region) -> bool {
+        self.streams.close_chunks(|other, _| other == region);
+        let mut redirects = self.unapplied.iter().filter_map(|pending| pending.redirect.as_ref());
+        !redirects.any(|redirect| redirect.write.has_part(region))
+    }
+}
