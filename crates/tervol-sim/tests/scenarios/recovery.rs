@@ -1,8 +1,9 @@
 //! Forced recovery, and the replicas and gateways of the lost history.
 
+use tervol_controller::SnapshotCommandKind as Kind;
 use tervol_controller::api::WriteLoss;
 use tervol_protocol::{BLOCK_BYTES, Message, RepairMessage};
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, SimulationConfig, WriteId};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, WriteId};
 
 use crate::support::*;
 
@@ -10,6 +11,7 @@ define_tests!(
     c7_lost_replicas_return_after_recovery,
     repair_reply_of_lost_history_is_refused,
     unfinished_rebuild_is_kept_only_on_request,
+    unfinished_rebuild_drops_zeros_of_its_snapshots,
     sole_survivor_discards_damage
 );
 
@@ -104,10 +106,8 @@ pub fn sole_survivor_discards_damage(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// A and B are lost while D has copied only the first region.
-pub fn unfinished_rebuild_is_kept_only_on_request(seed: u64) -> Outcome {
-    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
-    let expected = simulation.read_block(client, 0)?;
+/// Replaces C, loses A and B while D has copied only the first region, and recovers the volume from D.
+fn recover_from_unfinished_rebuild(simulation: &mut Simulation, [a, b, c]: [usize; 3]) -> Outcome {
     let rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
     let d = simulation.replace_backup(c)?;
     simulation.wait_for_kind(MessageKind::BaseChunkWritten)?;
@@ -120,9 +120,41 @@ pub fn unfinished_rebuild_is_kept_only_on_request(seed: u64) -> Outcome {
 
     simulation.disable_rule(rule);
     simulation.end_faults();
-    simulation.run_for(SETTLE_DURATION)?;
+    simulation.run_for(SETTLE_DURATION)
+}
+
+pub fn unfinished_rebuild_is_kept_only_on_request(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_cluster(SimulationConfig::new(seed))?;
+    let expected = simulation.read_block(client, 0)?;
+    recover_from_unfinished_rebuild(&mut simulation, members)?;
     let client = simulation.attach_volume(0, 0, false)?;
     assert_eq!(simulation.read_block(client, 0)?, expected);
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[3])?, [WriteId::ZERO]);
+    simulation.finish().map(drop)
+}
+
+/// Snapshots hold written zeros where the head has a tombstone, and where a rollback has left it a hole. The recovery
+/// deletes those versions with the snapshots, so the reference model must not adopt them for the head.
+fn unfinished_rebuild_drops_zeros_of_its_snapshots(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_cluster(SimulationConfig::new(seed))?;
+    let (trimmed_block, rolled_back_block) = (1, 2);
+    let trim_bytes = |simulation: &mut Simulation, bytes| {
+        let operation = simulation.submit_trim(client, bytes);
+        simulation.wait_for_success(TIMEOUT, operation)
+    };
+    let write_zeros = |simulation: &mut Simulation, block| {
+        let first_sector = block * BLOCK_BYTES..block * BLOCK_BYTES + 512;
+        simulation.write_bytes(client, first_sector.clone())?;
+        trim_bytes(simulation, first_sector)
+    };
+    write_zeros(&mut simulation, trimmed_block)?;
+    simulation.change_snapshots(0, Kind::Create, "first")?;
+    trim_bytes(&mut simulation, get_block_bytes(trimmed_block))?;
+    simulation.change_snapshots(0, Kind::Create, "second")?;
+    write_zeros(&mut simulation, rolled_back_block)?;
+    simulation.change_snapshots(0, Kind::Create, "third")?;
+    simulation.release_client(client);
+    simulation.change_snapshots(0, Kind::Rollback, "second")?;
+    recover_from_unfinished_rebuild(&mut simulation, members)?;
     simulation.finish().map(drop)
 }

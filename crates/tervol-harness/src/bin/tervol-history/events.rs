@@ -50,7 +50,7 @@ struct VolumeState {
 }
 
 impl VolumeState {
-    fn apply_event(&mut self, event: &Event) -> Result<()> {
+    fn apply_event(&mut self, event: &Event, allows_corruption: bool) -> Result<()> {
         let server = event.server.clone().unwrap_or_default();
         match event.kind.as_str() {
             "volume_created" => *self = Self::default(),
@@ -65,7 +65,13 @@ impl VolumeState {
                 ensure!(last_lsn >= self.promoted_lsn, "the primary lacks promoted_lsn={}", self.promoted_lsn);
                 (self.elected_epoch, self.primary) = (epoch, Some(server));
             }
-            "vote_lost" | "learner_placed" => _ = self.non_voters.insert(server),
+            "vote_lost" | "learner_placed" | "retirement" => _ = self.non_voters.insert(server),
+            "forced_recovery" => {
+                let dropped = event.detail.split(['[', ']']).nth(1).context("detail has no dropped_replicas")?;
+                self.non_voters.extend(dropped.split_whitespace().map(String::from));
+                self.non_voters.remove(&server);
+                self.promoted_lsn = event.parse_field("lsn")?;
+            }
             "eviction" => {
                 self.check_epoch(event.parse_field("epoch")?)?;
                 ensure!(self.primary.as_ref() != Some(&server), "the evicted replica is the primary");
@@ -78,7 +84,8 @@ impl VolumeState {
                 self.sessions.insert(server, session_id.into());
             }
             "session_ended" | "learner_removed" => {
-                ensure!(!event.detail.contains("DigestMismatch"), "the learner's content differed from the primary's");
+                let is_valid = allows_corruption || !event.detail.contains("DigestMismatch");
+                ensure!(is_valid, "the learner's content differed from the primary's");
                 self.sessions.remove(&server);
             }
             "promotion" => {
@@ -91,8 +98,10 @@ impl VolumeState {
                 self.non_voters.remove(&server);
                 self.promoted_lsn = self.promoted_lsn.max(proof.target_lsn);
             }
-            // A reservation has no generation.
-            "attached" if !event.detail.starts_with("reserved for") => {
+            // A reservation has no generation, and a handoff has one only at its takeover.
+            "attached" if event.detail.starts_with("reserved for") => {}
+            "handoff" if !event.detail.contains("took over") => {}
+            "attached" | "handoff" => {
                 let (generation, previous) = (event.parse_field("generation")?, self.attachment_generation);
                 ensure!(generation > previous, "generation={generation} does not exceed previous={previous}");
                 self.attachment_generation = generation;
@@ -109,7 +118,7 @@ impl VolumeState {
 }
 
 /// Checks the union of several listings, which must agree where they overlap. Returns the counts by kind.
-pub fn check_events(listed_events: Vec<Event>) -> Result<BTreeMap<String, u64>> {
+pub fn check_events(listed_events: Vec<Event>, allows_corruption: bool) -> Result<BTreeMap<String, u64>> {
     let mut events = BTreeMap::new();
     for event in listed_events {
         match events.entry(event.sequence) {
@@ -122,8 +131,15 @@ pub fn check_events(listed_events: Vec<Event>) -> Result<BTreeMap<String, u64>> 
     for (expected_sequence, event) in (1..).zip(events.values()) {
         ensure!(event.sequence == expected_sequence, "sequence={expected_sequence} is missing");
         *counts.entry(event.kind.clone()).or_default() += 1;
+        if event.kind == "handoff" && event.detail.contains("took over") {
+            *counts.entry("handoff_takeover".into()).or_default() += 1;
+        }
         if let Some(volume) = &event.volume {
-            volumes.entry(volume).or_default().apply_event(event).with_context(|| format!("{event:?}"))?;
+            volumes
+                .entry(volume)
+                .or_default()
+                .apply_event(event, allows_corruption)
+                .with_context(|| format!("{event:?}"))?;
         }
     }
     Ok(counts)

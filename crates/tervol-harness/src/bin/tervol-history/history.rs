@@ -3,7 +3,7 @@
 //! A request is logged before it is sent and its reply after it has arrived. A recorded interval therefore contains
 //! the real one, and a recorder that is killed leaves a valid history.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::ops::Range;
@@ -81,6 +81,7 @@ pub enum Entry {
         unix_milliseconds: u64,
         volume: String,
         gateway_count: usize,
+        allows_no_space: bool,
     },
     Request(Request),
     Reply {
@@ -88,7 +89,8 @@ pub enum Entry {
         time: Time,
         outcome: Outcome,
     },
-    /// The volume's content before the first request. Without this entry, and after its end, that is zeros.
+    /// The volume's content before the next request. Without this entry, and after its end, that is zeros. It replaces
+    /// all earlier entries, so a recorder that is killed while it removes their segments leaves a valid history.
     InitialContent(Vec<Run>),
     Snapshot(Snapshot),
     /// The segment has read the whole volume.
@@ -99,24 +101,41 @@ pub enum Entry {
 
 pub struct SegmentWriter {
     file: File,
+    earlier_segments: Vec<PathBuf>,
     next_id: AtomicU64,
 }
 
 impl SegmentWriter {
     /// Histories that inherit each other's content need distinct request IDs, and so a distinct `id_block_index`.
-    pub fn create(directory: &Path, volume: &str, gateway_count: usize, id_block_index: u64) -> Result<Self> {
+    pub fn create(
+        directory: &Path,
+        volume: &str,
+        gateway_count: usize,
+        allows_no_space: bool,
+        id_block_index: u64,
+    ) -> Result<Self> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create directory={}", directory.display()))?;
-        let index = list_segments(directory).count() as u64;
-        let file = File::options().append(true).create_new(true).open(get_segment_path(directory, index))?;
-        let writer = Self { file, next_id: AtomicU64::new((id_block_index + index) * IDS_PER_SEGMENT + 1) };
+        let segments = list_segments(directory)?;
+        let index = segments.last_key_value().map_or(0, |(index, _)| index + 1);
+        let file =
+            File::options().append(true).create_new(true).open(directory.join(format!("segment-{index}.jsonl")))?;
+        let next_id = AtomicU64::new((id_block_index + index) * IDS_PER_SEGMENT + 1);
+        let writer = Self { file, earlier_segments: segments.into_values().collect(), next_id };
         let unix_milliseconds = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         writer.append_entry(&Entry::Start {
             time: get_time(),
             unix_milliseconds,
             volume: volume.into(),
             gateway_count,
+            allows_no_space,
         })?;
         Ok(writer)
+    }
+
+    /// Replaces the earlier segments, which have been checked, with the content that they resulted in.
+    pub fn restart_history(&self, content: Vec<Run>) -> Result<()> {
+        self.append_entry(&Entry::InitialContent(content))?;
+        Ok(self.earlier_segments.iter().try_for_each(fs::remove_file)?)
     }
 
     pub fn allocate_ids(&self, count: u64) -> Range<u64> {
@@ -152,6 +171,7 @@ pub struct History {
     pub initial_content: Vec<Run>,
     pub snapshots: Vec<Snapshot>,
     pub has_takeovers: bool,
+    pub allows_no_space: bool,
     /// Present if the last segment is a complete read-back.
     pub read_back_digest: Option<String>,
 }
@@ -159,7 +179,7 @@ pub struct History {
 impl History {
     pub fn load(directory: &Path) -> Result<Self> {
         let (mut history, mut pending, mut latest_time) = (Self::default(), HashMap::<u64, Request>::new(), 0);
-        for path in list_segments(directory) {
+        for path in list_segments(directory)?.into_values() {
             let mut lines = BufReader::new(File::open(&path)?).lines().peekable();
             while let Some(line) = lines.next() {
                 let entry = match serde_json::from_str(&line?) {
@@ -169,10 +189,11 @@ impl History {
                     Err(error) => bail!("segment={} has an invalid entry: {error}", path.display()),
                 };
                 match entry {
-                    Entry::Start { time, volume, gateway_count, .. } => {
+                    Entry::Start { time, volume, gateway_count, allows_no_space, .. } => {
                         ensure!(time >= latest_time, "segment={} starts before its predecessor ends", path.display());
                         history.close_requests(&mut pending, time);
                         history.has_takeovers |= gateway_count > 1;
+                        history.allows_no_space |= allows_no_space;
                         (history.volume, history.read_back_digest) = (volume, None);
                     }
                     Entry::Request(request) => {
@@ -184,7 +205,10 @@ impl History {
                         let request = pending.remove(&id).with_context(|| format!("reply id={id} has no request"))?;
                         history.operations.push(Operation { request, reply_time: time, outcome });
                     }
-                    Entry::InitialContent(content) => history.initial_content = content,
+                    Entry::InitialContent(content) => {
+                        (history.operations, history.snapshots, history.initial_content) =
+                            (Vec::new(), Vec::new(), content);
+                    }
                     Entry::Snapshot(snapshot) => history.snapshots.push(snapshot),
                     Entry::ReadBack { digest } => history.read_back_digest = Some(digest),
                 }
@@ -202,27 +226,61 @@ impl History {
     }
 }
 
-fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
-    directory.join(format!("segment-{index}.jsonl"))
-}
-
-fn list_segments(directory: &Path) -> impl Iterator<Item = PathBuf> {
-    (0..).map(|index| get_segment_path(directory, index)).take_while(|path| path.exists())
+/// Returns the paths by index.
+fn list_segments(directory: &Path) -> Result<BTreeMap<u64, PathBuf>> {
+    let mut segments = BTreeMap::new();
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot list directory={}", directory.display()))? {
+        let path = entry?.path();
+        let index = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix("segment-")?.parse().ok());
+        segments.extend(index.map(|index: u64| (index, path)));
+    }
+    Ok(segments)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::content::Value;
+
+    /// Returns the request's ID.
+    fn append_write(writer: &SegmentWriter) -> Result<u64> {
+        let (id, send_time) = (writer.allocate_ids(1).start, get_time());
+        let (kind, connect_time) = (Kind::Write, send_time);
+        let request = Request { id, batch_id: id, kind, first_sector: 0, sector_count: 1, connect_time, send_time };
+        writer.append_entry(&Entry::Request(request)).map(|()| id)
+    }
+
+    #[test]
+    fn load_restarted_history_whatever_segments_remain() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let create_writer = || SegmentWriter::create(directory.path(), "db", 1, false, 0);
+        let content = vec![(Value::Write(1), 1)];
+        append_write(&create_writer()?)?;
+        // Killed before the initial content is complete.
+        (&create_writer()?.file).write_all(br#"{"initial_content":[["#)?;
+        assert_eq!(History::load(directory.path())?.operations.len(), 1);
+        for should_remove_segments in [false, true] {
+            let writer = create_writer()?;
+            match should_remove_segments {
+                false => writer.append_entry(&Entry::InitialContent(content.clone()))?,
+                true => writer.restart_history(content.clone())?,
+            }
+            let id = append_write(&writer)?;
+            let history = History::load(directory.path())?;
+            assert_eq!(history.operations.iter().map(|operation| operation.request.id).collect::<Vec<_>>(), [id]);
+            assert_eq!(history.initial_content, content);
+        }
+        assert_eq!(list_segments(directory.path())?.into_keys().collect::<Vec<_>>(), [3]);
+        assert_eq!(create_writer()?.allocate_ids(1).start, 4 * IDS_PER_SEGMENT + 1);
+        Ok(())
+    }
 
     #[test]
     fn load_history_of_killed_recorder() -> Result<()> {
         let directory = tempfile::tempdir()?;
         for _ in 0..2 {
-            let writer = SegmentWriter::create(directory.path(), "db", 1, 0)?;
-            let (id, send_time) = (writer.allocate_ids(1).start, get_time());
-            let (kind, connect_time) = (Kind::Write, send_time);
-            let request = Request { id, batch_id: id, kind, first_sector: 0, sector_count: 1, connect_time, send_time };
-            writer.append_entry(&Entry::Request(request))?;
+            let writer = SegmentWriter::create(directory.path(), "db", 1, false, 0)?;
+            append_write(&writer)?;
             (&writer.file).write_all(br#"{"reply":{"id":"#)?;
         }
         let [first, second] = <[Operation; 2]>::try_from(History::load(directory.path())?.operations).unwrap();

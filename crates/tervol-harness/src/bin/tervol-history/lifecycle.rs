@@ -20,9 +20,9 @@ use crate::admin::{
     delete_volume, find_volume, has_snapshot, list_snapshots, retry_until_success, run_command, run_until_effective,
 };
 use crate::content::{Codec, Run};
-use crate::history::{Entry, History, SegmentWriter, Snapshot, get_time};
-use crate::recorder::{Connection, LoadOptions, ReadError, Recorder, read_export};
-use crate::report::create_report;
+use crate::history::{Entry, SegmentWriter, Snapshot, get_time};
+use crate::recorder::{LoadOptions, ReadError, Recorder, read_export};
+use crate::rounds::check_round;
 
 const WORKER_COUNT: usize = 3;
 const MAX_IDLE_VOLUME_COUNT: usize = 2;
@@ -145,7 +145,7 @@ impl Lifecycle<'_> {
         let LifecycleOptions { directory, prefix, socket, load } = self.options;
         let (number, name) = (self.allocate_number(), volume.name.clone());
         let directory = directory.join(format!("phase-{number}"));
-        let writer = SegmentWriter::create(&directory, &name, 1, number)?;
+        let writer = SegmentWriter::create(&directory, &name, 1, load.allow_no_space, number)?;
         writer.append_entry(&Entry::InitialContent(volume.image.content.clone()))?;
         let recorder = Recorder { codec: Codec::new(prefix), writer };
         let (start_time, is_finished) = (Instant::now(), AtomicBool::new(duration.is_zero()));
@@ -158,14 +158,8 @@ impl Lifecycle<'_> {
             }
             is_finished.store(true, Ordering::Relaxed);
         });
-        let data = retry_until_success(|| {
-            let mut data = Vec::new();
-            recorder.read_volume(Connection::open(&name, socket)?, |part| data.extend_from_slice(part))?;
-            Ok(data)
-        })?;
-        let report = create_report(&History::load(&directory)?, Vec::new());
-        println!("{}", serde_json::to_string(&report)?);
-        ensure!(report.violation_count == 0, "history={} has violations", directory.display());
+        let data = recorder.read_whole_volume(&name, socket)?;
+        check_round(&directory)?;
         let image = self.decode_image(&data);
         let (size_bytes, expected) = (image.size_bytes, volume.image.size_bytes);
         ensure!(size_bytes == expected, "volume={name} has size_bytes={size_bytes}, expected {expected}");

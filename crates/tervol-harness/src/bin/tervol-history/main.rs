@@ -10,6 +10,8 @@ mod lifecycle;
 mod recorder;
 mod register;
 mod report;
+mod resources;
+mod rounds;
 mod snapshots;
 mod workload;
 
@@ -26,7 +28,9 @@ use crate::history::History;
 #[derive(Parser)]
 enum Command {
     /// Run a mixed load on one volume and append it to a history
-    Record(recorder::RecordOptions),
+    Record(rounds::RecordOptions),
+    /// After a forced recovery, check that the volume holds a prefix of its history, and restart the history from it
+    CheckRecovery(rounds::RecoveryOptions),
     /// Run that load while taking snapshots, cloning, rolling back, resizing and restoring streams, and check it
     CheckLifecycle(lifecycle::LifecycleOptions),
     /// Append a read of the whole volume to a history
@@ -51,12 +55,26 @@ enum Command {
     CheckEvents {
         #[arg(required = true)]
         listings: Vec<PathBuf>,
+        /// Disks were corrupted, so a rebuild's digests may differ
+        #[arg(long)]
+        allow_corruption: bool,
+    },
+    /// Print a JSON line with the memory, descriptors, threads and disk space of a running node
+    SampleResources(resources::SampleOptions),
+    /// Summarize files of such lines by process, and fail if a resource keeps growing
+    CheckGrowth {
+        #[arg(required = true)]
+        sample_files: Vec<PathBuf>,
+        /// Processes that were sampled for less time are left out
+        #[arg(long, default_value = "30m")]
+        min_lifetime: humantime::Duration,
     },
 }
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Record(options) => recorder::record_load(&options)?,
+        Command::Record(options) => rounds::record_load(&options)?,
+        Command::CheckRecovery(options) => rounds::check_recovery(&options)?,
         Command::CheckLifecycle(options) => lifecycle::check_lifecycle(&options)?,
         Command::ReadBack { history, volume, socket } => recorder::record_read_back(&history, &volume, &socket)?,
         Command::DigestImage { image } => {
@@ -68,14 +86,29 @@ fn main() -> Result<()> {
             println!("{}", serde_json::to_string(&report)?);
             ensure!(report.violation_count == 0, "violation_count={}", report.violation_count);
         }
-        Command::CheckEvents { listings } => {
+        Command::CheckEvents { listings, allow_corruption } => {
             let mut events = Vec::new();
             for path in listings {
                 let describe_error = || format!("cannot load listing={}", path.display());
                 let json = fs::read(&path).with_context(describe_error)?;
                 events.extend(serde_json::from_slice::<Vec<Event>>(&json).with_context(describe_error)?);
             }
-            println!("{}", serde_json::to_string(&events::check_events(events)?)?);
+            println!("{}", serde_json::to_string(&events::check_events(events, allow_corruption)?)?);
+        }
+        Command::SampleResources(options) => println!("{}", serde_json::to_string(&resources::take_sample(options)?)?),
+        Command::CheckGrowth { sample_files, min_lifetime } => {
+            let mut samples = Vec::new();
+            for path in sample_files {
+                let describe_error = || format!("cannot load sample_file={}", path.display());
+                for line in fs::read_to_string(&path).with_context(describe_error)?.lines() {
+                    samples.push(serde_json::from_str(line).with_context(describe_error)?);
+                }
+            }
+            let reports = resources::report_growth(samples, *min_lifetime)?;
+            for report in &reports {
+                println!("{}", serde_json::to_string(report)?);
+            }
+            ensure!(reports.iter().all(|report| report.growing_resources.is_empty()), "a resource keeps growing");
         }
     }
     Ok(())

@@ -9,26 +9,13 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use tervol_nbd::client::{ClientError, Command, NbdClient, ReplyReceiver, RequestSender};
 
+use crate::admin::retry_until_success;
 use crate::content::{Codec, MIB_SECTOR_COUNT, SECTOR_SIZE};
 use crate::history::{Entry, Kind, Outcome, Request, SegmentWriter, Time, get_time};
 use crate::workload::{Extent, Workload};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_BATCH_LENGTH: usize = 3;
-
-#[derive(clap::Args)]
-pub struct RecordOptions {
-    /// The history's directory. The volume must be all zeros when it is created
-    #[arg(long)]
-    history: PathBuf,
-    #[arg(long)]
-    volume: String,
-    /// A gateway's NBD socket. Several gateways need force_attach, and take the volume in turn
-    #[arg(long = "socket", required = true)]
-    sockets: Vec<String>,
-    #[command(flatten)]
-    load: LoadOptions,
-}
 
 #[derive(clap::Args)]
 pub struct LoadOptions {
@@ -45,12 +32,15 @@ pub struct LoadOptions {
     /// The share of requests that are 1 or 2 MiB, aligned to 1 MiB
     #[arg(long, default_value_t = 1)]
     large_request_percent: u32,
+    /// Disks may be full, so writes may fail with ENOSPC
+    #[arg(long)]
+    pub allow_no_space: bool,
     /// Recording ends when this file exists and every request has its reply
     #[arg(long)]
     pub stop_file: PathBuf,
 }
 
-pub struct Connection {
+struct Connection {
     sender: RequestSender,
     receiver: ReplyReceiver,
     connect_time: Time,
@@ -58,7 +48,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
+    fn open(volume: &str, socket: &str) -> Result<Self, ClientError> {
         let connect_time = get_time();
         let client = NbdClient::connect(&format!("nbd+unix:///{volume}?socket={socket}"))?;
         let volume_sector_count = client.get_size_bytes() / SECTOR_SIZE as u64;
@@ -73,8 +63,9 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    fn create(history: &Path, volume: &str, gateway_count: usize) -> Result<Self> {
-        Ok(Self { codec: Codec::new(volume), writer: SegmentWriter::create(history, volume, gateway_count, 0)? })
+    pub fn create(history: &Path, volume: &str, gateway_count: usize, allows_no_space: bool) -> Result<Self> {
+        let writer = SegmentWriter::create(history, volume, gateway_count, allows_no_space, 0)?;
+        Ok(Self { codec: Codec::new(volume), writer })
     }
 
     /// Returns the data of the reads in reply order, or `None` if a request failed.
@@ -170,8 +161,17 @@ impl Recorder {
         })
     }
 
+    /// Records and returns a read of the whole volume. Starts again after a failed request.
+    pub fn read_whole_volume(&self, volume: &str, socket: &str) -> Result<Vec<u8>> {
+        retry_until_success(|| {
+            let mut data = Vec::new();
+            self.read_volume(Connection::open(volume, socket)?, |part| data.extend_from_slice(part))?;
+            Ok(data)
+        })
+    }
+
     /// Records a read of the whole volume, and passes its data to `consume` in order.
-    pub fn read_volume(&self, mut connection: Connection, mut consume: impl FnMut(&[u8])) -> Result<()> {
+    fn read_volume(&self, mut connection: Connection, mut consume: impl FnMut(&[u8])) -> Result<()> {
         for first_sector in (0..connection.volume_sector_count).step_by(MIB_SECTOR_COUNT as usize) {
             let sector_count = MIB_SECTOR_COUNT.min(connection.volume_sector_count - first_sector) as u32;
             let data = self.execute_batch(&mut connection, &[(Kind::Read, Extent { first_sector, sector_count })])?;
@@ -181,14 +181,9 @@ impl Recorder {
     }
 }
 
-pub fn record_load(options: &RecordOptions) -> Result<()> {
-    let recorder = Recorder::create(&options.history, &options.volume, options.sockets.len())?;
-    recorder.run_load(&options.volume, &options.sockets, &options.load, &|| options.load.stop_file.exists())
-}
-
 /// Appends a segment that reads the whole volume, and its BLAKE3 digest.
 pub fn record_read_back(history: &Path, volume: &str, socket: &str) -> Result<()> {
-    let recorder = Recorder::create(history, volume, 1)?;
+    let recorder = Recorder::create(history, volume, 1, false)?;
     let mut hasher = blake3::Hasher::new();
     recorder.read_volume(Connection::open(volume, socket)?, |data| _ = hasher.update(data))?;
     recorder.writer.append_entry(&Entry::ReadBack { digest: hasher.finalize().to_string() })

@@ -10,6 +10,7 @@ use crate::register::check_sectors;
 use crate::snapshots::list_register_operations;
 
 const EIO: u32 = 5;
+const ENOSPC: u32 = 28;
 const REPLICA_COUNT: usize = 3;
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
@@ -44,9 +45,14 @@ pub fn create_report(history: &History, mut violations: Vec<String>) -> Report {
     for Operation { request, outcome, .. } in operations {
         if let Outcome::Error(error_code) = *outcome {
             error_count += 1;
-            // Requests wait during faults. Only a gateway that lost the volume may fail them.
-            if !(history.has_takeovers && error_code == EIO) {
-                violations.push(format!("id={} failed with error_code={error_code}", request.id));
+            // Requests wait during faults. Only a gateway that lost the volume, or a full disk, may fail them.
+            let is_allowed = match error_code {
+                EIO => history.has_takeovers,
+                ENOSPC => history.allows_no_space && request.kind == Kind::Write,
+                _ => false,
+            };
+            if !is_allowed {
+                violations.push(format!("{request:?} failed with error_code={error_code}"));
             }
         }
     }
@@ -103,6 +109,18 @@ mod tests {
         assert_eq!(count_violations(&history, &["a", "b", "a"]), 1);
         assert_eq!(count_violations(&history, &["a", "a"]), 1);
         assert_eq!(count_violations(&History::default(), &["a", "a", "a"]), 1);
+    }
+
+    #[test]
+    fn allow_enospc_only_for_writes_to_full_disks() {
+        let cases = [(false, Kind::Write, 1), (true, Kind::Write, 0), (true, Kind::Read, 1), (true, Kind::Trim, 1)];
+        for (allows_no_space, kind, expected_count) in cases {
+            let request =
+                Request { id: 1, batch_id: 1, kind, first_sector: 0, sector_count: 1, connect_time: 0, send_time: 1 };
+            let operations = vec![Operation { request, reply_time: 2, outcome: Outcome::Error(ENOSPC) }];
+            let history = History { operations, allows_no_space, ..History::default() };
+            assert_eq!(create_report(&history, Vec::new()).violation_count, expected_count);
+        }
     }
 
     #[test]

@@ -27,13 +27,13 @@ fn create_valid_log() -> Vec<Event> {
 fn assert_rejected(expected_message: &str, modify_log: impl FnOnce(&mut Vec<Event>)) {
     let mut events = create_valid_log();
     modify_log(&mut events);
-    let message = check_events(events).unwrap_err().root_cause().to_string();
+    let message = check_events(events, false).unwrap_err().root_cause().to_string();
     assert!(message.contains(expected_message), "{message}");
 }
 
 #[test]
 fn accept_overlapping_listings_of_valid_log() {
-    assert_eq!(check_events([create_valid_log(), create_valid_log()].concat()).unwrap()["promotion"], 1);
+    assert_eq!(check_events([create_valid_log(), create_valid_log()].concat(), false).unwrap()["promotion"], 1);
 }
 
 #[test]
@@ -52,6 +52,31 @@ fn reject_invalid_elections() {
     assert_rejected("not a voting member", |events| events[4].kind = "proposal_refused".into());
     assert_rejected("already has a primary", |events| events[6].detail = "epoch=1 last_lsn=12".into());
     assert_rejected("lacks promoted_lsn=9", |events| events[6].detail = "epoch=2 last_lsn=8".into());
+}
+
+#[test]
+fn elect_only_survivor_after_forced_recovery() {
+    let recover_from = |events: &mut Vec<Event>, survivor: &str, dropped: &str| {
+        let detail = format!("continues after epoch=1 lsn=5 dropped_replicas=[{dropped}] discarded_block_count=0");
+        events[4] =
+            Event { kind: "forced_recovery".into(), server: Some(survivor.into()), detail, ..events[4].clone() };
+        events[6].detail = "epoch=2 last_lsn=5".into();
+    };
+    let mut events = create_valid_log();
+    recover_from(&mut events, "c", "a b");
+    check_events(events, false).unwrap();
+    assert_rejected("not a voting member", |events| {
+        events[1].kind = "proposal_refused".into();
+        events[2].kind = "proposal_refused".into();
+        recover_from(events, "a", "b c");
+    });
+}
+
+#[test]
+fn accept_digest_mismatch_only_with_corruption() {
+    let mut events = create_valid_log()[..4].to_vec();
+    (events[3].kind, events[3].detail) = ("session_ended".into(), "DigestMismatch".into());
+    assert!(check_events(events.clone(), false).is_err() && check_events(events, true).is_ok());
 }
 
 #[test]
