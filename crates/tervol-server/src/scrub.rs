@@ -12,6 +12,8 @@ use crate::tasks::TaskSet;
 
 /// Short reads keep the scrub out of the guests' latency.
 const BLOCKS_PER_READ: u64 = 64;
+/// The scrub is this many times slower while a base lane needs the disk.
+const REBUILD_SLOWDOWN: u64 = 16;
 
 /// The versions of a prefix of the blocks, and its end.
 type ReadResult = Result<(BlockVersions, u64), ReadError>;
@@ -25,6 +27,8 @@ pub(crate) struct Scrubber {
     next_pass_time: Timestamp,
     read: TaskSet<(ReplicaKey, u64, ReadResult)>,
     is_reading: bool,
+    /// Sent and received by the end of the last read.
+    base_lane_bytes: u64,
 }
 
 impl Scrubber {
@@ -37,6 +41,7 @@ impl Scrubber {
             next_pass_time: now + options.initial_delay,
             read: TaskSet::new(),
             is_reading: false,
+            base_lane_bytes: 0,
         }
     }
 
@@ -99,6 +104,10 @@ impl Scrubber {
             Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => {}
         }
         set.server.counters.scrubbed_regions += u64::from(self.next_block.is_multiple_of(BLOCKS_PER_REGION));
+        let base_lane_bytes = set.server.counters.base_lane_bytes_sent + set.server.counters.base_lane_bytes_received;
+        if std::mem::replace(&mut self.base_lane_bytes, base_lane_bytes) != base_lane_bytes {
+            byte_count *= REBUILD_SLOWDOWN;
+        }
         self.next_read_time =
             set.server.now + Duration::from_secs_f64(byte_count as f64 / self.options.bytes_per_second as f64);
     }

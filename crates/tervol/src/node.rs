@@ -22,6 +22,9 @@ pub use self::config::*;
 use crate::config_file::load_config;
 use crate::logging::start_logging;
 
+/// Takes 128 KiB of kernel memory.
+const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
+
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(600);
 
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
@@ -147,6 +150,13 @@ fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Crede
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, ?maximum, "cannot raise the file descriptor limit");
+    }
+
+    // Linux doubles the descriptor table on demand, and every thread that opens a file or a socket then waits about
+    // 20 ms for an RCU grace period. A rebuild storm opens many. The table never shrinks.
+    let highest_descriptor = maximum.map_or(DESCRIPTOR_TABLE_SIZE, |limit| limit.min(DESCRIPTOR_TABLE_SIZE)) - 1;
+    if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest_descriptor as i32) {
+        tracing::debug!(%error, highest_descriptor, "cannot grow the file descriptor table");
     }
 
     let credentials = Credentials::load(credentials_path)?;

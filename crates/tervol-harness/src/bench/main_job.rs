@@ -58,6 +58,9 @@ pub struct MainJobArguments {
     /// Limit on each server's disk reads, and on its writes, in bytes per second
     #[arg(long)]
     disk_rate: Option<ByteSize>,
+    /// Apply the disk limit only after the volumes are filled, so that the servers have never met it
+    #[arg(long, requires = "disk_rate")]
+    late_disk_limit: bool,
     /// The failing server's role in the busiest volume
     #[arg(long, default_value = "primary")]
     victim: Role,
@@ -104,6 +107,7 @@ pub fn run_benchmark(arguments: &MainJobArguments) -> Result<()> {
         ..ClusterOptions::default()
     })?;
     set_rebuild_limits(&cluster, arguments)?;
+    let mut disk_limits = if arguments.late_disk_limit { Vec::new() } else { limit_disks(&cluster, arguments)? };
     eprintln!("Filling {} volumes of {}", arguments.volumes, arguments.volume_size);
     let names = (1..=arguments.volumes.get()).map(|number| format!("volume-{number}"));
     let volumes =
@@ -121,7 +125,11 @@ pub fn run_benchmark(arguments: &MainJobArguments) -> Result<()> {
     };
     throttled_servers.iter().try_for_each(|server| cluster.throttle_node(server, arguments.link_rate.0))?;
 
-    let (report, mut figures) = measure_load(&cluster, &volumes, &throttled_servers, arguments)?;
+    if arguments.late_disk_limit {
+        disk_limits = limit_disks(&cluster, arguments)?;
+    }
+
+    let (report, mut figures) = measure_load(&cluster, &volumes, &throttled_servers, disk_limits, arguments)?;
 
     eprintln!("Reading back all volumes and comparing their exported replicas");
     throttled_servers.iter().try_for_each(|server| cluster.unthrottle_node(server))?;
@@ -137,6 +145,11 @@ pub fn run_benchmark(arguments: &MainJobArguments) -> Result<()> {
     figures.add_figure("wrong_blocks", wrong_block_count as f64);
     print!("{figures}");
     Ok(())
+}
+
+fn limit_disks(cluster: &LocalCluster, arguments: &MainJobArguments) -> Result<Vec<DiskLimit>> {
+    let Some(rate) = arguments.disk_rate else { return Ok(Vec::new()) };
+    cluster.list_node_names("server")?.iter().map(|server| DiskLimit::apply(cluster, server, rate.0)).collect()
 }
 
 fn set_rebuild_limits(cluster: &LocalCluster, arguments: &MainJobArguments) -> Result<()> {
@@ -162,17 +175,14 @@ fn measure_load(
     cluster: &LocalCluster,
     volumes: &[CheckedVolume],
     throttled_servers: &[String],
+    disk_limits: Vec<DiskLimit>,
     arguments: &MainJobArguments,
 ) -> Result<(LoadReport, Figures)> {
     let workload = &arguments.workload;
     let no_fault_interval = workload.warmup..workload.warmup + arguments.no_fault_duration;
     eprintln!("Running {} requests/s for {:?} without a fault", workload.rate, no_fault_interval.end);
-    let mut disk_limits = Vec::new();
-    if let Some(rate) = arguments.disk_rate {
-        for server in cluster.list_node_names("server")? {
-            disk_limits.push(DiskLimit::apply(cluster, &server, rate.0)?);
-        }
-    }
+    let get_written_bytes = || disk_limits.iter().map(DiskLimit::get_written_bytes).collect::<Result<Vec<_>>>();
+    let initial_written_bytes = get_written_bytes()?;
     let load = Load::start(volumes, workload.to_load_options())?;
     let start_time = load.get_start_time();
     let mut timeline = Timeline::default();
@@ -190,7 +200,8 @@ fn measure_load(
     }
 
     let initial_statuses = cluster.list_volume_statuses()?;
-    let no_fault_written_bytes = disk_limits.iter().map(DiskLimit::get_written_bytes).collect::<Result<Vec<_>>>()?;
+    let no_fault_written_bytes: Vec<_> =
+        get_written_bytes()?.iter().zip(initial_written_bytes).map(|(end, start)| end - start).collect();
     let victim = cluster.find_server(&volumes[0].name, arguments.victim)?;
     match arguments.fault {
         Fault::Kill => cluster.signal_node(&victim, Signal::KILL).map(drop)?,
