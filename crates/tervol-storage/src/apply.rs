@@ -15,7 +15,6 @@ use crate::redirect::{Piece, Redirect, RedirectedWrite};
 use crate::replica::ReplicaState;
 use crate::table::{DataVersion, Tombstone};
 use crate::wal::WalTicket;
-use crate::writeback::{DirtyBlock, get_stripe};
 
 /// A write of this many blocks gives its region a home. Shorter ones are packed, which needs no file system allocation
 /// per block and turns random writes into sequential ones.
@@ -229,9 +228,7 @@ impl ReplicaState {
         let change = MapChange::InsertData(DataVersion { stamp, address, checksum, index: index as u8, is_logged });
         self.map.log_change(region, change, &self.metadata.volume_state.catalog);
         if let Some(data) = data {
-            let capture_count = if is_logged { self.capture_count } else { 0 };
-            self.dirty_blocks.insert(address, DirtyBlock { data, capture_count });
-            self.dirty_stripes.insert(get_stripe(address));
+            self.dirty_blocks.insert_block(address, data, is_logged);
         }
     }
 

@@ -1,10 +1,10 @@
 //! Checkpoints, which move a replica's state out of the WAL, and the pacing of the WAL by their progress.
 
 use std::mem::take;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use tervol_protocol::{Coverage, Timestamp};
 
@@ -16,17 +16,22 @@ use crate::replica::Replica;
 use crate::scheduler::IoClass;
 use crate::wal::Wal;
 
-/// Enough stripes with one dirty block each to fill the deepest writeback queue.
-const CONCURRENT_STRIPE_COUNT: usize = 48;
 /// Merged and redirected versions bypass the WAL, so only this limit bounds their changes until the next checkpoint.
 const MAX_UNLOGGED_CHANGE_COUNT: usize = 1 << 18;
+/// A round starts when this fraction of the WAL is used,
+const ROUND_START_FILL: f64 = 6.0 / 16.0;
+/// and its writeback is due evenly over this range. The remainder of the ring takes the writes during its flushes.
+const SCHEDULED_FILL: Range<f64> = 7.0 / 16.0..13.5 / 16.0;
+/// Writers never wait for a round below this fraction.
+const UNPACED_FILL: f64 = 9.0 / 16.0;
 /// A round that makes no progress admits half of its allowance within this time.
 const ROUND_ADMISSION_TIME: Duration = Duration::from_secs(4);
 
 /// The checkpoints of all replicas that pin the WAL.
 ///
-/// A round frees its space all at once, at its end. To spare writers a stall until then, the WAL admits them in
-/// proportion to the round's progress, about half of the ring per round. The first half of the ring is never paced.
+/// A round frees its space all at once, at its end. It starts late and hurries only as far as the WAL fills, because
+/// each block that is written again meanwhile is one request less. If the disk cannot keep that schedule, the WAL admits
+/// writers in proportion to the round's progress, which spares them a stall until its end.
 pub(crate) struct CheckpointRound {
     start_head: u64,
     start_time: Timestamp,
@@ -35,17 +40,30 @@ pub(crate) struct CheckpointRound {
 }
 
 impl CheckpointRound {
+    fn get_write_progress(&self) -> f64 {
+        (self.written_block_count as f64 / self.block_count.max(1) as f64).min(1.0)
+    }
+
+    /// Returns whether the WAL has filled faster than the writeback has progressed.
+    pub fn is_late(&self, wal: &Wal) -> bool {
+        let (start_head, end_head) =
+            (wal.get_fill_position(SCHEDULED_FILL.start), wal.get_fill_position(SCHEDULED_FILL.end));
+        wal.head > interpolate(self.start_head.clamp(start_head, end_head)..end_head, self.get_write_progress())
+    }
+
     pub fn get_head_limit(&self, wal: &Wal, now: Timestamp) -> u64 {
-        let write_progress = (self.written_block_count as f64 / self.block_count.max(1) as f64).min(1.0);
         // Time alone also admits writers, so that they keep moving during the final flush.
         let decay = 1.0 / (1.0 + (now - self.start_time).div_duration_f64(ROUND_ADMISSION_TIME));
-        let progress = 1.0 - (1.0 - 0.9 * write_progress) * decay;
-        let unit_bytes = wal.capacity_bytes / 16;
-        let end_limit =
-            (self.start_head + 8 * unit_bytes).clamp(wal.tail + 12 * unit_bytes, wal.tail + wal.capacity_bytes);
-        let start_limit = (self.start_head + unit_bytes / 2).clamp(wal.tail + 8 * unit_bytes, end_limit);
-        start_limit + (progress * (end_limit - start_limit) as f64) as u64
+        let progress = 1.0 - (1.0 - 0.9 * self.get_write_progress()) * decay;
+        // Rounds that admit more than half of the ring would alternate with shorter ones.
+        let end_limit = (self.start_head + wal.capacity_bytes / 16 * 9).min(wal.tail + wal.capacity_bytes);
+        let start_limit = (self.start_head + wal.capacity_bytes / 32).max(wal.get_fill_position(UNPACED_FILL));
+        interpolate(start_limit.min(end_limit)..end_limit, progress)
     }
+}
+
+fn interpolate(positions: Range<u64>, fraction: f64) -> u64 {
+    positions.start + (fraction * (positions.end - positions.start) as f64) as u64
 }
 
 impl Engine {
@@ -82,24 +100,22 @@ impl Engine {
         let coverage = self.wait_for_merges(replica).await;
         // Captured without a suspension, so that the block map is exactly that of the applied position.
         let last_entry = self.wal.borrow().get_last_entry();
-        let (metadata, update, dirty_stripes, (reset_count, end_sequence)) = replica.update_state(|state| {
+        let (metadata, update, dirty_addresses, (reset_count, end_sequence)) = replica.update_state(|state| {
             state.checkpoint_pin = state.first_change.map(|(position, _)| position);
             state.first_change.take_if(|_| state.metadata.coverage == coverage);
-            state.capture_count += 1;
             let metadata = Box::new(ReplicaMetadata { coverage, ..state.metadata.clone() });
             let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes);
-            (metadata, update, take(&mut state.dirty_stripes), (state.reset_count, state.next_sequence))
+            (metadata, update, state.dirty_blocks.capture_addresses(), (state.reset_count, state.next_sequence))
         });
         let (freed_units, is_complete) = (update.get_freed_units(), metadata.coverage.is_complete);
 
-        let write_stripe = |stripe| async move {
-            let block_count = self.write_back_stripe(replica, stripe, IoClass::Writeback).await;
+        let report_progress = |block_count| {
             if let Some(round) = &mut self.wal.borrow_mut().round {
                 round.written_block_count += block_count;
             }
         };
         let write_data = async {
-            futures::stream::iter(dirty_stripes).for_each_concurrent(CONCURRENT_STRIPE_COUNT, write_stripe).await;
+            self.write_back_blocks(replica, dirty_addresses, IoClass::Writeback, report_progress).await;
             let (segments, has_pages) = replica
                 .update_state(|state| (take(&mut state.unflushed_segments), take(&mut state.has_unflushed_pages)));
             let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id: replica.id, segment });
@@ -142,13 +158,13 @@ impl Engine {
     /// Starts a round if the WAL needs space and none is running.
     pub fn start_checkpoint_round(self: &Rc<Self>) {
         let mut wal = self.wal.borrow_mut();
-        if wal.round.is_some() || !wal.needs_checkpoint() {
+        if wal.round.is_some() || wal.durable_position < wal.get_fill_position(ROUND_START_FILL) {
             return;
         }
         let (mut checkpoints, mut block_count) = (Vec::new(), 0);
         for replica in self.replicas.borrow().values() {
             if replica.state.borrow().get_wal_pin().is_some() {
-                block_count += replica.state.borrow().dirty_blocks.len();
+                block_count += replica.state.borrow().dirty_blocks.count_new_addresses();
                 checkpoints.push(self.request_checkpoint(replica));
             }
         }

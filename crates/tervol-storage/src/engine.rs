@@ -221,8 +221,13 @@ impl Engine {
         self.blocked_write_count.update(|count| count - usize::from(is_blocked));
     }
 
-    async fn acquire_permit(&self, class: IoClass, direction: Direction, transfer_bytes: usize) -> Permit {
-        let permit = self.scheduler.acquire_permit(class, direction, transfer_bytes).await;
+    async fn acquire_permit(
+        &self,
+        class: IoClass,
+        direction: Direction,
+        (transfer_bytes, request_count): (usize, usize),
+    ) -> Permit {
+        let permit = self.scheduler.acquire_permit(class, direction, transfer_bytes, request_count).await;
         if matches!(class, IoClass::Bulk | IoClass::Writeback) {
             // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
             let is_paced =
@@ -279,13 +284,23 @@ impl Engine {
         (file, offset, length): (FileName, u64, usize),
         build_data: impl Fn() -> Bytes,
     ) {
+        self.write_replica_extents(replica, class, (file, length, 1), || std::iter::once((offset, build_data()))).await;
+    }
+
+    /// Like [`Self::write_replica_file`] for `request_count` writes, each an offset and data, of `length` in total.
+    pub async fn write_replica_extents<Writes: Iterator<Item = (u64, Bytes)>>(
+        &self,
+        replica: &Replica,
+        class: IoClass,
+        (file, length, request_count): (FileName, usize, usize),
+        build_writes: impl Fn() -> Writes,
+    ) {
         self.tick.wait_until(|| replica.is_deleted() || !self.is_removing_files(replica.id)).await;
         self.retry_until_space(Some(replica), || self.create_replica_file(replica, file)).await;
         let write_data = || async {
-            let _permit = self.acquire_permit(class, Direction::Write, length).await;
+            let _permit = self.acquire_permit(class, Direction::Write, (length, request_count)).await;
             self.has_written.set(true);
-            let operation = DiskOperation::Write { file, offset, data: build_data(), is_durable: false };
-            replica.ignore_error_if_deleted(self.disk.execute(operation).await.map(drop))
+            replica.ignore_error_if_deleted(self.disk.write_all(file, build_writes()).await)
         };
         self.retry_until_space(Some(replica), write_data).await;
     }
@@ -300,7 +315,7 @@ impl Engine {
 
     /// Returns `None` if the range is unreadable, which callers treat as damage.
     pub async fn read_file(&self, class: IoClass, file: FileName, offset: u64, length: usize) -> Option<Bytes> {
-        let _permit = self.acquire_permit(class, Direction::Read, length).await;
+        let _permit = self.acquire_permit(class, Direction::Read, (length, 1)).await;
         let start_time = self.get_time();
         let result = self.disk.read(file, offset, length).await;
         if class == IoClass::Guest {
@@ -310,7 +325,7 @@ impl Engine {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let _permit = self.scheduler.acquire_permit(IoClass::Compute, Direction::Read, 0).await;
+        let _permit = self.scheduler.acquire_permit(IoClass::Compute, Direction::Read, 0, 1).await;
         self.require_success(self.disk.compute(job).await).await
     }
 

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
 
 use crate::FormatError;
-use crate::disk::{PAGE_SIZE, allocate_buffer};
+use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
@@ -69,6 +69,16 @@ impl FrameKey {
         self.write_header(&mut buffer);
         buffer.resize(padded_size, 0);
         buffer.freeze()
+    }
+
+    /// Like [`Self::encode`] for a frame of at most `max_size` that is dropped after one transfer.
+    pub fn encode_pooled(&self, value: &impl Serialize, max_size: usize) -> Bytes {
+        let mut buffer = PooledBuffer::allocate(max_size);
+        let body_size = postcard::to_slice(value, &mut buffer[HEADER_SIZE..]).expect("the frame fits `max_size`").len();
+        self.write_header(&mut buffer[..HEADER_SIZE + body_size]);
+        let padded_size = get_padded_size(body_size);
+        buffer[HEADER_SIZE + body_size..padded_size].fill(0);
+        buffer.freeze().slice(..padded_size)
     }
 
     /// Returns the value at the start of `bytes` and the padded size of its frame.

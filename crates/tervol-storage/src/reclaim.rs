@@ -137,7 +137,7 @@ impl Engine {
             addresses.remove(&version.address);
         }
         replica.wait_for_readers(view.sequence, |reader| reader.reads_blocks(&get_blocks(region))).await;
-        addresses.iter().for_each(|address| drop(replica.state.borrow_mut().dirty_blocks.remove(address)));
+        addresses.iter().for_each(|address| replica.state.borrow_mut().dirty_blocks.remove_block(*address));
         for range in coalesce_pages(addresses, 0, usize::MAX) {
             self.punch_addresses(replica, range).await;
             self.pace_reclamation().await;

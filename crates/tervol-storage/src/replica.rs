@@ -6,22 +6,20 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
-use rustc_hash::FxHashSet;
 use tervol_protocol::{HEAD_LAYER, Lsn, ReplicaId, StampSet, Timestamp};
 
 use crate::StoreError;
 use crate::apply::PendingRecord;
 use crate::block_map::BlockMap;
 use crate::engine::Engine;
-use crate::geometry::{Address, END_CHUNK, Region};
+use crate::geometry::{END_CHUNK, Region};
 use crate::index_log::IndexExtent;
 use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
 use crate::region::Retention;
 use crate::sequential::Streams;
 use crate::signal::{RunCounter, Signal};
 use crate::wal::{EntryId, WalEntry, WalTicket};
-use crate::writeback::DirtyBlock;
+use crate::writeback::DirtyBlocks;
 
 pub(crate) struct Replica {
     /// Names the files and the WAL entries. It equals the public ID, unless a retired replica had that at the creation.
@@ -70,12 +68,7 @@ pub(crate) struct ReplicaState {
     /// durable, a recovery would read the record from its chunk, so the chunk must not change.
     pub unmarked_redirects: VecDeque<(Region, Option<WalTicket>)>,
 
-    /// Block data that is not yet written.
-    pub dirty_blocks: BTreeMap<Address, DirtyBlock>,
-    /// One more than the number of checkpoints that have captured the state.
-    pub capture_count: u64,
-    /// The stripes that got dirty blocks since the start of the last checkpoint.
-    pub dirty_stripes: RoaringBitmap,
+    pub dirty_blocks: DirtyBlocks,
     /// The WAL head and the time at the first change since the start of the last checkpoint.
     pub first_change: Option<(u64, Timestamp)>,
     pub last_change_time: Timestamp,
@@ -90,8 +83,6 @@ pub(crate) struct ReplicaState {
     pub next_sequence: u64,
     pub readers: BTreeMap<u64, Reader>,
     pub pending_merges: BTreeSet<u64>,
-    /// Stripes with a write in progress.
-    pub locked_stripes: FxHashSet<u32>,
     pub is_merging_table: bool,
     pub is_punching: bool,
     pub task_count: usize,
@@ -129,29 +120,11 @@ impl Replica {
     pub async fn wait_for_readers(&self, end_sequence: u64, is_conflicting: impl Fn(&Reader) -> bool) {
         self.wait_until(|state| !state.readers.range(..end_sequence).any(|(_, reader)| is_conflicting(reader))).await;
     }
-
-    /// Orders the writes to one address.
-    pub async fn lock_stripe(&self, stripe: u32) -> StripeLock<'_> {
-        self.signal.wait_until(|| self.state.borrow_mut().locked_stripes.insert(stripe)).await;
-        StripeLock { replica: self, stripe }
-    }
-}
-
-pub(crate) struct StripeLock<'a> {
-    replica: &'a Replica,
-    stripe: u32,
-}
-
-impl Drop for StripeLock<'_> {
-    fn drop(&mut self) {
-        self.replica.update_state(|state| state.locked_stripes.remove(&self.stripe));
-    }
 }
 
 impl ReplicaState {
     pub fn new(metadata: ReplicaMetadata) -> Self {
-        let mut state =
-            Self { capture_count: 1, is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
+        let mut state = Self { is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
         state.update_catalog();
         state
     }

@@ -68,10 +68,16 @@ impl Scheduler {
     }
 
     /// Permits of one class are granted in request order.
-    pub async fn acquire_permit(&self, class: IoClass, direction: Direction, transfer_bytes: usize) -> Permit {
+    pub async fn acquire_permit(
+        &self,
+        class: IoClass,
+        direction: Direction,
+        transfer_bytes: usize,
+        request_count: usize,
+    ) -> Permit {
         let index =
             if (class, direction) == (IoClass::Bulk, Direction::Write) { BULK_WRITE_INDEX } else { class as usize };
-        let (semaphore, cost) = (&self.semaphores[index], transfer_bytes.max(MIN_COST_BYTES));
+        let (semaphore, cost) = (&self.semaphores[index], transfer_bytes.max(request_count * MIN_COST_BYTES));
         if semaphore.waiters.borrow().is_empty() && semaphore.has_capacity(cost) {
             return semaphore.create_permit(cost);
         }

@@ -5,20 +5,18 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join_all;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, VersionRun};
 
 use crate::ReadError;
 use crate::apply::NewVersion;
 use crate::engine::Engine;
-use crate::geometry::{END_BLOCK, Region, coalesce_pages, get_blocks, get_index_in_region, get_region};
+use crate::geometry::{Address, END_BLOCK, Region, coalesce_pages, get_blocks, get_index_in_region, get_region};
 use crate::region::{LiveVersions, RegionContent};
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
 use crate::table::Tombstone;
 use crate::view::{CachePolicy, View};
-use crate::writeback::get_stripe;
 
 /// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
 const MIN_HOME_BLOCK_COUNT: usize = 4;
@@ -44,17 +42,17 @@ impl Engine {
         replica.state.borrow_mut().pending_merges.insert(sequence);
         let engine = self.clone();
         self.spawn_replica_task(&replica.clone(), async move {
-            let mut stripes = BTreeSet::new();
+            let mut addresses = Vec::new();
             for (region, versions) in group_by_region(&versions) {
                 let (_view, content) = engine.load_current_region(&replica, region).await;
                 if !replica.is_gone() {
-                    stripes.extend(engine.change_replica(&replica, |state| {
+                    addresses.extend(engine.change_replica(&replica, |state| {
                         state.merge_region(region, &content, versions, replaces_lost)
                     }));
                 }
             }
             replica.update_state(|state| state.pending_merges.remove(&sequence));
-            join_all(stripes.into_iter().map(|stripe| engine.write_back_stripe(&replica, stripe, IoClass::Bulk))).await;
+            engine.write_back_blocks(&replica, addresses, IoClass::Bulk, drop).await;
             if !replica.is_gone() {
                 let _ = sender.send(());
             }
@@ -81,14 +79,14 @@ impl Engine {
 }
 
 impl ReplicaState {
-    /// Returns the stripes that got dirty blocks.
+    /// Returns the addresses that got dirty blocks.
     fn merge_region(
         &mut self,
         region: Region,
         content: &RegionContent,
         mut versions: Vec<IncomingVersion>,
         replaces_lost: bool,
-    ) -> BTreeSet<u32> {
+    ) -> Vec<Address> {
         let catalog = self.metadata.volume_state.catalog.clone();
         // With 250 snapshots a region can hold 64,000 versions, of which one chunk concerns a few hundred.
         let indexes = versions.iter().map(|version| version.index);
@@ -121,7 +119,7 @@ impl ReplicaState {
         stored: &LiveVersions,
         layer: LayerId,
         versions: impl Iterator<Item = IncomingVersion>,
-    ) -> Vec<u32> {
+    ) -> Vec<Address> {
         let ignores_stamps = mutation::is_enabled(Mutation::SkipMergeRule);
         let (mut data_versions, mut tombstones) = (Vec::new(), BTreeMap::<Lsn, BTreeSet<usize>>::new());
         for IncomingVersion { index, stamp, content } in versions {
@@ -158,7 +156,7 @@ impl ReplicaState {
         let insert_version = |(version, old_address, data): (NewVersion, Option<u64>, Bytes)| {
             let address = old_address.unwrap_or_else(|| self.choose_address(region, &version, can_overwrite));
             self.insert_data(region, version, address, Some(data));
-            get_stripe(address)
+            address
         };
         data_versions.into_iter().map(insert_version).collect()
     }

@@ -220,13 +220,7 @@ impl View {
     }
 
     pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {
-        self.get_files(entry.depth)
-            .replica
-            .state
-            .borrow()
-            .dirty_blocks
-            .get(&entry.address)
-            .map(|dirty| dirty.data.clone())
+        self.get_files(entry.depth).replica.state.borrow().dirty_blocks.find_data(entry.address).cloned()
     }
 
     pub fn locate_data(&self, depth: u32, address: Address) -> (FileName, u64) {

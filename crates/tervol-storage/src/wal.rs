@@ -154,11 +154,12 @@ impl Wal {
     }
 
     pub fn is_filling(&self) -> bool {
-        self.get_used_bytes() >= self.capacity_bytes / 2
+        self.round.as_ref().is_some_and(|round| round.is_late(self))
     }
 
-    pub fn needs_checkpoint(&self) -> bool {
-        self.durable_position - self.tail >= self.capacity_bytes / 4
+    /// Returns the head at which `fraction` of the ring is used.
+    pub fn get_fill_position(&self, fraction: f64) -> u64 {
+        self.tail + (fraction * self.capacity_bytes as f64) as u64
     }
 
     fn push_entry(&mut self, replica_id: ReplicaId, entry: WalEntry) -> u64 {
@@ -214,7 +215,8 @@ impl Wal {
         self.needs_witness |= entries.iter().any(|(_, entry)| !matches!(entry, WalEntry::Commit { .. }));
         let batch = WalBatch { durable_position: self.durable_position, first_ticket, entries };
         let position = self.head;
-        let frame = get_batch_key(disk_id, self.boot_generation, position).encode(&batch);
+        let frame = get_batch_key(disk_id, self.boot_generation, position)
+            .encode_pooled(&batch, get_batch_bytes(entry_bytes) as usize);
         self.head += frame.len() as u64;
         self.queued_bytes -= entry_bytes;
         self.submitted_batches.push_back(SubmittedBatch {

@@ -14,6 +14,25 @@ impl DiskQueue {
         self.submit(operation).await.map_err(|source| StoreError::Io { operation: name, file, source })
     }
 
+    /// Queues a write for each offset and data at once, and ends only after all of them. A lack of space is reported
+    /// only if no other error occurred, because the caller retries it.
+    pub(crate) async fn write_all(
+        &self,
+        file: FileName,
+        writes: impl Iterator<Item = (u64, Bytes)>,
+    ) -> Result<(), StoreError> {
+        let submit_write = |(offset, data)| self.submit(DiskOperation::Write { file, offset, data, is_durable: false });
+        let mut result: Result<(), StoreError> = Ok(());
+        for completion in writes.map(submit_write).collect::<Vec<_>>() {
+            if let Err(source) = completion.await
+                && result.as_ref().err().is_none_or(StoreError::is_out_of_space)
+            {
+                result = Err(StoreError::Io { operation: "write", file: Some(file), source });
+            }
+        }
+        result
+    }
+
     /// Opens `file`, and creates it durably if it is missing.
     pub(crate) async fn create_file(&self, file: FileName) -> Result<(), StoreError> {
         self.execute(DiskOperation::Open { file, should_create: true }).await?;
