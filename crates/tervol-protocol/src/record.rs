@@ -49,10 +49,14 @@ pub enum DigestAudience {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DigestScope {
-    /// Index, stamp and checksum of each stamped block in `regions`, and the data of those stamped after `watermark`.
+    /// The data of the blocks in `regions` that are stamped after `watermark`, and index, stamp and checksum of each stamped
+    /// block in a region that has one.
     Content { regions: Range<u64>, watermark: Lsn },
-    /// The [`VolumeState`], and index, stamp and checksum of every stamped block.
+    /// The [`VolumeState`], and index, stamp and checksum of every stamped block. A replica keeps hashes of its table,
+    /// and reads only the regions that have changed since they were merged into it.
     Barrier,
+    /// The same digest, computed from every table page.
+    TableScan,
 }
 
 impl Record {

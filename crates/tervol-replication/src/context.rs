@@ -34,6 +34,9 @@ pub trait ReplicaIo {
     fn start_job(&mut self, tag: JobTag, job: Job);
 
     fn find_allocated_region(&self, first_region: u64) -> Option<u64>;
+    /// Returns the first of `regions` that may have a block stamped after `watermark`, and the number of allocated regions
+    /// before it.
+    fn find_changed_region(&self, regions: Range<u64>, watermark: Lsn) -> (Option<u64>, u64);
 
     fn count_allocated_regions(&self) -> u64;
 }

@@ -135,6 +135,10 @@ impl ReplicaIo for ReplicaEffects<'_> {
         }
     }
 
+    fn find_changed_region(&self, regions: std::ops::Range<u64>, watermark: Lsn) -> (Option<u64>, u64) {
+        self.effects.store.find_changed_region(self.key.replica_id, regions, watermark)
+    }
+
     fn find_allocated_region(&self, first_region: u64) -> Option<u64> {
         self.effects.store.find_allocated_region(self.key.replica_id, first_region)
     }

@@ -126,6 +126,10 @@ impl SimulationConfig {
                 wal_bytes,
                 reserve_margin_bytes: choose(random, &[64, 256]) << 10,
                 cache_bytes: choose(random, &[0, 1, 256]) << 10,
+                // Not drawn from `random`, so that a seed keeps its other settings.
+                map_bytes: [0, 2 << 10, 1 << 20][(seed % 3) as usize],
+                tail_change_limit: [64, 512, 1 << 16][(seed / 3 % 3) as usize],
+                max_scanned_region_count: if seed.is_multiple_of(4) { 256 } else { 0 },
                 replica_delta_limit,
                 total_delta_limit: replica_delta_limit * choose(random, &[1, 4]),
                 index_rewrite_bytes: choose(random, &[8, 32, 1024]) << 10,

@@ -63,7 +63,9 @@ impl MessageKind {
                 PrimaryMessage::Append(append) if append.records.is_empty() => Self::EmptyAppend,
                 PrimaryMessage::Append(append) => {
                     let mut bodies = append.records.iter().map(|record| &record.body);
-                    match bodies.any(|body| matches!(body, RecordBody::Digest { scope: DigestScope::Barrier, .. })) {
+                    match bodies.any(|body| {
+                        matches!(body, RecordBody::Digest { scope: DigestScope::Barrier | DigestScope::TableScan, .. })
+                    }) {
                         true => Self::Barrier,
                         false => Self::Append,
                     }

@@ -1,6 +1,5 @@
 //! Allocates the chunks, slots or table pages of one replica.
 
-use std::mem::take;
 use std::ops::Range;
 
 use roaring::RoaringBitmap;
@@ -14,6 +13,8 @@ const MAX_SEARCHED_RUN_COUNT: usize = 32;
 #[derive(Default)]
 pub(crate) struct Allocator {
     pub used: RoaringBitmap,
+    /// The number of used units that are not in `used`, which for slots has only those since the last checkpoint.
+    pub unlisted_count: u64,
     /// Available units that may occupy disk space. Overwriting them is faster than filling holes.
     pub backed: RoaringBitmap,
     pub holes: RoaringBitmap,
@@ -25,7 +26,7 @@ pub(crate) struct Allocator {
     pub changes: AllocationChanges,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AllocationChanges {
     pub added: RoaringBitmap,
     pub freed: RoaringBitmap,
@@ -41,6 +42,15 @@ impl Allocator {
         self.backed -= unavailable;
         // WAL replay frees only reservations.
         self.changes.freed.clear();
+    }
+
+    /// Makes the units from `end` on available. The free ones below it are loaded on demand.
+    pub fn initialize_unlisted(&mut self) {
+        self.limit = u32::MAX;
+    }
+
+    pub fn get_used_count(&self) -> u64 {
+        self.used.len() + self.unlisted_count
     }
 
     /// Returns the first of `count` consecutive units. With `is_sparse`, the caller will write only a part of them.
@@ -66,19 +76,11 @@ impl Allocator {
     /// `units` are used or reserved.
     pub fn free_units(&mut self, units: Range<u32>) {
         for unit in units {
-            self.used.remove(unit);
+            if !self.used.remove(unit) {
+                self.unlisted_count = self.unlisted_count.saturating_sub(1);
+            }
             self.changes.freed.insert(unit);
         }
-    }
-
-    /// Returns what a checkpoint logs: the changes since the last one, or with `is_complete` since the start.
-    pub fn take_changes(&mut self, is_complete: bool) -> AllocationChanges {
-        let mut changes = take(&mut self.changes);
-        if is_complete {
-            self.used.optimize();
-            changes.added = self.used.clone();
-        }
-        changes
     }
 
     pub fn replay_changes(&mut self, changes: AllocationChanges) {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tervol_protocol::{BLOCK_SIZE, Lsn, Record, RecordBody};
 
-use crate::block_map::{MapChange, RegionEntry};
 use crate::geometry::{
     Address, Extent, REGION_BLOCK_COUNT, Region, get_indexes, get_region, get_regions, intersect_region,
 };
+use crate::group::MapChange;
 use crate::redirect::{Piece, Redirect, RedirectedWrite};
 use crate::replica::ReplicaState;
 use crate::table::{DataVersion, Tombstone};
@@ -116,7 +116,8 @@ impl ReplicaState {
     fn apply_inline_piece(&mut self, blocks: Range<u64>, stamp: Lsn, checksums: &[u32], data: &Bytes) {
         let (region, indexes) = (get_region(blocks.start), get_indexes(&blocks));
         let is_sequential = std::mem::replace(&mut self.next_sequential_block, blocks.end) == blocks.start;
-        let can_overwrite = self.can_overwrite_blocks(&blocks);
+        // Without its group, a write cannot know where the old version is, and takes a slot instead of waiting.
+        let can_overwrite = self.map.prepare_region(region) && self.can_overwrite_blocks(&blocks);
         if can_overwrite && (indexes.len() >= MIN_HOME_BLOCK_COUNT || is_sequential && indexes.start == 0) {
             self.create_home(region, stamp, indexes.len());
         }
@@ -151,8 +152,13 @@ impl ReplicaState {
                 }
                 if self.map.allocated_regions.contains(region) {
                     self.map.garbage_regions.insert(region);
+                } else if indexes.len() == REGION_BLOCK_COUNT {
+                    self.map.filled_regions.insert(region);
                 }
-                if is_part || indexes.len() == REGION_BLOCK_COUNT || self.find_home(region, stamp).is_none() {
+                if is_part
+                    || indexes.len() == REGION_BLOCK_COUNT
+                    || self.map.prepare_region(region) && self.find_home(region, stamp).is_none()
+                {
                     self.set_home(region, chunk, stamp);
                 }
             }
@@ -177,14 +183,14 @@ impl ReplicaState {
     }
 
     fn find_home(&self, region: Region, stamp: Lsn) -> Option<Extent> {
-        let entry = self.map.get_entry(region);
+        let entry = self.map.find_entry(region)?;
         entry.get_home().filter(|_| self.is_replaceable(entry.home_stamp, stamp))
     }
 
     /// Gives the layer of `stamp` a home, unless it or a later layer has one. The caller then places a version in it.
     pub fn create_home(&mut self, region: Region, stamp: Lsn, block_count: usize) {
         if self.find_home(region, stamp).is_none()
-            && stamp > self.last_cloned_stamp.max(self.map.get_entry(region).home_stamp)
+            && self.map.find_entry(region).is_some_and(|entry| stamp > self.last_cloned_stamp.max(entry.home_stamp))
             && let Some(chunk) = self.map.chunks.reserve_units(1, block_count < REGION_BLOCK_COUNT)
         {
             self.map.chunks.mark_used(chunk..chunk + 1);
@@ -192,9 +198,8 @@ impl ReplicaState {
         }
     }
 
-    fn set_home(&mut self, region: Region, home_chunk: u32, home_stamp: Lsn) {
-        let entry = RegionEntry { home_stamp, home_chunk, ..self.map.get_entry(region) };
-        self.map.log_change(region, MapChange::SetEntry(entry), &self.metadata.volume_state.catalog);
+    fn set_home(&mut self, region: Region, chunk: u32, stamp: Lsn) {
+        self.map.log_change(region, MapChange::SetHome { stamp, chunk }, &self.metadata.volume_state.catalog);
     }
 
     /// `version` must be the newest of its block in its layer.
@@ -203,8 +208,10 @@ impl ReplicaState {
         if let Some(home) = self.find_home(region, stamp).filter(|_| can_overwrite) {
             return home.get_address(index);
         }
-        let deltas =
-            self.map.deltas.get(region).map_or(&[][..], |deltas| deltas.get_data_versions(&(index..index + 1)));
+        let stored = self.map.find_region(region);
+        let deltas = stored
+            .and_then(|(_, deltas)| deltas)
+            .map_or(&[][..], |deltas| deltas.get_data_versions(&(index..index + 1)));
         let old_version = deltas.iter().rfind(|old| self.is_replaceable(old.stamp, stamp));
         if let Some(old) = old_version
             && can_overwrite
@@ -212,7 +219,8 @@ impl ReplicaState {
         {
             return old.address;
         }
-        self.map.relocation_count += u64::from(old_version.is_some() || self.map.get_entry(region).page_count > 0);
+        self.map.relocation_count +=
+            u64::from(old_version.is_some() || stored.is_none_or(|(entry, _)| entry.has_page()));
         if let Some(slot) = self.map.slots.reserve_units(1, false) {
             self.map.slots.mark_used(slot..slot + 1);
             return Extent::Slot(slot).get_address(index);

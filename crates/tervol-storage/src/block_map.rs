@@ -1,4 +1,4 @@
-//! Where the versions of a replica's blocks are stored: its region directory, its deltas and its allocators.
+//! Where the versions of a replica's blocks are stored: its groups of regions and its allocators.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,58 +6,16 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BLOCK_BYTES, END_REGION, LayerId, Lsn, REGION_BYTES, SnapshotCatalog};
+use tervol_protocol::{BLOCK_BYTES, LayerId, Lsn, REGION_BYTES, SnapshotCatalog};
 
 use crate::allocator::Allocator;
-use crate::geometry::{END_ADDRESS, END_CHUNK, Extent, Region};
-use crate::region_map::RegionMap;
-use crate::table::{DataVersion, Tombstone, VersionSet};
-
-/// The memory of a region with deltas, apart from them, in units of one delta.
-const REGION_DELTA_COST: usize = 5;
-
-/// Packed, because a full server has ten million.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[repr(C, packed(2))]
-pub(crate) struct RegionEntry {
-    /// The stamp of a version in the home chunk, or zero if the region has none. All its versions are in one layer,
-    /// so a write in that layer can overwrite its block there without reading the table.
-    pub home_stamp: Lsn,
-    pub home_chunk: u32,
-    pub first_page: u32,
-    /// Zero if the region is not in the table.
-    pub page_count: u16,
-}
-
-impl RegionEntry {
-    pub fn get_home(self) -> Option<Extent> {
-        ({ self.home_stamp } > Lsn(0)).then_some(Extent::Chunk(self.home_chunk))
-    }
-
-    pub fn get_pages(self) -> Range<u32> {
-        self.first_page..self.first_page.saturating_add(self.page_count.into())
-    }
-}
-
-/// The index log holds these in order.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum MapChange {
-    InsertData(DataVersion),
-    InsertTombstone(Tombstone),
-    SetEntry(RegionEntry),
-    ClearDeltas,
-}
-
-impl MapChange {
-    pub fn is_well_formed(&self, region: Region) -> bool {
-        u64::from(region) < END_REGION
-            && match self {
-                Self::InsertData(version) => version.address < END_ADDRESS,
-                Self::SetEntry(entry) => entry.home_chunk < END_CHUNK,
-                Self::InsertTombstone(_) | Self::ClearDeltas => true,
-            }
-    }
-}
+use crate::geometry::{Extent, Region};
+use crate::group::{
+    Group, GroupContent, GroupIndex, GroupSummary, MapChange, RegionEntry, get_group, get_group_regions, get_groups,
+    intersect_group,
+};
+use crate::slot_pager::SlotPager;
+use crate::table::VersionSet;
 
 /// The regions in which a layer has versions.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,48 +25,195 @@ pub(crate) struct LayerRegions {
     pub regions: Arc<RoaringBitmap>,
 }
 
+/// Sums over the groups of a replica.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct GroupTotals {
+    pub resident_bytes: usize,
+    /// The memory of the deltas if all were resident, in units of one delta.
+    pub delta_cost: usize,
+    pub delta_region_count: usize,
+    delta_version_count: usize,
+}
+
+impl GroupTotals {
+    fn combine_group(&mut self, group: &Group, combine: fn(usize, usize) -> usize) {
+        let (counts, content) = (group.summary.counts, group.content.as_deref());
+        self.resident_bytes = combine(self.resident_bytes, content.map_or(0, GroupContent::get_memory_bytes));
+        self.delta_cost = combine(self.delta_cost, counts.get_cost());
+        self.delta_region_count = combine(self.delta_region_count, counts.region_count as usize);
+        self.delta_version_count = combine(self.delta_version_count, counts.version_count as usize);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BlockMap {
-    pub directory: RegionMap<RegionEntry>,
-    /// The versions that are not yet merged into the table.
-    pub deltas: RegionMap<Arc<VersionSet>>,
-    /// Includes every region with a live version, also an inherited one. Never shrinks while the store is open.
+    groups: BTreeMap<GroupIndex, Group>,
+    pub totals: GroupTotals,
+    /// Includes every region with a live version, also an inherited one. Never shrinks.
     pub allocated_regions: RoaringBitmap,
     pub layers: BTreeMap<LayerId, LayerRegions>,
     pub chunks: Allocator,
     pub slots: Allocator,
+    pub slot_pager: SlotPager,
     pub pages: Allocator,
 
     /// Regions that are known to have dead versions, and those that the running merge has taken from them.
     pub garbage_regions: RoaringBitmap,
     pub merging_regions: Vec<Region>,
+    /// Regions that were written whole. Their deltas fill a table page, so merging them early costs nothing extra.
+    pub filled_regions: RoaringBitmap,
     /// Regions whose chunks may hold dead versions that still occupy disk space.
     pub punch_regions: RoaringBitmap,
     /// The writes since the last complete merge that may have left a dead version behind.
     pub relocation_count: u64,
+    pub table_version_count: u64,
 
     /// Since the start of the last checkpoint.
     pub unlogged_changes: Vec<(Region, MapChange)>,
-    pub table_version_count: u64,
-    pub delta_region_count: usize,
-    delta_version_count: usize,
-    delta_tombstone_count: usize,
+    unlogged_groups: Vec<GroupIndex>,
+    /// The changes that the groups' frames lack. They stay in memory, and a start reads them.
+    pub tail_change_count: usize,
+    /// The number of groups whose frame was replaced by a salvaged content.
+    pub loss_count: u64,
 }
 
 impl BlockMap {
-    pub fn get_entry(&self, region: Region) -> RegionEntry {
-        self.directory.get(region).copied().unwrap_or_default()
+    /// Returns the directory entry and the deltas of `region`, or `None` if its group is not resident.
+    pub fn find_region(&self, region: Region) -> Option<(RegionEntry, Option<&Arc<VersionSet>>)> {
+        let Some(group) = self.groups.get(&get_group(region)) else { return Some(Default::default()) };
+        let content = group.content.as_ref()?;
+        group.is_referenced.set(true);
+        Some((content.get_entry(region), content.get_deltas(region)))
     }
 
-    /// Returns the memory of the deltas, in units of one delta.
-    pub fn get_delta_cost(&self) -> usize {
-        self.delta_version_count + self.delta_tombstone_count + REGION_DELTA_COST * self.delta_region_count
+    /// Returns `None` if the group of `region` is not resident.
+    pub fn find_entry(&self, region: Region) -> Option<RegionEntry> {
+        let Some(group) = self.groups.get(&get_group(region)) else { return Some(RegionEntry::default()) };
+        Some(group.content.as_ref()?.get_entry(region))
+    }
+
+    pub fn find_group(&self, index: GroupIndex) -> Option<&Group> {
+        self.groups.get(&index)
+    }
+
+    pub fn iter_groups(&self, indexes: Range<GroupIndex>) -> impl Iterator<Item = (GroupIndex, &Group)> {
+        self.groups.range(indexes).map(|(index, group)| (*index, group))
+    }
+
+    /// Returns the first of `regions` that may have a version of this replica stamped after `watermark`.
+    pub fn find_changed_region(&self, regions: Range<Region>, watermark: Lsn) -> Option<Region> {
+        let mut groups =
+            self.iter_groups(get_groups(&regions)).filter(|(_, group)| group.summary.max_stamp > watermark);
+        groups.find_map(|(index, group)| {
+            let mut regions = self.allocated_regions.range(intersect_group(&regions, index));
+            regions.find(|region| {
+                group.content.as_ref().is_none_or(|content| {
+                    content.get_entry(*region).has_stamp_after(content.get_deltas(*region), watermark)
+                })
+            })
+        })
+    }
+
+    /// Creates the group if necessary.
+    pub fn update_group<T>(&mut self, index: GroupIndex, update: impl FnOnce(&mut Group) -> T) -> T {
+        let group = self.groups.entry(index).or_default();
+        self.totals.combine_group(group, |total, value| total - value);
+        let output = update(group);
+        self.totals.combine_group(group, |total, value| total + value);
+        output
+    }
+
+    /// Like [`Self::update_group`], for a change of the summary that the next checkpoint logs.
+    fn change_group(&mut self, index: GroupIndex, change: impl FnOnce(&mut Group)) {
+        let was_unlogged = self.update_group(index, |group| {
+            if group.history.end_sequence == 0 && group.history.frame.is_none() {
+                group.content.get_or_insert_default();
+            }
+            change(group);
+            std::mem::replace(&mut group.is_unlogged, true)
+        });
+        if !was_unlogged {
+            self.unlogged_groups.push(index);
+        }
+    }
+
+    pub fn install_content(&mut self, index: GroupIndex, content: GroupContent) {
+        self.update_group(index, |group| {
+            group.summary.counts = content.counts;
+            group.content = Some(Arc::new(content));
+            group.is_referenced.set(true);
+        });
+    }
+
+    /// Makes the group of `region` resident if that needs no read, and returns whether it is resident.
+    pub fn prepare_region(&mut self, region: Region) -> bool {
+        let content = match self.groups.get(&get_group(region)) {
+            Some(group) if group.content.is_some() => {
+                group.is_referenced.set(true);
+                return true;
+            }
+            Some(group) if group.history.frame.is_some() => return false,
+            Some(group) => group.history.compute_content(None).unwrap_or_default(),
+            None => GroupContent::default(),
+        };
+        self.install_content(get_group(region), content);
+        true
+    }
+
+    /// XORs `difference` into the hash of the table pages of the group of `region`. `None` makes that unknown.
+    pub fn update_page_hash(&mut self, region: Region, difference: Option<u128>) {
+        self.change_group(get_group(region), |group| {
+            let hash = group.summary.page_hash.map(u128::from_le_bytes).zip(difference);
+            group.summary.page_hash = hash.map(|(hash, difference)| (hash ^ difference).to_le_bytes());
+        });
+    }
+
+    /// Logs the whole content of a group whose frame is unusable. If the group is not resident, part of it is lost.
+    pub fn replace_frame(&mut self, index: GroupIndex, catalog: &SnapshotCatalog) {
+        let (regions, Some(group)) = (get_group_regions(index), self.groups.get(&index)) else { return };
+        let content = group.content.clone().unwrap_or_else(|| {
+            self.loss_count += 1;
+            Arc::new(group.history.salvage_content(self.allocated_regions.range(regions.clone())))
+        });
+        if group.content.is_none() {
+            self.update_page_hash(regions.start, None);
+            self.install_content(index, GroupContent::default());
+        }
+        self.log_change(regions.start, MapChange::ClearGroup, catalog);
+        for (region_index, change) in content.list_changes() {
+            self.log_change(regions.start + Region::from(region_index), change, catalog);
+        }
+    }
+
+    /// Returns the regions whose table pages may have dead versions.
+    pub fn list_garbage_regions(&self) -> RoaringBitmap {
+        &self.garbage_regions | RoaringBitmap::from_iter(&self.merging_regions)
+    }
+
+    pub fn take_unlogged_summaries(&mut self) -> Vec<(GroupIndex, GroupSummary)> {
+        let take_summary = |index| {
+            let group = self.groups.get_mut(&index)?;
+            group.is_unlogged = false;
+            Some((index, group.summary))
+        };
+        std::mem::take(&mut self.unlogged_groups).into_iter().filter_map(take_summary).collect()
+    }
+
+    /// Returns the memory that no eviction and no rewrite of the index frees.
+    pub fn compute_summary_bytes(&self) -> usize {
+        let allocators =
+            [&self.chunks, &self.pages].map(|allocator| [&allocator.used, &allocator.backed, &allocator.holes]);
+        let regions = [&self.allocated_regions, &self.garbage_regions, &self.punch_regions];
+        let layers = self.layers.values().map(|layer| &*layer.regions);
+        let bitmaps = allocators.into_iter().flatten().chain(regions).chain(layers);
+        // The nodes of a B-tree are half full at worst.
+        2 * self.groups.len() * size_of::<(GroupIndex, Group)>() + bitmaps.map(estimate_bitmap_bytes).sum::<usize>()
     }
 
     /// Chunks may be sparse and deltas may supersede other versions, so each of the two terms is an upper bound.
     pub fn get_used_bytes(&self) -> u64 {
-        let allocated_bytes = self.chunks.used.len() * REGION_BYTES + self.slots.used.len() * BLOCK_BYTES;
-        let version_count = self.table_version_count.saturating_add(self.delta_version_count as u64);
+        let allocated_bytes = self.chunks.get_used_count() * REGION_BYTES + self.slots.get_used_count() * BLOCK_BYTES;
+        let version_count = self.table_version_count.saturating_add(self.totals.delta_version_count as u64);
         allocated_bytes.min(version_count.saturating_mul(BLOCK_BYTES))
     }
 
@@ -131,43 +236,26 @@ impl BlockMap {
 
     pub fn log_change(&mut self, region: Region, change: MapChange, catalog: &SnapshotCatalog) {
         self.unlogged_changes.push((region, change));
-        self.replay_change(region, change, catalog);
+        self.record_change(region, change, catalog);
+        self.change_group(get_group(region), |group| group.push_change(region as u8, change));
     }
 
+    /// The summary of the group follows in the index log.
     pub fn replay_change(&mut self, region: Region, change: MapChange, catalog: &SnapshotCatalog) {
-        self.allocated_regions.insert(region);
-        match change {
-            MapChange::InsertData(version) => {
-                let is_added = self.prepare_deltas(region, version.stamp, catalog).insert_data_version(version);
-                self.delta_version_count += usize::from(is_added);
-            }
-            MapChange::InsertTombstone(tombstone) => {
-                self.prepare_deltas(region, tombstone.stamp, catalog).tombstones.push(tombstone);
-                self.delta_tombstone_count += 1;
-            }
-            MapChange::SetEntry(entry) if entry.get_home().is_none() && entry.page_count == 0 => {
-                self.directory.remove(region);
-            }
-            MapChange::SetEntry(entry) => *self.directory.get_or_insert_default(region) = entry,
-            MapChange::ClearDeltas => {
-                let Some(deltas) = self.deltas.remove(region) else { return };
-                self.delta_region_count -= 1;
-                self.delta_version_count -= deltas.data_versions.len();
-                self.delta_tombstone_count -= deltas.tombstones.len();
-            }
-        }
+        self.record_change(region, change, catalog);
+        self.groups.entry(get_group(region)).or_default().history.push_change(region as u8, change);
     }
 
-    fn prepare_deltas(&mut self, region: Region, stamp: Lsn, catalog: &SnapshotCatalog) -> &mut VersionSet {
+    fn record_change(&mut self, region: Region, change: MapChange, catalog: &SnapshotCatalog) {
+        self.tail_change_count += 1;
+        let Some(stamp) = change.get_stamp() else { return };
+        self.allocated_regions.insert(region);
         if let Some(layer_id) = catalog.find_layer(stamp) {
             let layer = self.layers.entry(layer_id).or_insert_with(|| LayerRegions { stamp, regions: Arc::default() });
             if !layer.regions.contains(region) {
                 Arc::make_mut(&mut layer.regions).insert(region);
             }
         }
-        let deltas = Arc::make_mut(self.deltas.get_or_insert_default(region));
-        self.delta_region_count += usize::from(deltas.is_empty());
-        deltas
     }
 
     /// Regroups `layers` by a later catalog. Versions die where two layers join, and where one is dropped.
@@ -188,4 +276,9 @@ impl BlockMap {
             None => drop(self.layers.insert(layer_id, layer)),
         }
     }
+}
+
+pub(crate) fn estimate_bitmap_bytes(bitmap: &RoaringBitmap) -> usize {
+    // Arrays grow by doubling.
+    bitmap.serialized_size() * 3 / 2
 }

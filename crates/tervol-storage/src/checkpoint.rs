@@ -122,35 +122,43 @@ impl Engine {
             let files = data_files.chain(has_pages.then_some(FileName::Table { replica_id: replica.id }));
             join_all(files.map(|file| self.flush_file(replica, file))).await;
         };
-        let ((), extent) = futures::join!(write_data, self.write_index_update(replica, update));
+        let ((), index) = futures::join!(write_data, self.write_index_update(replica, update));
         if replica.is_deleted() {
             return;
         }
 
+        let extent = index.extent;
         let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(metadata, extent) };
         self.manifest.borrow_mut().replicas.insert(replica.id, entry);
-        let old_extent = replica.update_state(|state| {
+        let (old_extent, switch_sequence) = replica.update_state(|state| {
             state.checkpoint_pin = None;
-            std::mem::replace(&mut state.index_extent, extent)
+            (index.install(state), state.next_sequence)
         });
+        self.map_budget.is_check_due.set(true);
         self.commit_manifest().await;
         replica.update_state(|state| {
             state.durable_reset_count = reset_count;
             state.is_durably_complete = is_complete && state.reset_count == reset_count;
         });
         if old_extent.generation != extent.generation {
-            let (engine, file) = (self.clone(), old_extent.get_file(replica.id));
-            self.spawn_replica_task(replica, async move { engine.remove_file(file).await });
+            let (engine, owner) = (self.clone(), replica.clone());
+            self.spawn_replica_task(replica, async move {
+                // An older view may have yet to load its groups.
+                owner.wait_for_readers(switch_sequence, |_| true).await;
+                engine.remove_file(old_extent.get_file(owner.id)).await;
+            });
         }
         if freed_units.iter().any(|units| !units.is_empty()) {
-            let replica = replica.clone();
+            let (engine, replica) = (self.clone(), replica.clone());
             self.spawn_task(async move {
                 replica.wait_for_readers(end_sequence, |_| true).await;
                 let map = &mut replica.state.borrow_mut().map;
+                map.slot_pager.withheld_slots -= &freed_units[1];
                 map.get_allocators()
                     .into_iter()
                     .zip(freed_units)
                     .for_each(|(allocator, units)| allocator.backed |= units);
+                map.evict_slots(engine.get_slot_cache_bytes());
             });
         }
     }

@@ -1,16 +1,22 @@
 //! Digests that depend only on the live versions of a view.
 
+use std::ops::Range;
+
 use bytes::{BufMut, Bytes};
 use futures::{StreamExt, stream};
+use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, Digest, Lsn, SnapshotCatalog, VolumeState};
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, Digest, DigestScope, LayerId, Lsn, SnapshotCatalog, VolumeState};
 
-use crate::ReadError;
 use crate::geometry::{REGION_BLOCK_COUNT, Region, get_blocks};
+use crate::group::{GroupSummary, RegionEntry, get_group, get_group_regions};
 use crate::read::check_lost_blocks;
-use crate::region::{ALL_INDEXES, BlockEntry, RegionContent};
+use crate::region::{ALL_INDEXES, BlockEntry, RegionContent, visit_versions};
+use crate::replica::ReplicaState;
 use crate::scheduler::IoClass;
-use crate::view::{CachePolicy, LoadedBlocks, View};
+use crate::table::VersionSet;
+use crate::view::{CachePolicy, LoadedBlocks, View, limit_step};
+use crate::{ReadError, StoreOptions};
 
 /// Bounds the data that one digest holds in memory.
 const CONCURRENT_BLOCK_COUNT: usize = 4 * REGION_BLOCK_COUNT;
@@ -20,63 +26,140 @@ type KnownBlocks = FxHashMap<(u64, Lsn), Bytes>;
 
 struct RegionSummary {
     region: Region,
-    /// `None` for a region without live versions, so that it does not matter whether a replica has allocated it.
-    metadata_hash: Option<blake3::Hash>,
+    /// Zero for a region without live versions, so that it does not matter whether a replica has allocated it.
+    live_hash: u128,
+    /// `None` if the page is lost.
+    page_hash: Option<u128>,
+    has_changed: bool,
     /// The versions whose data the digest covers.
     data_versions: Vec<BlockEntry>,
 }
 
+/// What a barrier needs besides its view, as of the same moment.
+#[derive(Default)]
+pub(crate) struct BarrierState {
+    volume_state: VolumeState,
+    /// The regions whose table pages may have dead versions, or `None` if no hash of a group is to be used.
+    garbage_regions: Option<RoaringBitmap>,
+}
+
+impl BarrierState {
+    pub fn capture(state: &ReplicaState, scope: &DigestScope, options: &StoreOptions) -> Option<Self> {
+        let is_large = state.map.allocated_regions.len() > options.max_scanned_region_count;
+        // The hashes of a clone lack what it inherits.
+        let garbage_regions = match scope {
+            DigestScope::Content { .. } => return None,
+            DigestScope::Barrier if is_large && state.metadata.source.is_none() => {
+                Some(state.map.list_garbage_regions())
+            }
+            DigestScope::Barrier | DigestScope::TableScan => None,
+        };
+        Some(Self { volume_state: state.metadata.volume_state.clone(), garbage_regions })
+    }
+}
+
 impl View {
-    /// Hashes every live version of the view, and the data of those stamped after `watermark`. The data of
-    /// `known_versions` is not read again.
+    /// Hashes the regions that have a live version stamped after `watermark`: all their live versions, and the data of
+    /// those. The data of `known_versions` is not read again.
     pub async fn compute_content_digest(
         &mut self,
         watermark: Lsn,
         known_versions: &[BlockVersions],
     ) -> Result<Digest, ReadError> {
-        let hasher = blake3::Hasher::new_derive_key("tervol content digest 1");
-        self.hash_regions(hasher, watermark, &index_versions(known_versions)).await
-    }
-
-    pub async fn compute_barrier_digest(&mut self, state: VolumeState) -> Result<Digest, ReadError> {
-        let mut hasher = blake3::Hasher::new_derive_key("tervol barrier digest 1");
-        hasher.update(&postcard::to_stdvec(&state).expect("encoding to memory succeeds"));
-        self.hash_regions(hasher, Lsn(u64::MAX), &KnownBlocks::default()).await
-    }
-
-    async fn hash_regions(
-        &mut self,
-        mut hasher: blake3::Hasher,
-        watermark: Lsn,
-        known_blocks: &KnownBlocks,
-    ) -> Result<Digest, ReadError> {
+        let known_blocks = &index_versions(known_versions);
         // Separate, because the steps differ between replicas.
-        let mut data_hasher = blake3::Hasher::new();
+        let mut hashers = [(); 2].map(|()| blake3::Hasher::new_derive_key("tervol content digest 1"));
+        let is_selective = watermark > Lsn(0) && self.find_inherited_stamp() <= Some(watermark);
         loop {
-            let regions = self.list_regions();
-            let Some(&last_region) = regions.last() else { break };
-            let contents = self.load_regions(&regions, IoClass::Bulk, CachePolicy::Refresh).await;
-            let catalog = self.catalog.clone();
-            let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark);
-            let summarize_all = || regions.into_iter().zip(contents).map(summarize).collect();
-            let summaries: Vec<_> = self.check_deletion(self.engine.compute(summarize_all).await)?;
-
-            let mut jobs = Vec::new();
-            for RegionSummary { region, metadata_hash, data_versions } in summaries {
-                hasher.update(metadata_hash.as_ref().map_or(&[], |hash| hash.as_bytes()));
-                jobs.extend(data_versions.chunks(REGION_BLOCK_COUNT).map(|versions| (region, versions.to_vec())));
+            let is_old = |summary: GroupSummary| is_selective && summary.max_stamp <= watermark;
+            let (mut regions, end_region) = self.list_regions(|index| self.own.find_summary(index).is_some_and(is_old));
+            if regions.is_empty() {
+                break;
             }
-            let max_job_size = jobs.iter().map(|(_, versions)| versions.len()).max().unwrap_or(1);
-            let view = &*self;
-            let hash_data = |(region, versions)| view.hash_data(region, versions, known_blocks);
-            let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_BLOCK_COUNT / max_job_size);
-            while let Some(result) = results.next().await {
-                data_hasher.update(view.check_deletion(result)?.as_bytes());
+            self.own.load_groups(&self.engine, &regions).await;
+            regions.retain(|region| {
+                let (entry, deltas) = self.own.get_region(*region);
+                !is_selective || entry.has_stamp_after(deltas, watermark)
+            });
+            let mut regions = &regions[..];
+            while !regions.is_empty() {
+                let mut jobs = Vec::new();
+                for summary in self
+                    .summarize_step(&mut regions, watermark)
+                    .await?
+                    .into_iter()
+                    .filter(|summary| summary.has_changed)
+                {
+                    hashers[0].update(&summary.live_hash.to_le_bytes());
+                    jobs.extend(
+                        summary
+                            .data_versions
+                            .chunks(REGION_BLOCK_COUNT)
+                            .map(|versions| (summary.region, versions.to_vec())),
+                    );
+                }
+                let max_job_size = jobs.iter().map(|(_, versions)| versions.len()).max().unwrap_or(1);
+                let view = &*self;
+                let hash_data = |(region, versions)| view.hash_data(region, versions, known_blocks);
+                let mut results = stream::iter(jobs).map(hash_data).buffered(CONCURRENT_BLOCK_COUNT / max_job_size);
+                while let Some(result) = results.next().await {
+                    hashers[1].update(view.check_deletion(result)?.as_bytes());
+                }
             }
-            drop(results);
-            self.release_before(last_region + 1);
+            self.release_before(end_region);
         }
+        let [mut hasher, data_hasher] = hashers;
         Ok(Digest(hasher.update(data_hasher.finalize().as_bytes()).finalize().into()))
+    }
+
+    /// Hashes the volume state and the XOR of the hashes of all regions. A group knows that XOR for its table pages, so only
+    /// regions with deltas or dead versions are read.
+    pub async fn compute_barrier_digest(&mut self, state: BarrierState) -> Result<Digest, ReadError> {
+        let (BarrierState { volume_state, garbage_regions }, mut hash) = (state, 0);
+        let is_garbage = |regions: Range<Region>| {
+            garbage_regions.as_ref().is_some_and(|garbage| garbage.range_cardinality(regions) > 0)
+        };
+        loop {
+            let find_page_hash = |index| self.own.find_summary(index)?.page_hash.filter(|_| garbage_regions.is_some());
+            let (mut regions, end_region) = self.list_regions(|index| {
+                let Some(page_hash) = find_page_hash(index) else { return false };
+                hash ^= u128::from_le_bytes(page_hash);
+                self.own.find_summary(index).is_some_and(|summary| summary.counts.get_cost() == 0)
+                    && !is_garbage(get_group_regions(index))
+            });
+            if regions.is_empty() {
+                break;
+            }
+            self.own.load_groups(&self.engine, &regions).await;
+            regions.retain(|&region| {
+                let (entry, deltas) = self.own.get_region(region);
+                let is_merged = deltas.is_none() && entry != RegionEntry::LOST && !is_garbage(region..region + 1);
+                !is_merged || find_page_hash(get_group(region)).is_none()
+            });
+            let mut regions = &regions[..];
+            while !regions.is_empty() {
+                for summary in self.summarize_step(&mut regions, Lsn(u64::MAX)).await? {
+                    // The group's hash includes the page, even if the deltas have replaced all its versions.
+                    let page_hash = find_page_hash(get_group(summary.region)).map_or(Some(0), |_| summary.page_hash);
+                    hash ^= summary.live_hash
+                        ^ page_hash.ok_or(ReadError::Damaged { blocks: get_blocks(summary.region) })?;
+                }
+            }
+            self.release_before(end_region);
+        }
+        let mut hasher = blake3::Hasher::new_derive_key("tervol barrier digest 1");
+        hasher.update(&postcard::to_stdvec(&volume_state).expect("encoding to memory succeeds"));
+        Ok(Digest(hasher.update(&hash.to_le_bytes()).finalize().into()))
+    }
+
+    /// Removes the first of `regions`, as many as one step of a scan loads, and summarizes them.
+    async fn summarize_step(&self, regions: &mut &[Region], watermark: Lsn) -> Result<Vec<RegionSummary>, ReadError> {
+        let step = limit_step(regions.iter().copied(), |region| Some(self.own.get_region(region).0));
+        *regions = &regions[step.len()..];
+        let contents = self.load_regions(&step, IoClass::Bulk, CachePolicy::Refresh).await;
+        let catalog = self.catalog.clone();
+        let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark);
+        self.check_deletion(self.engine.compute(|| step.into_iter().zip(contents).map(summarize).collect()).await)
     }
 
     async fn hash_data(
@@ -128,19 +211,42 @@ fn summarize_region(
     catalog: &SnapshotCatalog,
     watermark: Lsn,
 ) -> Result<RegionSummary, ReadError> {
+    let page_hash = content.own.get_page().map(|page| hash_page(region, page));
     content.own.hide_restored_versions();
     let live = content.list_live_versions(catalog, &ALL_INDEXES);
     check_lost_blocks(region, &live)?;
-    let (mut input, mut data_versions) = (region.to_le_bytes().to_vec(), Vec::new());
-    for (_, version) in &live.versions {
+    let new_versions = live.versions.iter().map(|(_, version)| *version).filter(|version| version.stamp > watermark);
+    Ok(RegionSummary {
+        region,
+        live_hash: hash_live_versions(region, &live.versions),
+        page_hash: if content.own.is_page_lost() { None } else { Some(page_hash.unwrap_or(0)) },
+        has_changed: new_versions.clone().next().is_some(),
+        data_versions: new_versions.filter(BlockEntry::has_data).collect(),
+    })
+}
+
+pub(crate) fn hash_live_versions(region: Region, versions: &[(LayerId, BlockEntry)]) -> u128 {
+    hash_versions(region, versions.iter().map(|(_, version)| *version).collect())
+}
+
+/// Equals [`hash_live_versions`] if all versions of `page` are live, and no other is.
+pub(crate) fn hash_page(region: Region, page: &VersionSet) -> u128 {
+    let mut versions = Vec::with_capacity(page.data_versions.len());
+    visit_versions(page, &ALL_INDEXES, |version| versions.push(version));
+    hash_versions(region, versions)
+}
+
+fn hash_versions(region: Region, mut versions: Vec<BlockEntry>) -> u128 {
+    if versions.is_empty() {
+        return 0;
+    }
+    // An order by layers would change when two of them are joined.
+    versions.sort_by_key(|version| (version.index, version.stamp));
+    let mut input = region.to_le_bytes().to_vec();
+    for version in versions {
         input.put_u64_le(version.stamp.0);
         input.put_u32_le(version.checksum);
         input.put_slice(&[version.index, version.kind as u8]);
-        data_versions.extend((version.has_data() && version.stamp > watermark).then_some(*version));
     }
-    Ok(RegionSummary {
-        region,
-        metadata_hash: (!live.versions.is_empty()).then(|| blake3::hash(&input)),
-        data_versions,
-    })
+    u128::from_le_bytes(*blake3::hash(&input).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

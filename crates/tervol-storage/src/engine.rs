@@ -14,6 +14,7 @@ use tervol_protocol::{DiskId, ReplicaId, Timestamp};
 
 use crate::geometry::{MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT};
 use crate::manifest::{Manifest, ManifestWriter};
+use crate::map_budget::MapBudget;
 use crate::pacer::{Direction, DiskPacer};
 use crate::page_cache::PageCache;
 use crate::replica::Replica;
@@ -53,6 +54,7 @@ pub(crate) struct Engine {
     /// By the ID that callers use.
     pub public_replicas: RefCell<BTreeMap<ReplicaId, Rc<Replica>>>,
     pub page_cache: RefCell<PageCache>,
+    pub map_budget: MapBudget,
     /// The cost of the holes that were punched since the last pause.
     pub punched_bytes: Cell<u64>,
     pub reclamation_lock: futures::lock::Mutex<()>,
@@ -95,6 +97,7 @@ impl Engine {
             manifest_writer: ManifestWriter::default(),
             replicas: RefCell::default(),
             public_replicas: RefCell::default(),
+            map_budget: MapBudget::default(),
             punched_bytes: Cell::default(),
             reclamation_lock: Default::default(),
             next_cache_key: Cell::default(),
@@ -333,6 +336,7 @@ impl Engine {
     pub async fn run_maintenance(self: Rc<Self>) {
         loop {
             self.sleep(MAINTENANCE_INTERVAL).await;
+            self.update_summary_bytes();
             self.start_table_merges();
             let replicas: Vec<_> = self.replicas.borrow().values().cloned().collect();
             for replica in replicas {

@@ -6,6 +6,8 @@ use tervol_protocol::REGION_BYTES;
 
 /// The memory of one delta.
 const DELTA_BYTES: u64 = size_of::<crate::table::DataVersion>() as u64;
+/// The memory of one change: in its group, and until the next checkpoint also in the queue for that.
+pub(crate) const CHANGE_BYTES: u64 = 2 * size_of::<(u32, crate::group::MapChange)>() as u64;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -15,11 +17,19 @@ pub struct StoreOptions {
     pub reserve_margin_bytes: u64,
     /// Capacity of the table page cache. A full region takes 6 KiB, and more with snapshots.
     pub cache_bytes: usize,
+    /// Memory of the block maps: their summaries, the resident groups with their deltas, and the available slots.
+    pub map_bytes: usize,
+    /// Above this number of changes that no group's frame holds yet, index files are rewritten. At twice this number,
+    /// writes wait.
+    pub tail_change_limit: usize,
     /// A replica's deltas are merged into its table when it has more than this many. A region with deltas counts as
     /// five more.
     pub replica_delta_limit: usize,
     /// Above this number on the whole server, the replica with the most is merged.
     pub total_delta_limit: usize,
+    /// A barrier reads the whole table of a replica with at most this many allocated regions. That adds no noticeable time,
+    /// and finds damaged pages before the scrub does.
+    pub max_scanned_region_count: u64,
     /// An index log is rewritten when it exceeds both this size and twice its size after the last rewrite.
     pub index_rewrite_bytes: u64,
     /// The longest time for which a replica's WAL entries wait for a checkpoint.
@@ -37,31 +47,38 @@ impl Default for StoreOptions {
 }
 
 impl StoreOptions {
-    /// Gives an eighth of a server's `memory_bytes` each to the page cache and the deltas, and a quarter, but at
-    /// most 256 MiB, to the blocks in the WAL.
+    /// Gives an eighth of a server's `memory_bytes` to the page cache, 3/16 to the block maps, 1/16 to their recent
+    /// changes, and a quarter, but at most 256 MiB, to the blocks in the WAL.
     pub fn with_memory_limit(memory_bytes: u64) -> Self {
+        // The deltas are part of the block maps.
         let delta_limit = (memory_bytes / 8 / DELTA_BYTES) as usize;
         Self {
             wal_bytes: (memory_bytes >> 22).min(256) << 20,
             reserve_margin_bytes: 256 << 20,
             cache_bytes: (memory_bytes / 8) as usize,
+            map_bytes: (memory_bytes / 16 * 3) as usize,
+            tail_change_limit: (memory_bytes / 16 / CHANGE_BYTES / 2) as usize,
             replica_delta_limit: delta_limit,
             total_delta_limit: delta_limit,
+            max_scanned_region_count: 256,
             index_rewrite_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(30),
             min_redirect_bytes: REGION_BYTES,
         }
     }
 
-    /// Limits so low that a short test wraps the WAL, evicts pages, merges deltas, rewrites index logs and redirects
+    /// Limits so low that a short test wraps the WAL, evicts pages and groups, merges deltas, rewrites index logs and redirects
     /// writes.
     pub fn new_tiny() -> Self {
         Self {
             wal_bytes: 256 << 10,
             reserve_margin_bytes: 256 << 10,
             cache_bytes: 2 << 10,
+            map_bytes: 6 << 10,
+            tail_change_limit: 2048,
             replica_delta_limit: 32,
             total_delta_limit: 64,
+            max_scanned_region_count: 256,
             index_rewrite_bytes: 32 << 10,
             checkpoint_interval: Duration::from_secs(2),
             min_redirect_bytes: 16 << 10,

@@ -69,7 +69,9 @@ impl View {
 
     /// Loads a table page and, so that a cache miss adds no latency, at the same time the data in the region's home.
     async fn load_uncached_blocks(&self, stamps: &StampSet, blocks: &Range<u64>) -> (Vec<BlockEntry>, LoadedBlocks) {
-        let home = self.own.directory.get(get_region(blocks.start)).filter(|entry| stamps.contains(entry.home_stamp));
+        let region = get_region(blocks.start);
+        self.own.load_groups(&self.engine, &[region]).await;
+        let home = Some(self.own.get_region(region).0).filter(|entry| stamps.contains(entry.home_stamp));
         let guess_entries =
             |home: Extent| get_indexes(blocks).map(move |index| BlockEntry::new_data(home.get_address(index)));
         let guesses: Vec<_> = home.and_then(|entry| entry.get_home()).into_iter().flat_map(guess_entries).collect();

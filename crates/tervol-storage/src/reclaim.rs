@@ -10,11 +10,13 @@ use tervol_protocol::{BLOCKS_PER_REGION, ReplicaId};
 
 use crate::disk::PAGE_BYTES;
 use crate::engine::{Engine, TICK_INTERVAL};
+use crate::file_view::FileView;
 use crate::geometry::{Address, BLOCKS_PER_SEGMENT, Extent, Region, coalesce_pages, get_blocks, locate_address};
 use crate::region::ALL_INDEXES;
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
-use crate::view::{CachePolicy, FileView};
+use crate::slot_pager::Section;
+use crate::view::CachePolicy;
 use crate::{DiskOperation, FileName};
 
 const STEP_BYTES: u64 = 4 << 20;
@@ -49,21 +51,31 @@ impl Engine {
         self.punch_hole(file, offset, (addresses.end - addresses.start) * PAGE_BYTES).await;
     }
 
+    fn is_punching_all(&self, state: &ReplicaState) -> bool {
+        self.get_time() - state.last_change_time >= self.options.checkpoint_interval / 8 || self.is_disk_full()
+    }
+
+    fn find_required_section(&self, state: &ReplicaState) -> Option<Section> {
+        state.map.find_required_section(self.get_slot_cache_bytes(), self.is_punching_all(state))
+    }
+
     /// Returns an allocator whose available units should be punched. A busy replica keeps them, because overwriting is
     /// faster than filling holes.
     fn find_excess_allocator(&self, state: &mut ReplicaState) -> Option<usize> {
-        let is_idle = self.get_time() - state.last_change_time >= self.options.checkpoint_interval / 8;
+        let is_punching_all = self.is_punching_all(state);
         let slack_count = 2 * self.options.wal_bytes / PAGE_BYTES;
         state.map.get_allocators().into_iter().zip(UNIT_PAGE_COUNTS).position(|(allocator, page_count)| {
-            let has_excess = || allocator.backed.len() > allocator.used.len() / 4 + slack_count / page_count;
-            !allocator.backed.is_empty() && (is_idle || self.is_disk_full() || has_excess())
+            let has_excess = || allocator.backed.len() > allocator.get_used_count() / 4 + slack_count / page_count;
+            !allocator.backed.is_empty() && (is_punching_all || has_excess())
         })
     }
 
     pub fn start_hole_punching(self: &Rc<Self>, replica: &Rc<Replica>) {
         let mut state = replica.state.borrow_mut();
         if !state.is_punching
-            && (!state.map.punch_regions.is_empty() || self.find_excess_allocator(&mut state).is_some())
+            && (!state.map.punch_regions.is_empty()
+                || self.find_excess_allocator(&mut state).is_some()
+                || self.find_required_section(&state).is_some())
         {
             state.is_punching = true;
             drop(state);
@@ -74,6 +86,11 @@ impl Engine {
     async fn punch_holes(self: Rc<Self>, replica: Rc<Replica>) {
         let mut next_region = 0;
         while !replica.is_deleted() {
+            let section = self.find_required_section(&replica.state.borrow());
+            if let Some(section) = section {
+                self.load_slot_section(&replica, section).await;
+            }
+            replica.state.borrow_mut().map.evict_slots(self.get_slot_cache_bytes());
             let region = replica.state.borrow().map.punch_regions.range(next_region..).next();
             let allocator_index = self.find_excess_allocator(&mut replica.state.borrow_mut());
             if let Some(allocator_index) = allocator_index {
@@ -84,7 +101,7 @@ impl Engine {
                     self.punch_region(&replica, region).await;
                     next_region = region + 1;
                 }
-                None if allocator_index.is_none() => break,
+                None if allocator_index.is_none() && section.is_none() => break,
                 None => {}
             }
             self.pace_reclamation().await;

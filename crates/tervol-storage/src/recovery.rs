@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::channel::mpsc;
-use tervol_protocol::{BootId, DiskId, ReplicaId};
+use tervol_protocol::{BootId, DiskId, RecordBody, ReplicaId};
 
 use crate::apply::PendingRecord;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::engine::{Engine, Task};
+use crate::geometry::get_region;
+use crate::group::get_group;
 use crate::index_log::IndexExtent;
 use crate::manifest::{
     ALLOWED_WAL_BYTES, COPIES, Manifest, ManifestContent, ManifestEntry, ReplicaMetadata, SLACK_SIZE, WalSegment,
@@ -17,6 +19,9 @@ use crate::replica::{Replica, ReplicaState};
 use crate::wal::{EntryId, WalEntry, WalTicket};
 use crate::wal_reader::WalReader;
 use crate::{DiskOperation, DiskQueue, FileName, StoreError, StoreOptions};
+
+/// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
+const MAX_REPLAY_LOAD_COUNT: usize = 64;
 
 /// A recovered store that has not changed the directory yet.
 pub(crate) struct LoadedStore {
@@ -63,8 +68,13 @@ impl LoadedStore {
         disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
         let (engine, task_receiver) = Engine::new(disk, options, manifest.clone());
         engine.open_files.replace(files);
-        let mut replay =
-            Replay { engine: &engine, manifest: &manifest, resets: BTreeMap::new(), damaged: BTreeSet::new() };
+        let mut replay = Replay {
+            engine: &engine,
+            manifest: &manifest,
+            resets: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            load_count: 0,
+        };
         replay.load_checkpoints().await;
         replay.replay_wal().await;
         replay.check_log_continuity();
@@ -124,6 +134,7 @@ struct Replay<'a> {
     resets: BTreeMap<ReplicaId, u64>,
     /// Replicas whose index log is damaged, or whose log has a gap.
     damaged: BTreeSet<ReplicaId>,
+    load_count: usize,
 }
 
 impl Replay<'_> {
@@ -164,6 +175,7 @@ impl Replay<'_> {
                 && let Some((batch, frame_size)) = reader.read_batch(boot_generation, position).await
             {
                 for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
+                    self.load_written_group(replica_id, &entry).await;
                     self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
                 }
                 position += frame_size as u64;
@@ -188,6 +200,19 @@ impl Replay<'_> {
         self.engine.manifest.borrow_mut().wal_segments = segments;
         let mut wal = self.engine.wal.borrow_mut();
         (wal.head, wal.durable_position) = (head, head);
+    }
+
+    async fn load_written_group(&mut self, replica_id: ReplicaId, entry: &WalEntry) {
+        if let WalEntry::Append(record) = entry
+            && let RecordBody::Write { first_block, .. } = record.body
+            && self.load_count < MAX_REPLAY_LOAD_COUNT
+            && let Some(replica) = self.find_replica(replica_id).filter(|_| !self.damaged.contains(&replica_id))
+            && let index = get_group(get_region(first_block))
+            && !replica.is_resident(index)
+        {
+            self.load_count += 1;
+            self.engine.load_group(&replica, index, false).await;
+        }
     }
 
     fn get_last_entry(&self, replica_id: ReplicaId) -> EntryId {

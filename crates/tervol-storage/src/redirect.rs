@@ -16,13 +16,13 @@ use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, Payload, Position, REGION_BYTES, 
 use crate::apply::PendingRecord;
 use crate::disk::PooledBuffer;
 use crate::engine::Engine;
+use crate::file_view::FileView;
 use crate::geometry::{
     END_BLOCK, END_CHUNK, Extent, REGION_BLOCK_COUNT, Region, get_index_in_region, get_indexes, get_regions,
     intersect_region, locate_address,
 };
 use crate::replica::Replica;
 use crate::sequential::Stream;
-use crate::view::FileView;
 use crate::wal::{WalEntry, WalTicket};
 use crate::{DiskQueue, FileName, StoreError};
 
@@ -133,6 +133,10 @@ impl PendingRecord {
 
 impl Engine {
     pub fn append_record(self: &Rc<Self>, replica: &Rc<Replica>, record: Arc<Record>) -> WalTicket {
+        if let RecordBody::Write { first_block, payload } = &record.body {
+            let regions = get_regions(&(*first_block..first_block + payload.get_block_count()));
+            regions.for_each(|region| self.prefetch_region(replica, region));
+        }
         let redirect = self.plan_redirect(replica, &record);
         let pending = PendingRecord { record: record.clone(), redirect: redirect.clone() };
         self.change_replica(replica, |state| state.unapplied.push_back(pending));

@@ -85,7 +85,7 @@ pub(crate) struct Retention {
 }
 
 /// Calls `visit` for each version in `indexes`. Of two with the same stamp, the later one is current.
-fn visit_versions(set: &VersionSet, indexes: &Range<usize>, mut visit: impl FnMut(BlockEntry)) {
+pub(crate) fn visit_versions(set: &VersionSet, indexes: &Range<usize>, mut visit: impl FnMut(BlockEntry)) {
     for tombstone in set.tombstones.iter().filter(|tombstone| tombstone.stamp > Lsn(0)) {
         let entry = BlockEntry { stamp: tombstone.stamp, is_logged: tombstone.is_logged, ..BlockEntry::default() };
         tombstone.intersect_indexes(indexes).for_each(|index| visit(BlockEntry { index: index as u8, ..entry }));
@@ -162,7 +162,7 @@ impl StoredRegion {
     }
 
     /// Returns the live versions, ascending by layer and index. `versions` are those of other files.
-    fn list_live_versions(
+    pub fn list_live_versions(
         &self,
         catalog: &SnapshotCatalog,
         mut versions: Vec<BlockEntry>,

@@ -1,96 +1,67 @@
-//! A compact copy-on-write map from regions to values.
+//! A compact map from the regions of one group to values.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use crate::geometry::{Region, count_indexes_before};
+use serde::{Deserialize, Serialize};
 
-const REGIONS_PER_GROUP: Region = 256;
+use crate::geometry::count_indexes_before;
 
-/// Ascending by the index of the region in its group, and not empty.
-type Group<T> = Vec<(u8, T)>;
-
-/// A copy of the whole map costs one pointer per 256 MiB of the volume.
-#[derive(Clone)]
-pub(crate) struct RegionMap<T> {
-    groups: Vec<(Region, Arc<Group<T>>)>,
-}
+/// Ascending by the index of the region in its group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RegionMap<T>(Vec<(u8, T)>);
 
 impl<T> Default for RegionMap<T> {
     fn default() -> Self {
-        Self { groups: Vec::new() }
+        Self(Vec::new())
     }
-}
-
-fn find_in_group<T>(group: &Group<T>, region: Region) -> Result<usize, usize> {
-    let position = count_indexes_before(group, usize::from(region as u8), |(index, _)| *index);
-    if group.get(position).is_some_and(|(index, _)| *index == region as u8) { Ok(position) } else { Err(position) }
 }
 
 impl<T: Clone + Default> RegionMap<T> {
-    fn find_group(&self, region: Region) -> Result<usize, usize> {
-        self.groups.binary_search_by_key(&(region / REGIONS_PER_GROUP), |(group_index, _)| *group_index)
+    fn count_before(&self, end: usize) -> usize {
+        count_indexes_before(&self.0, end, |(index, _)| *index)
     }
 
-    pub fn get(&self, region: Region) -> Option<&T> {
-        let group = &self.groups[self.find_group(region).ok()?].1;
-        Some(&group[find_in_group(group, region).ok()?].1)
+    fn find_position(&self, index: u8) -> Result<usize, usize> {
+        let position = self.count_before(index.into());
+        if self.0.get(position).is_some_and(|(other, _)| *other == index) { Ok(position) } else { Err(position) }
     }
 
-    pub fn get_or_insert_default(&mut self, region: Region) -> &mut T {
-        let position = self.find_group(region).unwrap_or_else(|position| {
-            self.groups.insert(position, (region / REGIONS_PER_GROUP, Arc::new(Vec::with_capacity(1))));
+    pub fn get(&self, index: u8) -> Option<&T> {
+        Some(&self.0[self.find_position(index).ok()?].1)
+    }
+
+    pub fn get_or_insert_default(&mut self, index: u8) -> &mut T {
+        let position = self.find_position(index).unwrap_or_else(|position| {
+            if self.0.len() == self.0.capacity() {
+                self.0.reserve_exact((1 + self.0.len() / 2).min(256 - self.0.len()));
+            }
+            self.0.insert(position, (index, T::default()));
             position
         });
-        let group = Arc::make_mut(&mut self.groups[position].1);
-        let position = find_in_group(group, region).unwrap_or_else(|position| {
-            group.insert(position, (region as u8, T::default()));
-            position
-        });
-        &mut group[position].1
+        &mut self.0[position].1
     }
 
-    pub fn remove(&mut self, region: Region) -> Option<T> {
-        let group_position = self.find_group(region).ok()?;
-        let group = &mut self.groups[group_position].1;
-        let position = find_in_group(group, region).ok()?;
-        let (_, value) = Arc::make_mut(group).remove(position);
-        if group.is_empty() {
-            self.groups.remove(group_position);
+    pub fn remove(&mut self, index: u8) -> Option<T> {
+        let (_, value) = self.0.remove(self.find_position(index).ok()?);
+        if self.0.is_empty() {
+            self.0 = Vec::new();
         }
         Some(value)
     }
 
-    pub fn iter_from(&self, first_region: Region) -> impl Iterator<Item = (Region, &T)> {
-        let groups = &self.groups[self.find_group(first_region).unwrap_or_else(|position| position)..];
-        let entries = groups.iter().flat_map(|(group_index, group)| {
-            group.iter().map(move |(index, value)| (group_index * REGIONS_PER_GROUP + Region::from(*index), value))
-        });
-        entries.skip_while(move |(region, _)| *region < first_region)
+    pub fn iter(&self) -> impl Iterator<Item = (u8, &T)> {
+        self.0.iter().map(|(index, value)| (*index, value))
     }
 
-    pub fn slice_regions(&self, regions: Range<Region>) -> Self {
-        let mut groups = Vec::new();
-        for (group_index, group) in &self.groups[self.find_group(regions.start).unwrap_or_else(|position| position)..] {
-            let first_region = group_index * REGIONS_PER_GROUP;
-            if first_region >= regions.end {
-                break;
-            }
-            let count_before = |end: Region| {
-                count_indexes_before(group, end.saturating_sub(first_region) as usize, |(index, _)| *index)
-            };
-            match &group[count_before(regions.start)..count_before(regions.end)] {
-                [] => {}
-                entries if entries.len() == group.len() => groups.push((*group_index, group.clone())),
-                // Sharing the group would make the next write copy all of it.
-                entries => groups.push((*group_index, Arc::new(entries.to_vec()))),
-            }
-        }
-        Self { groups }
+    pub fn slice_indexes(&self, indexes: &Range<usize>) -> Self {
+        Self(self.0[self.count_before(indexes.start)..self.count_before(indexes.end)].to_vec())
     }
 
-    /// Frees groups that lie wholly before `region`, so that a scan does not free everything in one step at its end.
-    pub fn release_before(&mut self, region: Region) {
-        self.groups.drain(..self.find_group(region).unwrap_or_else(|position| position));
+    pub fn get_memory_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<(u8, T)>()
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.0.is_sorted_by(|left, right| left.0 < right.0)
     }
 }

@@ -13,6 +13,7 @@ use crate::apply::PendingRecord;
 use crate::block_map::BlockMap;
 use crate::engine::Engine;
 use crate::geometry::{END_CHUNK, Region};
+use crate::group::GroupIndex;
 use crate::index_log::IndexExtent;
 use crate::manifest::{ManifestContent, ManifestEntry, ReplicaMetadata};
 use crate::region::Retention;
@@ -83,6 +84,13 @@ pub(crate) struct ReplicaState {
     pub next_sequence: u64,
     pub readers: BTreeMap<u64, Reader>,
     pub pending_merges: BTreeSet<u64>,
+    pub loading_groups: BTreeSet<GroupIndex>,
+    /// The number of pins of each group that has any.
+    pub pinned_groups: BTreeMap<GroupIndex, usize>,
+    /// The next checkpoint, or the running one, starts a new generation of the index.
+    pub is_rewrite_requested: bool,
+    /// The last result of `BlockMap::compute_summary_bytes`.
+    pub summary_bytes: Option<usize>,
     pub is_merging_table: bool,
     pub is_punching: bool,
     pub task_count: usize,
@@ -162,7 +170,7 @@ impl ReplicaState {
 
 impl Engine {
     pub fn insert_replica(&self, id: ReplicaId, mut state: ReplicaState) -> Rc<Replica> {
-        state.map.slots.initialize(u32::MAX, []);
+        state.map.initialize_slots();
         state.map.pages.initialize(u32::MAX, []);
 
         let cache_key = self.next_cache_key.replace(self.next_cache_key.get() + 1);
@@ -198,6 +206,7 @@ impl Engine {
         let mut state = replica.state.borrow_mut();
         state.first_change.get_or_insert_with(|| (self.wal.borrow().head, self.get_time()));
         state.last_change_time = self.get_time();
+        self.map_budget.is_check_due.set(true);
         change(&mut state)
     }
 

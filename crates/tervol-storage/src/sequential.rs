@@ -46,6 +46,10 @@ impl Streams {
         self.0.push_back(stream);
     }
 
+    pub fn has_open_chunk(&self, region: Region) -> bool {
+        self.0.iter().any(|stream| stream.open_chunk.is_some() && get_region(stream.blocks.end) == region)
+    }
+
     /// `is_selected` receives the region and the chunk.
     pub fn close_chunks(&mut self, is_selected: impl Fn(Region, u32) -> bool) {
         for stream in &mut self.0 {

@@ -15,6 +15,7 @@ use tervol_protocol::{
     Position, Record, ReplicaHeader, ReplicaId, SnapshotId, StampSet, Timestamp, VolumeState, get_region_blocks,
 };
 
+use crate::digest::BarrierState;
 use crate::engine::{Engine, Task};
 use crate::geometry::{END_BLOCK, Region, get_blocks, get_regions};
 use crate::manifest::ReplicaMetadata;
@@ -63,7 +64,7 @@ pub struct StoreStatus {
     pub wal_position: u64,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    /// Free space is less than the reserve, or a write waits for space.
+    /// Free space is less than the reserve, a write waits for space, or the block maps cannot grow any more.
     pub is_disk_full: bool,
     /// Size of the entries that are not yet durable.
     pub backlog_bytes: u64,
@@ -112,6 +113,7 @@ impl Store {
         let mut receiver = self.task_receiver.take().expect("`Store::run` is called once");
         engine.spawn_task(engine.clone().run_space_monitor());
         engine.spawn_task(engine.clone().run_maintenance());
+        engine.spawn_task(engine.clone().run_budget_monitor());
         std::future::poll_fn(move |context| {
             loop {
                 while let Poll::Ready(Some(())) = tasks.poll_next_unpin(context) {}
@@ -407,15 +409,19 @@ impl Store {
                 let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
                 self.capture_view(id, blocks, true)
             }
-            DigestScope::Barrier => self.capture_view(id, 0..END_BLOCK, false),
+            DigestScope::Barrier | DigestScope::TableScan => self.capture_view(id, 0..END_BLOCK, false),
         };
-        let volume_state =
-            view.as_ref().map(|view| view.own.replica.state.borrow().metadata.volume_state.clone()).unwrap_or_default();
+        let barrier = view
+            .as_ref()
+            .ok()
+            .and_then(|view| BarrierState::capture(&view.own.replica.state.borrow(), &scope, &self.engine.options));
         async move {
             let mut view = view?;
-            let result = match scope {
-                DigestScope::Content { watermark, .. } => view.compute_content_digest(watermark, &known_versions).await,
-                DigestScope::Barrier => view.compute_barrier_digest(volume_state).await,
+            let result = match (scope, barrier) {
+                (DigestScope::Content { watermark, .. }, _) => {
+                    view.compute_content_digest(watermark, &known_versions).await
+                }
+                (_, barrier) => view.compute_barrier_digest(barrier.unwrap_or_default()).await,
             };
             view.check_deletion(result)
         }
@@ -461,6 +467,25 @@ impl Store {
         replica.state.borrow().map.allocated_regions.range(first_region..).next().map(u64::from)
     }
 
+    /// Returns the first of `regions` that may have a live version stamped after `watermark`, and the number of allocated
+    /// regions before it. Of a group that is not resident, it may return regions that have not changed.
+    pub fn find_changed_region(&self, id: ReplicaId, regions: Range<u64>, watermark: Lsn) -> (Option<u64>, u64) {
+        let Some(replica) = self.engine.find_replica(id) else { return (None, 0) };
+        let (state, end) = (replica.state.borrow(), regions.end.min(END_REGION) as Region);
+        let (map, start) = (&state.map, regions.start.min(end.into()) as Region);
+        let inherited_stamp = state.metadata.source.as_ref().map(|source| source.stamps.get_last_stamp());
+        let region = match watermark == Lsn(0) || inherited_stamp > Some(watermark) {
+            true => map.allocated_regions.range(start..end).next(),
+            false => map.find_changed_region(start..end, watermark),
+        };
+        (region.map(u64::from), map.allocated_regions.range_cardinality(start..region.unwrap_or(end)))
+    }
+
+    /// Returns an estimate of the memory of all block maps.
+    pub fn get_map_bytes(&self) -> usize {
+        self.engine.get_map_bytes()
+    }
+
     pub fn count_allocated_regions(&self, id: ReplicaId) -> u64 {
         self.engine.find_replica(id).map_or(0, |replica| replica.state.borrow().map.allocated_regions.len())
     }
@@ -478,7 +503,7 @@ impl Store {
             wal_position: wal.durable_position,
             capacity_bytes: space.capacity_bytes,
             free_bytes: space.free_bytes,
-            is_disk_full: engine.is_disk_full(),
+            is_disk_full: engine.is_disk_full() || engine.is_map_full(),
             backlog_bytes: wal.backlog_bytes,
             stall_duration: engine.disk.get_stall_duration(engine.get_time()),
         }

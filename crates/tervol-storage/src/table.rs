@@ -40,7 +40,7 @@ impl Tombstone {
 }
 
 /// May include dead versions. Only a table merge drops one, because it must free the version's address.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VersionSet {
     /// Ascending by index and stamp.
     pub data_versions: Vec<DataVersion>,
@@ -59,6 +59,16 @@ impl VersionSet {
 
     pub fn has_restoration_marks(&self) -> bool {
         self.tombstones.iter().any(|tombstone| tombstone.stamp == Lsn(0))
+    }
+
+    pub fn get_max_stamp(&self) -> Lsn {
+        let tombstone_stamps = self.tombstones.iter().map(|tombstone| tombstone.stamp);
+        self.data_versions.iter().map(|version| version.stamp).chain(tombstone_stamps).max().unwrap_or_default()
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.data_versions.is_sorted_by_key(|version| (version.index, version.stamp))
+            && self.data_versions.iter().all(|version| version.address < END_ADDRESS)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -125,10 +135,8 @@ impl VersionSet {
                 (stamp.wrapping_add_signed(stamp_difference), address.wrapping_add_signed(address_difference));
             DataVersion { stamp: Lsn(stamp), address, checksum: u32::from_le_bytes(checksum), index, is_logged: false }
         };
-        let data_versions: Vec<_> = versions.iter().map(decode_version).collect();
-        let is_valid = data_versions.is_sorted_by_key(|version| (version.index, version.stamp))
-            && data_versions.iter().all(|version| version.address < END_ADDRESS);
-        is_valid.then_some(Self { data_versions, tombstones, lost_lsn })
+        let data_versions = versions.iter().map(decode_version).collect();
+        Some(Self { data_versions, tombstones, lost_lsn }).filter(Self::is_well_formed)
     }
 }
 

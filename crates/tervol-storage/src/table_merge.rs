@@ -1,4 +1,4 @@
-//! Merges deltas into new table pages. That bounds their memory, and is the only step that frees dead versions.
+//! Merges deltas into new table pages. That bounds their number, and is the only step that frees dead versions.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -8,21 +8,28 @@ use std::sync::Arc;
 use futures::future::join_all;
 
 use crate::FileName;
-use crate::block_map::{MapChange, RegionEntry};
+use crate::digest::{hash_live_versions, hash_page};
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::engine::Engine;
+use crate::file_view::FileView;
 use crate::frame::{HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, Region, get_blocks};
+use crate::group::{END_GROUP, Group, GroupIndex, MapChange, REGIONS_PER_GROUP, get_group, intersect_group};
+use crate::group_cache::GroupPin;
 use crate::region::{Retention, StoredRegion};
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
 use crate::table::{VersionSet, get_page_key};
-use crate::view::{CachePolicy, FileView};
+use crate::view::{CachePolicy, MAX_STEP_GROUP_COUNT};
+use tervol_protocol::{END_REGION, Lsn};
 
 /// Relocated blocks trigger a merge when they may waste this fraction of a replica's space,
 const MAX_GARBAGE_FRACTION: u64 = 8;
 /// but not before the merge rewrites at most one page for this many of them.
 const MIN_RELOCATIONS_PER_REGION: u64 = 4;
+
+/// Regions that were written whole are merged once there are this many.
+const MIN_FILLED_REGION_COUNT: u64 = REGIONS_PER_GROUP as u64;
 
 struct MergedRegion {
     region: Region,
@@ -33,6 +40,8 @@ struct MergedRegion {
     unused_extents: Vec<Extent>,
     /// A dropped version leaves a gap in a chunk that stays.
     has_gap: bool,
+    /// The XOR of the hashes of the old and the new page, if the old one is known.
+    hash_difference: Option<u128>,
     pages: Range<u32>,
 }
 
@@ -41,9 +50,18 @@ fn iter_extents(set: &VersionSet) -> impl Iterator<Item = Extent> {
 }
 
 impl MergedRegion {
-    /// Returns `None` if the page stays as it is.
-    fn compute(region: Region, old: StoredRegion, retention: &Retention) -> Option<Self> {
-        let page = old.compute_merged_page(retention)?;
+    /// Returns `None` if the page stays as it is. Also returns whether the page then holds exactly the live versions.
+    fn compute(region: Region, old: StoredRegion, retention: &Retention) -> (Option<Self>, bool) {
+        let Some(page) = old.compute_merged_page(retention) else { return (None, false) };
+        let is_exact = retention.cloned_stamps.is_empty()
+            || retention.catalog.as_ref().is_some_and(|catalog| {
+                hash_live_versions(region, &old.list_live_versions(catalog, Vec::new(), &crate::region::ALL_INDEXES))
+                    == hash_page(region, &page)
+            });
+        (Self::from_page(region, old, page), is_exact)
+    }
+
+    fn from_page(region: Region, old: StoredRegion, page: VersionSet) -> Option<Self> {
         if old.deltas.is_none() && old.get_page().map_or(!old.is_page_lost(), |old_page| *old_page == page) {
             return None;
         }
@@ -56,8 +74,10 @@ impl MergedRegion {
             addresses.binary_search_by_key(extent, |address| Extent::from_address(*address)).is_ok()
         });
         let body = if page.is_empty() { Vec::new() } else { page.encode() };
+        let old_hash = old.get_page().map_or(0, |old_page| hash_page(region, old_page));
         Some(Self {
             region,
+            hash_difference: (!old.is_page_lost()).then(|| old_hash ^ hash_page(region, &page)),
             old,
             page: Arc::new(page),
             body,
@@ -71,15 +91,24 @@ impl MergedRegion {
 impl ReplicaState {
     fn has_excess_garbage(&self, min_count: u64) -> bool {
         let used_count = self.map.get_used_bytes() / PAGE_BYTES;
-        let amortized_count = MIN_RELOCATIONS_PER_REGION * self.map.delta_region_count as u64;
+        let amortized_count = MIN_RELOCATIONS_PER_REGION * self.map.totals.delta_region_count as u64;
         self.map.relocation_count > (used_count / MAX_GARBAGE_FRACTION).max(amortized_count).max(min_count)
     }
 
+    fn abandon_page(&mut self, merged: &MergedRegion) {
+        self.map.pages.free_units(merged.pages.clone());
+        self.map.garbage_regions.insert(merged.region);
+    }
+
     fn install_page(&mut self, merged: &MergedRegion) {
+        if !self.close_region(merged.region) {
+            return self.abandon_page(merged);
+        }
         let (region, map, catalog) = (merged.region, &mut self.map, &self.metadata.volume_state.catalog);
+        let Some((entry, deltas)) = map.find_region(region) else { return self.abandon_page(merged) };
         // Deltas that arrived during the merge stay, and so do the extents that they refer to.
-        let mut later = VersionSet::default();
-        if let Some(deltas) = map.deltas.get(region) {
+        let (mut later, page_stamp) = (VersionSet::default(), merged.page.get_max_stamp());
+        if let Some(deltas) = deltas {
             let merged_deltas = merged.old.deltas.clone().unwrap_or_default();
             if !Arc::ptr_eq(deltas, &merged_deltas) {
                 later.tombstones = deltas.tombstones[merged_deltas.tombstones.len()..].to_vec();
@@ -89,38 +118,27 @@ impl ReplicaState {
                     !merged_deltas.get_data_versions(&(index..index + 1)).contains(version)
                 });
                 // A logged delta must be newer than the page, but a merged version inherits the flag of the one it replaces.
-                let tombstone_stamps = merged.page.tombstones.iter().map(|tombstone| tombstone.stamp);
-                let page_stamp =
-                    merged.page.data_versions.iter().map(|version| version.stamp).chain(tombstone_stamps).max();
-                later
-                    .data_versions
-                    .iter_mut()
-                    .for_each(|version| version.is_logged &= Some(version.stamp) > page_stamp);
+
+                later.data_versions.iter_mut().for_each(|version| version.is_logged &= version.stamp > page_stamp);
             }
         }
         if later.has_restoration_marks() {
             // The marks promise that the deltas are complete, so none of them may move to the page.
-            map.pages.free_units(merged.pages.clone());
-            map.garbage_regions.insert(region);
-            return;
+            return self.abandon_page(merged);
         }
-        let mut entry = map.get_entry(region);
         map.pages.free_units(entry.get_pages());
         map.pages.mark_used(merged.pages.clone());
         let later_extents: BTreeSet<_> = iter_extents(&later).collect();
         for extent in merged.unused_extents.iter().filter(|extent| !later_extents.contains(extent)) {
             map.free_extent(*extent);
             if entry.get_home() == Some(*extent) {
-                entry = RegionEntry::default();
+                map.log_change(region, MapChange::SetHome { stamp: Lsn(0), chunk: 0 }, catalog);
             }
         }
-        (entry.first_page, entry.page_count) = (merged.pages.start, merged.pages.len() as u16);
-        map.log_change(region, MapChange::SetEntry(entry), catalog);
-        map.log_change(region, MapChange::ClearDeltas, catalog);
-        let later_tombstones = later.tombstones.into_iter().map(MapChange::InsertTombstone);
-        for change in later_tombstones.chain(later.data_versions.into_iter().map(MapChange::InsertData)) {
-            map.log_change(region, change, catalog);
-        }
+        let (first_page, page_count) = (merged.pages.start, merged.pages.len() as u16);
+        map.log_change(region, MapChange::SetPage { stamp: page_stamp, first_page, page_count }, catalog);
+        later.iter_insertions().for_each(|change| map.log_change(region, change, catalog));
+        map.update_page_hash(region, merged.hash_difference);
         let old_count = merged.old.get_page().map_or(0, |page| page.data_versions.len() as u64);
         map.table_version_count =
             map.table_version_count.saturating_sub(old_count).saturating_add(merged.page.data_versions.len() as u64);
@@ -129,16 +147,31 @@ impl ReplicaState {
         }
         self.has_unflushed_pages = true;
     }
+
+    fn iter_delta_groups(&self, first_region: Region) -> impl Iterator<Item = (GroupIndex, &Group)> {
+        self.map.iter_groups(get_group(first_region)..END_GROUP).filter(|(_, group)| group.has_deltas())
+    }
+
+    /// Of a group that is not resident, yields all allocated regions. Omits those that a stream is filling, because a
+    /// merge would close its chunk.
+    fn iter_delta_regions(&self, first_region: Region) -> impl Iterator<Item = Region> {
+        self.iter_delta_groups(first_region).flat_map(move |(index, group)| {
+            let regions = intersect_group(&(first_region..END_REGION as Region), index);
+            let has_deltas =
+                |region: &Region| group.content.as_ref().is_none_or(|content| content.get_deltas(*region).is_some());
+            self.map
+                .allocated_regions
+                .range(regions)
+                .filter(has_deltas)
+                .filter(|region| !self.streams.has_open_chunk(*region))
+        })
+    }
 }
 
 impl Engine {
-    fn get_total_delta_cost(&self) -> usize {
-        self.replicas.borrow().values().map(|replica| replica.state.borrow().map.get_delta_cost()).sum()
-    }
-
     pub fn start_table_merges(self: &Rc<Self>) {
         let replicas = self.replicas.borrow();
-        let get_cost = |replica: &Replica| replica.state.borrow().map.get_delta_cost();
+        let get_cost = |replica: &Replica| replica.state.borrow().map.totals.delta_cost;
         // A slow merge must not hold up the merges of other replicas.
         let idle_replicas: Vec<_> =
             replicas.values().filter(|replica| !replica.state.borrow().is_merging_table).collect();
@@ -147,9 +180,13 @@ impl Engine {
         let largest_id = idle_replicas.iter().max_by_key(|replica| get_cost(replica)).map(|replica| replica.id);
         for replica in idle_replicas {
             let mut state = replica.state.borrow_mut();
-            let is_complete = state.map.get_delta_cost() > self.options.replica_delta_limit
+            let is_complete = state.map.totals.delta_cost > self.options.replica_delta_limit
                 || has_excess && Some(replica.id) == largest_id
                 || state.has_excess_garbage(self.options.wal_bytes / PAGE_BYTES / 16);
+            if state.map.filled_regions.len() >= MIN_FILLED_REGION_COUNT {
+                let filled_regions = std::mem::take(&mut state.map.filled_regions);
+                state.map.garbage_regions |= filled_regions;
+            }
             if is_complete || !state.map.garbage_regions.is_empty() {
                 state.is_merging_table = true;
                 state.map.relocation_count *= u64::from(!is_complete);
@@ -166,10 +203,12 @@ impl Engine {
             let is_urgent = self.get_total_delta_cost()
                 > self.options.total_delta_limit.saturating_add(self.options.total_delta_limit / 4);
             is_complete |= is_urgent;
+            let _pins = if is_complete { self.load_delta_groups(&replica, next_region).await } else { Vec::new() };
             let regions = replica.update_state(|state| {
-                let delta_regions =
-                    state.map.deltas.iter_from(next_region).map(|(region, _)| region).take_while(|_| is_complete);
-                let mut regions = BTreeSet::from_iter(state.limit_step(delta_regions));
+                let mut regions = BTreeSet::new();
+                if is_complete {
+                    regions.extend(state.limit_step(state.iter_delta_regions(next_region)));
+                }
                 regions.extend(state.limit_step(state.map.garbage_regions.range(next_region..)));
                 let regions = state.limit_step(regions.into_iter());
                 state.map.garbage_regions -= roaring::RoaringBitmap::from_iter(&regions);
@@ -183,14 +222,34 @@ impl Engine {
         replica.state.borrow_mut().is_merging_table = false;
     }
 
+    /// Loads the groups that the next step of a complete merge may reach.
+    async fn load_delta_groups(&self, replica: &Rc<Replica>, first_region: Region) -> Vec<Option<GroupPin>> {
+        let indexes: Vec<_> = replica
+            .state
+            .borrow()
+            .iter_delta_groups(first_region)
+            .map(|(index, _)| index)
+            .take(MAX_STEP_GROUP_COUNT)
+            .collect();
+        join_all(indexes.into_iter().map(|index| self.load_group(replica, index, false))).await
+    }
+
     async fn merge_regions(&self, replica: &Rc<Replica>, regions: Vec<Region>, class: IoClass) {
         let blocks = get_blocks(regions[0]).start..get_blocks(regions[regions.len() - 1]).end;
+        let loss_count = replica.state.borrow().map.loss_count;
         let (view, retention) = (FileView::capture(replica, &blocks, false), replica.state.borrow().get_retention());
         let contents = view.load_regions(self, &regions, class, CachePolicy::Peek).await;
         drop(view);
-        let merge_region = move |(region, content)| MergedRegion::compute(region, content, &retention);
-        let mut merged_regions: Vec<_> =
-            self.compute(|| regions.into_iter().zip(contents).filter_map(merge_region).collect()).await;
+        let merge_region = move |(region, content)| (region, MergedRegion::compute(region, content, &retention));
+        let results: Vec<_> = self.compute(|| regions.into_iter().zip(contents).map(merge_region).collect()).await;
+        let mut merged_regions = Vec::new();
+        for (region, (merged, is_exact)) in results {
+            merged_regions.extend(merged);
+            let has_hash = |group: &Group| group.summary.page_hash.is_some();
+            if !is_exact && replica.state.borrow().map.find_group(get_group(region)).is_some_and(has_hash) {
+                self.change_replica(replica, |state| state.map.update_page_hash(region, None));
+            }
+        }
         for merged in merged_regions.iter_mut().filter(|merged| !merged.body.is_empty()) {
             let page_count = (get_padded_size(merged.body.len()) / PAGE_SIZE) as u32;
             let first_page = replica.state.borrow_mut().map.pages.reserve_units(page_count, false);
@@ -202,9 +261,14 @@ impl Engine {
         let runs = written_regions.chunk_by(|left, right| left.pages.end == right.pages.start);
         join_all(runs.map(|run| self.write_pages(replica, run, class))).await;
 
+        let indexes: BTreeSet<_> = merged_regions.iter().map(|merged| get_group(merged.region)).collect();
+        let pins = join_all(indexes.into_iter().map(|index| self.load_group(replica, index, false))).await;
+        // A lost frame may have held deltas that are newer than the merged ones.
+        let is_current = replica.state.borrow().map.loss_count == loss_count;
         for merged in &merged_regions {
-            let (old_pages, mut cache) =
-                (replica.state.borrow().map.get_entry(merged.region).get_pages(), self.page_cache.borrow_mut());
+            let (old_entry, mut cache) =
+                (replica.state.borrow().map.find_entry(merged.region), self.page_cache.borrow_mut());
+            let old_pages = old_entry.unwrap_or_default().get_pages();
             let was_cached = !old_pages.is_empty() && cache.remove_page(replica, old_pages.start);
             if !merged.pages.is_empty() {
                 cache.remove_page(replica, merged.pages.start);
@@ -212,8 +276,11 @@ impl Engine {
                     cache.insert_page(replica, merged.pages.start, merged.page.clone());
                 }
             }
-            self.change_replica(replica, |state| state.install_page(merged));
+            self.change_replica(replica, |state| {
+                if is_current { state.install_page(merged) } else { state.abandon_page(merged) }
+            });
         }
+        drop(pins);
         // The deltas of a step take long to free.
         self.compute(move || drop(merged_regions)).await;
     }

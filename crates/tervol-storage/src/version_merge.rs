@@ -11,7 +11,10 @@ use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, VersionRun};
 use crate::ReadError;
 use crate::apply::NewVersion;
 use crate::engine::Engine;
-use crate::geometry::{Address, END_BLOCK, Region, coalesce_pages, get_blocks, get_index_in_region, get_region};
+use crate::geometry::{
+    Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
+};
+use crate::group::get_group;
 use crate::region::{LiveVersions, RegionContent};
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
@@ -44,6 +47,7 @@ impl Engine {
         self.spawn_replica_task(&replica.clone(), async move {
             let mut addresses = Vec::new();
             for (region, versions) in group_by_region(&versions) {
+                let _pin = engine.load_group(&replica, get_group(region), true).await;
                 let (_view, content) = engine.load_current_region(&replica, region).await;
                 if !replica.is_gone() {
                     addresses.extend(engine.change_replica(&replica, |state| {
@@ -53,6 +57,7 @@ impl Engine {
             }
             replica.update_state(|state| state.pending_merges.remove(&sequence));
             engine.write_back_blocks(&replica, addresses, IoClass::Bulk, drop).await;
+            engine.wait_for_map_budget().await;
             if !replica.is_gone() {
                 let _ = sender.send(());
             }
@@ -60,7 +65,8 @@ impl Engine {
         Ok(receiver)
     }
 
-    /// Returns the content as of the return, not the call, so that the merge rule can be tested without a suspension.
+    /// Returns the content as of the return, not the call, so that the merge rule can be tested without a suspension. The
+    /// group of `region` must be pinned.
     async fn load_current_region(self: &Rc<Self>, replica: &Rc<Replica>, region: Region) -> (View, RegionContent) {
         loop {
             let view = View::capture(self, replica, get_blocks(region), false);
@@ -70,8 +76,10 @@ impl Engine {
                 content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
             }
             let map = &replica.state.borrow().map;
-            if map.get_entry(region).get_pages() == view.own.get_pages(region) || replica.is_deleted() {
-                content.own.deltas = map.deltas.get(region).cloned();
+            let ((entry, deltas), (old_entry, _)) =
+                (map.find_region(region).unwrap_or_default(), view.own.get_region(region));
+            if entry.get_pages() == old_entry.get_pages() || replica.is_deleted() {
+                content.own.deltas = deltas.cloned();
                 return (view, content);
             }
         }
@@ -107,10 +115,15 @@ impl ReplicaState {
                 layers.entry(layer).or_default().insert(version.index, version);
             }
         }
-        layers
+        let addresses = layers
             .into_iter()
             .flat_map(|(layer, versions)| self.merge_layer(region, &stored, layer, versions.into_values()))
-            .collect()
+            .collect();
+        let deltas = self.map.find_region(region).and_then(|(_, deltas)| deltas);
+        if deltas.is_some_and(|deltas| deltas.data_versions.len() >= REGION_BLOCK_COUNT) {
+            self.map.filled_regions.insert(region);
+        }
+        addresses
     }
 
     fn merge_layer(

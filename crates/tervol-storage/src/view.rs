@@ -10,17 +10,18 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use roaring::RoaringBitmap;
-use tervol_protocol::{BLOCK_SIZE, SnapshotCatalog, StampSet};
+use tervol_protocol::{BLOCK_SIZE, Lsn, SnapshotCatalog, StampSet};
 
-use crate::block_map::{LayerRegions, RegionEntry};
-use crate::disk::{PAGE_BYTES, PAGE_SIZE};
+use crate::block_map::LayerRegions;
+use crate::disk::PAGE_SIZE;
 use crate::engine::Engine;
+use crate::file_view::FileView;
 use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_address};
-use crate::region::{BlockEntry, RegionContent, StoredRegion, TablePage};
-use crate::region_map::RegionMap;
-use crate::replica::{Reader, Replica, ReplicaState};
+use crate::group::{GroupIndex, RegionEntry, get_group, intersect_group};
+use crate::region::{BlockEntry, RegionContent};
+use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
-use crate::table::{VersionSet, get_page_key};
+
 use crate::{FileName, ReadError};
 
 /// Reading this many unneeded pages is cheaper than another request.
@@ -28,6 +29,7 @@ const MAX_READ_GAP: u64 = 8;
 /// The regions of one step of a scan share their table reads. Snapshots enlarge pages, so both limits are needed.
 const MAX_STEP_REGION_COUNT: usize = 64;
 const MAX_STEP_PAGE_COUNT: usize = 256;
+pub(crate) const MAX_STEP_GROUP_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CachePolicy {
@@ -39,92 +41,13 @@ pub(crate) enum CachePolicy {
     Refresh,
 }
 
-/// The part of a view that lies in the files of one replica.
-pub(crate) struct FileView {
-    pub replica: Rc<Replica>,
-    pub directory: RegionMap<RegionEntry>,
-    deltas: RegionMap<Arc<VersionSet>>,
-    pub sequence: u64,
-}
-
-impl Drop for FileView {
-    fn drop(&mut self) {
-        self.replica.update_state(|state| state.readers.remove(&self.sequence));
-    }
-}
-
-impl FileView {
-    /// Without `reads_data`, the view does not prevent writes in place.
-    pub fn capture(replica: &Rc<Replica>, blocks: &Range<u64>, reads_data: bool) -> Self {
-        let (mut state, regions) = (replica.state.borrow_mut(), get_regions(blocks));
-        let sequence = state.allocate_sequence();
-        state.readers.insert(sequence, Reader { blocks: blocks.clone(), reads_data });
-        let directory = state.map.directory.slice_regions(regions.clone());
-        Self { replica: replica.clone(), directory, deltas: state.map.deltas.slice_regions(regions), sequence }
-    }
-
-    pub fn get_pages(&self, region: Region) -> Range<u32> {
-        self.directory.get(region).map_or(0..0, |entry| entry.get_pages())
-    }
-
-    /// A page that is not cached counts as lost.
-    fn find_region(&self, engine: &Engine, region: Region, policy: CachePolicy) -> StoredRegion {
-        let (pages, mut cache) = (self.get_pages(region), engine.page_cache.borrow_mut());
-        let page = match policy {
-            _ if pages.is_empty() => TablePage::Absent,
-            CachePolicy::Refresh => TablePage::Lost,
-            _ => cache
-                .find_page(&self.replica, pages.start, policy == CachePolicy::Use)
-                .map_or(TablePage::Lost, TablePage::Loaded),
-        };
-        StoredRegion { page, deltas: self.deltas.get(region).cloned() }
-    }
-
-    pub async fn load_regions(
-        &self,
-        engine: &Engine,
-        regions: &[Region],
-        class: IoClass,
-        policy: CachePolicy,
-    ) -> Vec<StoredRegion> {
-        let mut contents: Vec<_> = regions.iter().map(|region| self.find_region(engine, *region, policy)).collect();
-        let mut missing: Vec<_> =
-            regions.iter().zip(&mut contents).filter(|(_, content)| content.is_page_lost()).collect();
-        let mut pages: Vec<_> =
-            missing.iter().flat_map(|(region, _)| self.get_pages(**region)).map(u64::from).collect();
-        pages.sort_unstable();
-        let file = FileName::Table { replica_id: self.replica.id };
-        let buffers = PageBuffers::read(engine, pages, class, |page| (file, page * PAGE_BYTES)).await;
-        for (region, content) in &mut missing {
-            let (pages, mut frame) = (self.get_pages(**region), Vec::new());
-            pages
-                .clone()
-                .map_while(|page| buffers.find_page(page.into()))
-                .for_each(|page| frame.extend_from_slice(page));
-            let body = get_page_key(engine.disk_id, self.replica.id, **region, pages.start).parse_body(&frame);
-            let mut cache = engine.page_cache.borrow_mut();
-            match body.ok().and_then(VersionSet::decode).map(Arc::new) {
-                Some(page) => {
-                    if policy == CachePolicy::Use {
-                        cache.insert_page(&self.replica, pages.start, page.clone());
-                    }
-                    content.page = TablePage::Loaded(page);
-                }
-                // A repair must see the damage too, or the page would never be rewritten.
-                None => drop(cache.remove_page(&self.replica, pages.start)),
-            }
-        }
-        contents
-    }
-}
-
 /// The results of coalesced reads.
 #[derive(Default)]
-struct PageBuffers(Vec<(Range<u64>, Option<Bytes>)>);
+pub(crate) struct PageBuffers(Vec<(Range<u64>, Option<Bytes>)>);
 
 impl PageBuffers {
     /// `pages` is ascending.
-    async fn read(
+    pub async fn read(
         engine: &Engine,
         pages: Vec<u64>,
         class: IoClass,
@@ -138,7 +61,7 @@ impl PageBuffers {
         Self(join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(read_range)).await)
     }
 
-    fn find_page(&self, page: u64) -> Option<&[u8]> {
+    pub fn find_page(&self, page: u64) -> Option<&[u8]> {
         let (range, buffer) = self.0.get(self.0.partition_point(|(range, _)| range.end <= page))?;
         Some(&buffer.as_ref()?[page.checked_sub(range.start)? as usize * PAGE_SIZE..][..PAGE_SIZE])
     }
@@ -175,17 +98,35 @@ impl View {
         (depth as usize).checked_sub(1).map_or(&self.own, |index| &self.sources[index].0)
     }
 
-    /// Returns the regions of the next step of a scan over the view.
-    pub fn list_regions(&self) -> Vec<Region> {
-        let state = self.own.replica.state.borrow();
-        state.limit_step(state.map.allocated_regions.range(self.regions.clone()))
+    /// Returns the allocated regions of the next groups of a scan over the view, without the groups that `is_skipped`.
+    /// Also returns where the scan continues.
+    pub fn list_regions(&self, mut is_skipped: impl FnMut(GroupIndex) -> bool) -> (Vec<Region>, Region) {
+        let (state, mut remaining_regions) = (self.own.replica.state.borrow(), self.regions.clone());
+        let (allocated_regions, mut regions, mut group_count) = (&state.map.allocated_regions, Vec::new(), 0);
+        while group_count < MAX_STEP_GROUP_COUNT
+            && !remaining_regions.is_empty()
+            && let Some(index) = allocated_regions.range(remaining_regions.clone()).next().map(get_group)
+        {
+            let group_regions = intersect_group(&remaining_regions, index);
+            remaining_regions.start = group_regions.end;
+            if !is_skipped(index) {
+                regions.extend(allocated_regions.range(group_regions));
+                group_count += 1;
+            }
+        }
+        (regions, remaining_regions.start)
+    }
+
+    /// Returns a stamp that no inherited version exceeds, or `None` if the replica is no clone.
+    pub fn find_inherited_stamp(&self) -> Option<Lsn> {
+        self.sources.first().map(|(_, stamps)| stamps.get_last_stamp())
     }
 
     /// Shrinks the view, so that a scan holds less and less memory.
     pub fn release_before(&mut self, region: Region) {
         self.regions.start = region;
-        self.own.directory.release_before(region);
-        self.own.deltas.release_before(region);
+        self.own.release_before(region);
+        self.sources.iter_mut().for_each(|(files, _)| files.release_before(region));
         let mut state = self.own.replica.state.borrow_mut();
         state.readers.entry(self.own.sequence).and_modify(|reader| reader.blocks.start = get_blocks(region).start);
     }
@@ -277,14 +218,23 @@ impl ReplicaState {
         (step, has_more)
     }
 
-    /// Returns the first of the ascending `regions`, as many as one step of a scan loads.
     pub fn limit_step(&self, regions: impl Iterator<Item = Region>) -> Vec<Region> {
-        let mut page_count = 0;
-        let has_capacity = |region: &Region| {
-            let has_capacity = page_count < MAX_STEP_PAGE_COUNT;
-            page_count += usize::from(self.map.get_entry(*region).page_count);
-            has_capacity
-        };
-        regions.take(MAX_STEP_REGION_COUNT).take_while(has_capacity).collect()
+        limit_step(regions, |region| self.map.find_entry(region))
     }
+}
+
+/// Returns the first of the ascending `regions`, as many as one step of a scan loads.
+pub(crate) fn limit_step(
+    regions: impl Iterator<Item = Region>,
+    find_entry: impl Fn(Region) -> Option<RegionEntry>,
+) -> Vec<Region> {
+    let mut page_count = 0;
+    let has_capacity = |region: &Region| {
+        let has_capacity = page_count < MAX_STEP_PAGE_COUNT;
+        // A region without an entry needs its group to be loaded first.
+        page_count +=
+            find_entry(*region).map_or(MAX_STEP_PAGE_COUNT / MAX_STEP_GROUP_COUNT, |entry| entry.page_count.into());
+        has_capacity
+    };
+    regions.take(MAX_STEP_REGION_COUNT).take_while(has_capacity).collect()
 }

@@ -290,7 +290,7 @@ impl Engine {
                 self.push_commit_marker(&mut wal, replica_id);
             }
         }
-        if is_idle && wal.needs_witness {
+        if is_idle && wal.needs_witness && !self.is_map_exhausted() {
             wal.needs_witness = false;
             match wal.build_batch(self.disk_id, self.get_time(), true) {
                 Some((position, frame)) => self.spawn_task(self.clone().write_wal_batch(position, frame)),
@@ -302,7 +302,9 @@ impl Engine {
     }
 
     pub fn submit_wal_batches(self: &Rc<Self>) {
-        while let Some((position, frame)) = self.wal.borrow_mut().build_batch(self.disk_id, self.get_time(), false) {
+        while !self.is_map_exhausted()
+            && let Some((position, frame)) = self.wal.borrow_mut().build_batch(self.disk_id, self.get_time(), false)
+        {
             self.spawn_task(self.clone().write_wal_batch(position, frame));
         }
     }

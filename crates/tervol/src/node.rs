@@ -206,7 +206,7 @@ pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
     resolve_failure_timeout(Some(humantime::parse_duration(text)?))
 }
 
-/// Divides `memory_limit` among the store and the retained log. Three sixteenths remain for the region directory.
+/// Divides `memory_limit` among the store and the retained log. A sixteenth remains for the rest of the process.
 fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, ReplicationLimits)> {
     let memory_limit = validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?;
     let mut store = StoreOptions::with_memory_limit(memory_limit.0);

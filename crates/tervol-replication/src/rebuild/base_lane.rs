@@ -192,9 +192,13 @@ impl BaseLane {
         let max_buffer_count =
             MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
         while self.buffers.len() < max_buffer_count && self.next_region < END_REGION {
-            let Some(region) = context.io.find_allocated_region(self.next_region) else {
-                self.next_region = END_REGION;
-                return;
+            let watermark = find_watermark(&self.image.watermarks, self.next_region);
+            let end_region = watermark.end_region.min(END_REGION);
+            let (region, unchanged_count) = context.io.find_changed_region(self.next_region..end_region, watermark.lsn);
+            self.sent_region_count += unchanged_count;
+            let Some(region) = region else {
+                self.next_region = end_region;
+                continue;
             };
 
             self.next_region = region + 1;

@@ -90,7 +90,7 @@ impl Learner {
     }
 
     pub fn handle_digest_start(&mut self, scope: &DigestScope) {
-        if self.phase == Phase::Copying && *scope == DigestScope::Barrier {
+        if self.phase == Phase::Copying && matches!(scope, DigestScope::Barrier | DigestScope::TableScan) {
             self.phase = Phase::Proving;
         }
     }

@@ -58,7 +58,9 @@ impl Coalescer {
                     let first_block = blocks.start.saturating_sub(MAX_TRANSFER_BYTES / BLOCK_BYTES);
                     self.last_writes.extract_if(first_block..blocks.end, |_, _| true).for_each(drop);
                 }
-                RecordBody::Digest { scope: DigestScope::Barrier, .. } => self.last_writes.clear(),
+                RecordBody::Digest { scope: DigestScope::Barrier | DigestScope::TableScan, .. } => {
+                    self.last_writes.clear()
+                }
                 RecordBody::CreateSnapshot { .. } if !mutation::is_enabled(Mutation::CoalesceAcrossSnapshot) => {
                     self.last_writes.clear()
                 }

@@ -40,6 +40,8 @@ pub(crate) struct Prover {
     next_region: u64,
     comparisons: VecDeque<Comparison>,
     has_sequenced_barrier: bool,
+    /// The barrier reads every table page instead of using stored hashes: in a verification, and after those have differed.
+    is_table_scanned: bool,
     /// The most versions that a block may have had in any comparison.
     max_version_count: u32,
     /// When the first comparison last was not yet answerable.
@@ -59,6 +61,7 @@ impl Prover {
             next_region: 0,
             comparisons: VecDeque::new(),
             has_sequenced_barrier: false,
+            is_table_scanned: audience == DigestAudience::Members,
             max_version_count: 1,
             wait_start_time: context.server.now,
             total_region_count: context.io.count_allocated_regions(),
@@ -93,12 +96,13 @@ impl Prover {
             && self.comparisons.iter().filter(is_computing).count() < MAX_COMPUTING_DIGESTS
         {
             let watermark = find_watermark(&self.watermarks, self.next_region);
-            let (mut group_end, mut region_count) = (self.next_region, 0);
-            while region_count < group_size && group_end < watermark.end_region {
-                let region =
-                    context.io.find_allocated_region(group_end).filter(|&region| region < watermark.end_region);
+            let (mut group_end, mut changed_count, mut region_count) = (self.next_region, 0, 0);
+            while changed_count < group_size && group_end < watermark.end_region {
+                let (region, unchanged_count) =
+                    context.io.find_changed_region(group_end..watermark.end_region, watermark.lsn);
                 group_end = region.map_or(watermark.end_region, |region| region + 1);
-                region_count += u64::from(region.is_some());
+                changed_count += u64::from(region.is_some());
+                region_count += unchanged_count + u64::from(region.is_some());
             }
             if group_end > end_region {
                 return;
@@ -120,7 +124,8 @@ impl Prover {
 
     pub fn sequence_barrier(&mut self, local: &mut LocalState, context: &mut Context) {
         self.has_sequenced_barrier = true;
-        self.sequence_comparison(local, context, DigestScope::Barrier, 0);
+        let scope = if self.is_table_scanned { DigestScope::TableScan } else { DigestScope::Barrier };
+        self.sequence_comparison(local, context, scope, 0);
     }
 
     fn sequence_comparison(
@@ -168,6 +173,10 @@ impl Prover {
                 self.verified_region = regions.end;
                 Verdict::RegionsMatch { end_region: regions.end }
             }
+            (_, _, None) if !self.is_table_scanned => {
+                (self.is_table_scanned, self.has_sequenced_barrier) = (true, false);
+                return None;
+            }
             (_, different_id, regions) => Verdict::Differs {
                 replica_id: expected.and(different_id).unwrap_or(self.replicas[0]),
                 regions: regions.unwrap_or(0..END_REGION),
@@ -182,7 +191,7 @@ impl Prover {
             self.wait_start_time = server.now;
             return false;
         };
-        // The barrier reads one metadata page per region.
+        // The barrier reads up to one metadata page per region.
         let scan_duration = Duration::from_millis(if first.regions.is_none() { self.total_region_count } else { 0 });
         server.get_elapsed(self.wait_start_time)
             > (10 * server.failure_timeout + scan_duration) * self.max_version_count.div_ceil(32)

@@ -184,7 +184,16 @@ impl Workload {
         let expand_runs = |runs: Result<Vec<AllocationRun>, _>| {
             Ok(runs?.into_iter().flat_map(|run| vec![run.has_data; run.block_count as usize]).collect::<Vec<_>>())
         };
-        let check = match rng.random_range(0..5) {
+        let check = match rng.random_range(0..6) {
+            5 => {
+                let [digest, expected] =
+                    [DigestScope::Barrier, DigestScope::TableScan].map(|scope| store.compute_digest(id, scope));
+                check_read(
+                    futures::future::try_join(digest, expected)
+                        .map(|digests| digests.map(|(digest, expected)| digest == expected)),
+                    Ok(true),
+                )
+            }
             0 => {
                 let blocks = blocks.start..blocks.end.min((blocks.start + 1).next_multiple_of(BLOCKS_PER_REGION));
                 let first_stamp = rng.random_range(0..=content.applied.lsn.0) * rng.random_range(0..2);
@@ -330,9 +339,15 @@ pub fn verify_content(driver: &mut Driver, id: ReplicaId, content: &Content) {
         let blocks = get_region_blocks(region..region + 1);
         let versions = driver.resolve_future(driver.store.read_versions(id, blocks.clone(), ALL_STAMPS)).unwrap();
         let expected = content.read_versions(blocks, ALL_STAMPS);
+        if let Some(stamp) = expected.runs.iter().map(|run| run.stamp.0).max().filter(|stamp| *stamp > 0) {
+            assert_eq!(driver.store.find_changed_region(id, region..END_REGION, Lsn(stamp - 1)), (Some(region), 0));
+        }
         assert_eq!(versions.runs, expected.runs);
         assert!(versions.payload == expected.payload, "the data of region={region} differs");
     }
+    let [digest, expected_digest] = [DigestScope::Barrier, DigestScope::TableScan]
+        .map(|scope| driver.resolve_future(driver.store.compute_digest(id, scope)).unwrap());
+    assert_eq!(digest, expected_digest, "the stored hashes differ from the table");
     for snapshot in content.snapshots.keys().copied().map(Some).chain([None]) {
         for blocks in TESTED_RANGES {
             let payload = driver.resolve_future(driver.store.read_blocks_at(id, snapshot, blocks.clone())).unwrap();

@@ -48,6 +48,9 @@ impl Driver {
             min_redirect_bytes: [16 << 10, 16 << 10, 1 << 20][seed as usize % 3],
             replica_delta_limit: [32, 32, 32, 400][seed as usize % 4],
             total_delta_limit: [64, 64, 64, 400][seed as usize % 4],
+            max_scanned_region_count: 0,
+            map_bytes: [0, 0, 6 << 10, 1 << 20, 1 << 20][seed as usize % 5],
+            tail_change_limit: [16, 16, 64, 64, 256, 2048, 2048][seed as usize % 7],
             ..StoreOptions::new_tiny()
         };
         Self::open_with_options(MemoryDisk::default(), seed, options).unwrap()

@@ -13,7 +13,7 @@ use crate::driver::Driver;
 const HEADER_SIZE: usize = 20;
 pub const WAL_MAGICS: &[&[u8; 4]] = &[b"TVWL"];
 /// The manifest, the index logs and the block tables.
-pub const METADATA_MAGICS: &[&[u8; 4]] = &[b"TVMF", b"TVIX", b"TVTB"];
+pub const METADATA_MAGICS: &[&[u8; 4]] = &[b"TVMF", b"TVIX", b"TVGR", b"TVTB"];
 
 struct Image {
     disk: MemoryDisk,

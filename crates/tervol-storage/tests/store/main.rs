@@ -6,6 +6,7 @@ mod driver;
 mod file_disk;
 mod fuzz_target;
 mod model;
+mod paging;
 mod placement;
 mod rebuild_property;
 mod scenarios;

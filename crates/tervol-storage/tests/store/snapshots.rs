@@ -79,6 +79,8 @@ fn read_only_the_table_pages_of_changed_regions() {
     let open = Store::open(queue.clone(), StoreOptions::new_tiny(), DiskId(0), BootId(0));
     let (store, _) = driver.disk.run_until(&queue, open).unwrap();
 
+    // Loads the group of all these regions, but no table page, because region 0 is unwritten.
+    driver.disk.run_until(&queue, store.read_blocks(REPLICA, 0..1)).unwrap();
     let mut read = Box::pin(store.read_changes(REPLICA, SNAPSHOT, Some(SnapshotId(2)), 0..1 << 32));
     assert!(futures::FutureExt::now_or_never(&mut read).is_none());
     let request = queue.poll_request().unwrap();

@@ -1,6 +1,10 @@
-//! Times one store with snapshots, clones and large sparse replicas: `store_scale PARENT_DIRECTORY SCENARIO`.
+//! Times one store with snapshots, clones and large sparse replicas:
+//! `store_scale PARENT_DIRECTORY SCENARIO [REPLICA_GIB [WAL_MIB [MEMORY_MIB]]]`. The sizes apply to `full-server`.
 //!
-//! `snapshots` and `sparse` need 4 GiB of disk space, and `replicas` 10 GiB.
+//! `snapshots`, `sparse` and `full-server` need 4 GiB of disk space, and `replicas` 10 GiB.
+
+mod discarding_disk;
+mod full_server;
 
 use std::error::Error;
 use std::path::Path;
@@ -13,34 +17,52 @@ use rand::{Rng, RngCore};
 use tervol_protocol::*;
 use tervol_storage::*;
 
+use crate::discarding_disk::DiscardingDisk;
+
 const REPLICA: ReplicaId = ReplicaId(1);
 const BLOCK_COUNT: u64 = (1 << 30) / BLOCK_BYTES;
 const QUEUE_DEPTH: usize = 128;
 
-/// Opens the store and drives it until `body` resolves.
-async fn run_store(directory: &Path, body: impl AsyncFnOnce(&Store)) -> Result<(), Box<dyn Error>> {
+/// The server's allocator, so that the memory is comparable.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Opens the store and drives it until `body` resolves. The store then ends as in a crash.
+async fn run_store(
+    directory: &Path,
+    options: StoreOptions,
+    discards_data: bool,
+    body: impl AsyncFnOnce(&Store),
+) -> Result<(), Box<dyn Error>> {
     // The threads of an earlier store may still hold the lock.
     std::fs::File::open(directory)?.lock()?;
-    let (mut disk, queue, origin) = (FileDisk::open(directory)?, DiskQueue::new(), Instant::now());
-    let open = Store::open(queue.clone(), StoreOptions::default(), DiskId(1), BootId(1));
-    let (store, _) = disk.run_until(&queue, open).await?;
-    print_time("start", origin);
-    let mut interval = tokio::time::interval(Duration::from_millis(1));
-    let advance_clock = std::future::poll_fn(|context| {
-        while interval.poll_tick(context).is_ready() {}
-        store.advance(Timestamp(origin.elapsed()));
-        Poll::<()>::Pending
-    });
-    let mut run = std::pin::pin!(store.run());
-    let run_all = async {
+    let (mut disk, disk_queue, origin) = (FileDisk::open(directory)?, DiskQueue::new(), Instant::now());
+    let mut filter = discards_data.then(|| DiscardingDisk::open(directory, disk_queue.clone())).transpose()?;
+    let store_queue = if discards_data { DiskQueue::new() } else { disk_queue.clone() };
+    let mut run_all = std::pin::pin!(async {
+        let (store, _) = Store::open(store_queue.clone(), options, DiskId(1), BootId(1)).await?;
+        print_time("start", origin);
+        let mut interval = tokio::time::interval(Duration::from_millis(1));
+        let advance_clock = std::future::poll_fn(|context| {
+            while interval.poll_tick(context).is_ready() {}
+            store.advance(Timestamp(origin.elapsed()));
+            Poll::<()>::Pending
+        });
+        // The body must see completed writes, and the store must then submit its new ones.
         tokio::select! {
-                   biased;
-                   // The body must see completed writes, and the store must then submit its new ones.
-        error = &mut run => Err(error),
-        () = body(&store) => Ok(()), () = advance_clock => unreachable!("the clock runs forever"),
-               }
-    };
-    Ok(disk.run_until(&queue, run_all).await?)
+            biased;
+            error = store.run() => Err(error),
+            () = body(&store) => Ok(()),
+            () = advance_clock => unreachable!("the clock runs forever"),
+        }
+    });
+    let run_with_filter = std::future::poll_fn(|context| {
+        filter.iter_mut().for_each(|filter| filter.poll_requests(context, &store_queue));
+        let output = run_all.as_mut().poll(context);
+        filter.iter_mut().for_each(|filter| filter.poll_requests(context, &store_queue));
+        output
+    });
+    Ok(disk.run_until(&disk_queue, run_with_filter).await?)
 }
 
 fn print_time(name: &str, start_time: Instant) {
@@ -178,11 +200,19 @@ async fn measure_many_replicas(store: &Store) {
 async fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let directory = tempfile::tempdir_in(arguments.next().ok_or("PARENT_DIRECTORY is missing")?)?;
-    match arguments.next().as_deref() {
-        Some("snapshots") => run_store(directory.path(), measure_snapshots).await?,
-        Some("sparse") => run_store(directory.path(), measure_sparse_replica).await?,
-        Some("replicas") => run_store(directory.path(), measure_many_replicas).await?,
-        scenario => return Err(format!("scenario={scenario:?} is none of snapshots, sparse and replicas").into()),
+    let (path, scenario, options) = (directory.path(), arguments.next(), StoreOptions::default());
+    match scenario.as_deref() {
+        Some("snapshots") => run_store(path, options.clone(), false, measure_snapshots).await?,
+        Some("sparse") => run_store(path, options.clone(), false, measure_sparse_replica).await?,
+        Some("replicas") => run_store(path, options.clone(), false, measure_many_replicas).await?,
+        Some("full-server") => {
+            let mut parse_size = |default: u64| arguments.next().map_or(Ok(default), |size| size.parse());
+            let (replica_gib, wal_mib, memory_mib) = (parse_size(200)?, parse_size(256)?, parse_size(1024)?);
+            let options =
+                StoreOptions { wal_bytes: wal_mib << 20, ..StoreOptions::with_memory_limit(memory_mib << 20) };
+            return full_server::measure_full_server(path, (replica_gib << 30) / REGION_BYTES, options).await;
+        }
+        _ => return Err(format!("scenario={scenario:?} is none of snapshots, sparse, replicas and full-server").into()),
     }
-    run_store(directory.path(), async |_| ()).await
+    run_store(path, options, false, async |_| ()).await
 }
