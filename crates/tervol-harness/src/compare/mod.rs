@@ -4,6 +4,7 @@ mod ceph;
 mod report;
 mod roofline;
 pub(crate) mod system;
+mod usage;
 pub(crate) mod workload;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use self::ceph::Ceph;
 use self::report::{Report, format_runs};
 use self::roofline::{NullNbd, RawDisk, measure_round_trip};
 use self::system::{System, Tervol};
+use self::usage::Usage;
 use self::workload::{FioSummary, VolumeSet, Workload, fill_targets};
 use crate::process::{locate_binary, map_in_parallel};
 
@@ -126,20 +128,26 @@ fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System
         let pids = system.list_pids()?;
         let wal_bytes = system.get_wal_bytes()?.filter(|_| workload.is_sustained());
         let mut duration = arguments.duration;
-        let (summary, cpu_time, wal_turns) = loop {
-            let initial_cpu_time = read_cpu_time(&pids)?;
+        let (summary, initial_usage, wal_turns) = loop {
+            let initial_usage = Usage::read(&pids)?;
             let summary = workload.run_fio(system.create_fio_command(), targets, size_bytes, duration)?;
             std::thread::sleep(SETTLING_TIME);
             let wal_turns = wal_bytes.map(|wal_bytes| summary.written_block_bytes / wal_bytes as f64);
             match wal_turns.map(|turns| f64::from(arguments.wal_turns) / turns) {
                 Some(factor) if factor > 1.0 => duration = duration.mul_f64(1.2 * factor),
-                _ => break (summary, read_cpu_time(&pids)? - initial_cpu_time, wal_turns),
+                _ => break (summary, initial_usage, wal_turns),
             }
         };
-        for (metric, value) in select_metrics(workload, &summary, Some(cpu_time).filter(|_| !pids.is_empty()))
-            .into_iter()
-            .chain(wal_turns.map(|turns| ("wal_turns", turns)))
-        {
+        let mut metrics = select_metrics(workload, &summary);
+        if !pids.is_empty() {
+            metrics.extend(Usage::read(&pids)?.list_metrics(
+                &initial_usage,
+                summary.request_count,
+                summary.written_block_bytes,
+            ));
+        }
+        metrics.extend(wal_turns.map(|turns| ("wal_turns", turns)));
+        for (metric, value) in metrics {
             eprintln!("{label} {} {metric}: {value:.0}", workload.get_name());
             results.add_value(workload, metric, label, value);
         }
@@ -147,23 +155,12 @@ fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System
     Ok(())
 }
 
-fn select_metrics(workload: Workload, summary: &FioSummary, cpu_time: Option<Duration>) -> Vec<(&'static str, f64)> {
-    let mut metrics = match workload {
+fn select_metrics(workload: Workload, summary: &FioSummary) -> Vec<(&'static str, f64)> {
+    match workload {
         Workload::ReadLatency | Workload::WriteLatency => vec![("p50_us", summary.p50_us), ("p99_us", summary.p99_us)],
-        Workload::SequentialRead | Workload::SequentialWrite => vec![("mb_per_s", summary.megabytes_per_second)],
+        Workload::SequentialRead | Workload::SequentialWrite | Workload::UnalignedWrite => {
+            vec![("mb_per_s", summary.megabytes_per_second)]
+        }
         _ => vec![("iops", summary.requests_per_second), ("p99_us", summary.p99_us)],
-    };
-    metrics.extend(cpu_time.map(|time| ("cpu_us", time.as_secs_f64() * 1e6 / summary.request_count)));
-    metrics
-}
-
-/// Returns the user and system time of all threads of `pids`, io_uring's workers included.
-fn read_cpu_time(pids: &[i32]) -> Result<Duration> {
-    let mut tick_count = 0;
-    for pid in pids {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        let (_, fields) = status.rsplit_once(')').with_context(|| format!("cannot parse the status of pid={pid}"))?;
-        tick_count += fields.split_whitespace().skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
     }
-    Ok(Duration::from_secs_f64(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64))
 }

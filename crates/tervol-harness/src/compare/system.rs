@@ -35,10 +35,13 @@ pub trait System: Sync {
     }
 }
 
+pub fn get_sandbox_parent() -> PathBuf {
+    std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into()
+}
+
 /// Returns a directory on the disk that [`LocalCluster`] uses, and the namespace that deletes it on drop.
 pub fn create_sandbox() -> Result<(PathBuf, Network)> {
-    let parent_directory = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
-    let directory = tempfile::Builder::new().prefix("tervol-peer-").tempdir_in(parent_directory)?;
+    let directory = tempfile::Builder::new().prefix("tervol-peer-").tempdir_in(get_sandbox_parent())?;
     let network = Network::create(directory.path())?;
     Ok((directory.keep(), network))
 }

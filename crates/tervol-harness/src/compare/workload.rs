@@ -49,6 +49,8 @@ pub enum Workload {
     RandomWrite,
     /// 1 MiB sequential writes at depth 8
     SequentialWrite,
+    /// 256 KiB sequential writes at depth 32, from an offset of 12 KiB
+    UnalignedWrite,
     /// 512-byte random writes at depth 128
     SectorWrite,
     /// 4 KiB random requests at depth 128, of which 70% are reads
@@ -100,6 +102,7 @@ impl Workload {
             self,
             Self::RandomWrite
                 | Self::SequentialWrite
+                | Self::UnalignedWrite
                 | Self::SectorWrite
                 | Self::SixteenVolumes
                 | Self::ZipfWrite
@@ -116,6 +119,7 @@ impl Workload {
             Self::WriteLatency | Self::ManyVolumes => "rw=randwrite bs=4k iodepth=1",
             Self::RandomWrite | Self::FirstWrite => "rw=randwrite bs=4k iodepth=32 numjobs=4",
             Self::SequentialWrite => "rw=write bs=1m iodepth=8",
+            Self::UnalignedWrite => "rw=write bs=256k iodepth=32 offset=12k",
             Self::SectorWrite => "rw=randwrite bs=512 iodepth=32 numjobs=4",
             Self::Mixed | Self::SparseMixed => "rw=randrw rwmixread=70 bs=4k iodepth=32 numjobs=4",
             Self::Trim => "rw=randtrim bs=16k iodepth=128 random_generator=lfsr time_based=0",
@@ -143,6 +147,8 @@ impl Workload {
     ) -> Result<FioSummary> {
         let runtime = runtime / self.get_runtime_divisor();
         let options = format!("time_based runtime={}ms {}", runtime.as_millis(), self.get_options());
+        // fio adds the offset to the size.
+        let size_bytes = size_bytes - if self == Self::UnalignedWrite { 256 << 10 } else { 0 };
         run_jobs(fio, &options, targets, size_bytes).with_context(|| format!("workload={self:?} failed"))
     }
 }
