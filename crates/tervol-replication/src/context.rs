@@ -139,6 +139,8 @@ pub struct ServerState {
     pub settings: RebuildSettings,
     pub counters: Counters,
     pub is_disk_full: bool,
+    /// Bulk reads wait for the throughput limit of the disk.
+    pub is_disk_read_throttled: bool,
     pub wal_backlog_bytes: u64,
     /// The end of this process's last pause or disk stall. Silence before it is not the peer's fault.
     pub responsive_since: Timestamp,
@@ -165,6 +167,7 @@ impl ServerState {
             settings: RebuildSettings::default(),
             counters: Counters::default(),
             is_disk_full: false,
+            is_disk_read_throttled: false,
             wal_backlog_bytes: 0,
             responsive_since: Timestamp::default(),
             peer_receive_times: FxHashMap::default(),

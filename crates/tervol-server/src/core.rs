@@ -136,6 +136,7 @@ impl RunningServer {
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
         (self.set.server.is_disk_full, self.set.server.wal_backlog_bytes) = (status.is_disk_full, status.backlog_bytes);
+        self.set.server.is_disk_read_throttled = status.is_read_throttled;
         let is_disk_stalled = status.stall_duration > timeout / 2;
         if now >= self.next_tick_time {
             self.next_tick_time = now + timeout / 20;

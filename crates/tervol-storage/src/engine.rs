@@ -147,7 +147,7 @@ impl Engine {
             self.last_foreground_time.set(now);
         }
         self.scheduler.update_capacities(self.is_foreground_idle(), self.wal.borrow().is_filling());
-        self.pacer.borrow_mut().advance(now);
+        self.pacer.borrow_mut().advance(now, self.disk.get_transfer_counts());
         if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
             self.pacer_deadline.set(None);
             self.pacer_signal.notify_all();
@@ -231,35 +231,33 @@ impl Engine {
         (transfer_bytes, request_count): (usize, usize),
     ) -> Permit {
         let permit = self.scheduler.acquire_permit(class, direction, transfer_bytes, request_count).await;
-        if matches!(class, IoClass::Bulk | IoClass::Writeback) {
-            // Writeback waits for earlier bulk reads of its blocks, so pacing them would let the WAL fill up.
-            let is_paced =
-                self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling();
-            let start_time = match class {
-                IoClass::Bulk => {
-                    self.pacer.borrow_mut().reserve_transfer(self.get_time(), direction, transfer_bytes, is_paced)
-                }
-                _ => self.pacer.borrow_mut().reserve_writeback(self.get_time(), transfer_bytes, is_paced),
-            };
-            let poll_start = || {
-                let is_due = self.get_time() >= start_time;
-                if !is_due {
-                    self.pacer_deadline
-                        .update(|deadline| Some(deadline.map_or(start_time, |time| time.min(start_time))));
-                }
-                is_due
-            };
-            self.pacer_signal.wait_until(poll_start).await;
-        }
-        if class != IoClass::Bulk {
-            self.pacer.borrow_mut().record_transfer(self.get_time(), direction, transfer_bytes);
+        if class == IoClass::Bulk {
+            let try_start =
+                |now| self.pacer.borrow_mut().try_start_transfer(now, direction, transfer_bytes, self.is_paced());
+            self.wait_for_pacer(try_start).await;
+        } else if class == IoClass::Writeback {
+            let start_time =
+                self.pacer.borrow_mut().reserve_writeback(self.get_time(), transfer_bytes, self.is_paced());
+            self.wait_for_pacer(|now| if now >= start_time { Ok(()) } else { Err(start_time) }).await;
         }
         permit
     }
 
+    /// Writeback waits for earlier bulk transfers of its blocks, so pacing them would let the WAL fill up.
+    fn is_paced(&self) -> bool {
+        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling()
+    }
+
+    /// `try_start` receives the time, and fails with the time of its next attempt.
+    async fn wait_for_pacer(&self, try_start: impl Fn(Timestamp) -> Result<(), Timestamp>) {
+        let set_deadline = |time: &Timestamp| {
+            self.pacer_deadline.update(|deadline| Some(deadline.map_or(*time, |deadline| deadline.min(*time))));
+        };
+        self.pacer_signal.wait_until(|| try_start(self.get_time()).inspect_err(set_deadline).is_ok()).await;
+    }
+
     /// Writes to the WAL or the manifest.
     pub async fn write_durably(&self, file: FileName, offset: u64, data: Bytes) {
-        self.pacer.borrow_mut().record_transfer(self.get_time(), Direction::Write, data.len());
         self.retry_until_space(None, || self.disk.write_durably(file, offset, data.clone())).await;
     }
 

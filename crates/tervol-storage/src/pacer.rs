@@ -1,15 +1,24 @@
-//! Limits the rate of bulk I/O by the latency of the guests' own transfers: WAL writes, and reads.
+//! Limits the rate of bulk I/O, so that it does not delay the guests' own transfers: WAL writes, and reads.
 //!
-//! No disk speed is configured. The pacer learns the guests' tail latency while bulk I/O is nearly absent, lowers the
-//! rate when too many of their transfers take much longer, and otherwise raises it. Reads and writes have separate
-//! rates, because cloud disks limit them separately. Each rate covers all transfers, so bulk I/O yields at once to a
-//! burst of other work. See `journal/rebuild-pacing.md`.
+//! No disk speed is configured. All transfers of a direction enter a virtual queue, and a bulk transfer starts only while
+//! that is empty. It drains at the lower of two rates. One follows the guests' latency, which rises gradually on a real
+//! device. The other is just below the limit of a throttled disk. Reads and writes have separate queues, because cloud
+//! disks limit them separately. See `journal/disk-pacing.md`.
 //!
 //! Writeback is spread over the time that the WAL leaves it, because a burst would delay WAL writes too.
+
+mod latency;
+#[cfg(test)]
+mod tests;
+mod throttle;
 
 use std::time::Duration;
 
 use tervol_protocol::Timestamp;
+
+use self::latency::LatencyMonitor;
+use self::throttle::ThrottleDetector;
+use crate::disk::TransferCounts;
 
 /// The lowest bulk rate of each direction in bytes per second. Latency at this rate counts as unloaded, so a disk
 /// that is slow for another reason raises the baseline instead of starving a rebuild.
@@ -19,21 +28,18 @@ const MIN_RATE: f64 = 6e6;
 const MAX_UNLOADED_RATE: f64 = 12e6;
 const INITIAL_RATE: f64 = 18e6;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// Covers the event loop's late wake-ups and the gaps between a lane's transfers. The scheduler bounds the depth.
+const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Covers the resolution of the event loop's timer.
-const BURST_DURATION: Duration = Duration::from_millis(2);
-/// Other transfers delay bulk I/O by at most this long.
-const MAX_BACKLOG: Duration = Duration::from_millis(40);
+const WRITEBACK_BURST_DURATION: Duration = Duration::from_millis(2);
+/// The virtual queue's length. A throttle does not remember more.
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
+/// The fraction of a throttle's limit that all transfers together may use.
+const LIMIT_UTILIZATION: f64 = 0.96;
+/// Bulk I/O always gets this fraction of a limit, or `MIN_RATE` if that is less.
+const MIN_LIMIT_SHARE: f64 = 0.08;
 /// The average rate of other transfers follows them slowly, so that their bursts displace bulk I/O.
 const OTHER_WEIGHT: f64 = 0.03;
-const BASELINE_QUANTILE: f64 = 0.99;
-const MIN_BASELINE_SAMPLE_COUNT: u32 = 20;
-/// A transfer is slow if it takes this many times the baseline. It is less than half of a guest request, whose
-/// latency may double.
-const SLOW_FACTOR: f64 = 3.0;
-/// A request that arrives during a slow transfer is slow too. Such time may be this fraction of all time, with
-/// this much saved up, so that the occasional slow transfer of any disk does not lower the rate.
-const SLOW_TIME_FRACTION: f64 = 0.005;
-const SLOW_TIME_BURST_SECONDS: f64 = 0.012;
 const DECREASE_FACTOR: f64 = 0.8;
 /// Growth of the rate's logarithm per second. It is least after a decrease, and accelerates with each interval.
 const MAX_GROWTH: f64 = 1.5;
@@ -61,12 +67,9 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn reserve_transfer(&mut self, now: Timestamp, byte_count: usize, rate: Option<f64>) -> Timestamp {
-        let Some(rate) = rate else {
-            self.next_start_time = now;
-            return now;
-        };
-        let start_time = self.next_start_time.max(Timestamp(now.0.saturating_sub(BURST_DURATION)));
+    /// Returns the transfer's start time. Up to `burst_duration` of unused time is saved up.
+    fn reserve_transfer(&mut self, now: Timestamp, byte_count: u64, rate: f64, burst_duration: Duration) -> Timestamp {
+        let start_time = self.next_start_time.max(Timestamp(now.0.saturating_sub(burst_duration)));
         self.next_start_time = start_time + Duration::from_secs_f64(byte_count as f64 / rate);
         start_time
     }
@@ -85,56 +88,20 @@ impl RateMeter {
     }
 }
 
-/// Watches the latency of one kind of guest transfer.
-#[derive(Default)]
-struct LatencyMonitor {
-    baseline_seconds: f64,
-    sample_count: u32,
-    /// Slow time beyond `SLOW_TIME_FRACTION`.
-    excess_seconds: f64,
-    /// Concurrent transfers wait for the same stall, which counts once.
-    slow_end_time: Timestamp,
-}
-
-impl LatencyMonitor {
-    /// `is_unloaded` is true if bulk I/O is nearly absent.
-    fn record_transfer(&mut self, start_time: Timestamp, now: Timestamp, is_unloaded: bool) {
-        if is_unloaded || self.sample_count < MIN_BASELINE_SAMPLE_COUNT {
-            return self.update_baseline((now - start_time).as_secs_f64().max(1e-6));
-        }
-        let slow_start_time = start_time + Duration::from_secs_f64(SLOW_FACTOR * self.baseline_seconds);
-        if slow_start_time < now {
-            self.excess_seconds += (now - slow_start_time.max(self.slow_end_time)).as_secs_f64();
-            self.slow_end_time = now;
-        }
-    }
-
-    /// Estimates the quantile by stochastic approximation, with large steps for the first samples.
-    fn update_baseline(&mut self, latency_seconds: f64) {
-        if self.sample_count == 0 {
-            self.baseline_seconds = latency_seconds;
-        }
-        self.sample_count = self.sample_count.saturating_add(1);
-        let step = (20.0 / f64::from(self.sample_count)).clamp(0.03, 0.3);
-        let is_above = f64::from(u8::from(latency_seconds > self.baseline_seconds));
-        self.baseline_seconds *= (step * (is_above - (1.0 - BASELINE_QUANTILE))).exp();
-    }
-
-    /// Returns whether guests were slow for too long.
-    fn finish_interval(&mut self, elapsed: Duration) -> bool {
-        let is_congested = self.excess_seconds > SLOW_TIME_BURST_SECONDS;
-        self.excess_seconds = (self.excess_seconds - SLOW_TIME_FRACTION * elapsed.as_secs_f64()).max(0.0);
-        if is_congested {
-            self.excess_seconds = SLOW_TIME_BURST_SECONDS / 2.0;
-        }
-        is_congested
-    }
-}
-
 /// The bulk rate of one direction.
 #[derive(Default)]
 struct BulkLimiter {
+    /// The virtual queue.
     schedule: Schedule,
+    /// Passes bulk transfers at the minimum rate, however long the virtual queue is.
+    minimum_schedule: Schedule,
+    /// The submitted bytes that have entered the virtual queue. Bulk transfers enter it just before their submission.
+    queued_bytes: u64,
+    throttle: ThrottleDetector,
+    /// In this interval: a bulk transfer has waited, and the virtual queue drained at the throttle's limit.
+    is_restricted: bool,
+    /// The same in the last interval.
+    was_restricted: bool,
     /// What bulk I/O may add to the average rate of the other transfers.
     rate: f64,
     peak_rate: f64,
@@ -149,16 +116,41 @@ struct BulkLimiter {
 }
 
 impl BulkLimiter {
+    fn get_usable_limit(&self) -> f64 {
+        self.throttle.get_limit().map_or(f64::INFINITY, |limit| (LIMIT_UTILIZATION * limit).max(MIN_RATE))
+    }
+
+    fn has_bulk_traffic(&self) -> bool {
+        self.bulk.rate > MAX_UNLOADED_RATE
+    }
+
+    fn get_minimum_rate(&self) -> f64 {
+        MIN_RATE.min(MIN_LIMIT_SHARE * self.get_usable_limit())
+    }
+
     fn get_total_rate(&self) -> f64 {
-        self.rate.max(MIN_RATE) + self.other.rate
+        (self.rate.max(MIN_RATE) + self.other.rate).min(self.get_usable_limit())
+    }
+
+    fn enqueue_bytes(&mut self, now: Timestamp, byte_count: u64) {
+        self.queued_bytes += byte_count;
+        self.schedule.reserve_transfer(now, byte_count, self.get_total_rate(), BURST_DURATION);
+        self.schedule.next_start_time = self.schedule.next_start_time.min(now + MAX_BACKLOG);
     }
 
     fn finish_interval(&mut self, elapsed: Duration, is_congested: bool) {
+        self.was_restricted = std::mem::take(&mut self.is_restricted);
+        self.throttle.finish_interval(
+            elapsed.min(2 * MEASUREMENT_INTERVAL),
+            self.was_restricted,
+            self.has_bulk_traffic(),
+        );
         self.bulk.finish_interval(elapsed, 0.5);
         self.other.finish_interval(elapsed, OTHER_WEIGHT);
         self.peak_rate = self.bulk.rate.max(PEAK_DECAY * self.peak_rate);
+        let is_paced = !std::mem::take(&mut self.has_unpaced_transfer);
         // A direction that is far below its peak is not the cause.
-        if is_congested && self.bulk.rate > self.rate.min(self.peak_rate) / 2.0 {
+        if is_congested && is_paced && self.bulk.rate > self.rate.min(self.peak_rate) / 2.0 {
             let previous_rate = std::mem::replace(&mut self.congested_rate, self.rate.min(self.peak_rate));
             // A limit shows twice at the same rate. Stalls with another cause would otherwise ratchet the rate down.
             let is_confirmed = (self.congested_rate / previous_rate - 1.0).abs() < 0.07;
@@ -167,13 +159,15 @@ impl BulkLimiter {
             return;
         }
         // A rate that is not used is no evidence that the disk can take a higher one.
-        if !std::mem::take(&mut self.has_unpaced_transfer) && self.bulk.rate >= MIN_GROWTH_UTILIZATION * self.rate {
+        if is_paced && self.bulk.rate >= MIN_GROWTH_UTILIZATION * self.rate {
             let growth = self.growth.unwrap_or(MAX_GROWTH);
             self.growth = Some(MAX_GROWTH.min(GROWTH_ACCELERATION * growth));
             self.rate *= (growth * MEASUREMENT_INTERVAL.as_secs_f64()).exp();
         }
 
-        self.rate = self.rate.max(if self.congested_rate > 0.0 { MIN_RATE } else { INITIAL_RATE });
+        // A throttled disk is fast below its limit.
+        let initial_rate = self.throttle.get_limit().map_or(INITIAL_RATE, |limit| INITIAL_RATE.max(limit / 2.0));
+        self.rate = self.rate.max(if self.congested_rate > 0.0 { MIN_RATE } else { initial_rate });
     }
 }
 
@@ -188,37 +182,72 @@ pub(crate) struct DiskPacer {
 }
 
 impl DiskPacer {
-    /// Returns when a bulk transfer of `byte_count` may start.
-    pub fn reserve_transfer(
+    /// Starts a bulk transfer, which the caller must submit at once, or returns when to try again.
+    pub fn try_start_transfer(
         &mut self,
         now: Timestamp,
         direction: Direction,
         byte_count: usize,
         is_paced: bool,
-    ) -> Timestamp {
-        let limiter = &mut self.limiters[direction as usize];
-        limiter.bulk.interval_bytes += byte_count as u64;
+    ) -> Result<(), Timestamp> {
+        let (limiter, byte_count) = (&mut self.limiters[direction as usize], byte_count as u64);
+        let start_time = limiter.schedule.next_start_time.min(limiter.minimum_schedule.next_start_time);
+        if is_paced && start_time > now {
+            limiter.is_restricted |= limiter.get_total_rate() == limiter.get_usable_limit();
+            return Err(start_time);
+        }
+        limiter.bulk.interval_bytes += byte_count;
         limiter.has_unpaced_transfer |= !is_paced;
-        let rate = is_paced.then_some(limiter.get_total_rate());
-        limiter.schedule.reserve_transfer(now, byte_count, rate)
+        limiter.minimum_schedule.next_start_time =
+            now + Duration::from_secs_f64(byte_count as f64 / limiter.get_minimum_rate());
+        limiter.enqueue_bytes(now, byte_count);
+        Ok(())
     }
 
+    /// Returns when a checkpoint's write may start.
     pub fn reserve_writeback(&mut self, now: Timestamp, byte_count: usize, is_paced: bool) -> Timestamp {
-        let rate = (WRITEBACK_RATE_FACTOR * self.wal.rate).max(MIN_WRITEBACK_RATE);
-        self.writeback_schedule.reserve_transfer(now, byte_count, is_paced.then_some(rate))
+        if !is_paced {
+            self.writeback_schedule.next_start_time = now;
+            return now;
+        }
+        let limiter = &self.limiters[Direction::Write as usize];
+        let spare_rate = (1.0 - 2.0 * MIN_LIMIT_SHARE) * limiter.get_usable_limit() - self.wal.rate;
+        let rate = (WRITEBACK_RATE_FACTOR * self.wal.rate).max(spare_rate.clamp(MIN_RATE, MIN_WRITEBACK_RATE));
+        self.writeback_schedule.reserve_transfer(now, byte_count as u64, rate, WRITEBACK_BURST_DURATION)
     }
 
-    /// Counts a transfer that is not bulk I/O.
-    pub fn record_transfer(&mut self, now: Timestamp, direction: Direction, byte_count: usize) {
-        let limiter = &mut self.limiters[direction as usize];
-        limiter.other.interval_bytes += byte_count as u64;
-        let max_start_time = limiter.schedule.next_start_time.max(now + MAX_BACKLOG);
-        let rate = limiter.get_total_rate();
-        limiter.schedule.reserve_transfer(now, byte_count, Some(rate));
-        limiter.schedule.next_start_time = limiter.schedule.next_start_time.min(max_start_time);
+    /// Returns whether bulk reads wait for a throttle's limit.
+    pub fn is_read_throttled(&self) -> bool {
+        self.limiters[Direction::Read as usize].was_restricted
     }
 
-    pub fn advance(&mut self, now: Timestamp) {
+    /// `counts` are by `Direction`.
+    fn record_counts(&mut self, now: Timestamp, counts: [TransferCounts; 2]) {
+        let stalls = [0, 1].map(|index| {
+            let limiter = &mut self.limiters[index];
+            let other_bytes = counts[index].submitted_bytes.saturating_sub(limiter.queued_bytes);
+            limiter.other.interval_bytes += other_bytes;
+            limiter.enqueue_bytes(now, other_bytes);
+            limiter.throttle.record_counts(now, counts[index])
+        });
+        for (index, stall) in stalls.into_iter().enumerate() {
+            let Some(stall) = stall else { continue };
+            let is_one_direction = self.limiters[1 - index].throttle.has_progressed_during(stall);
+            let limiter = &mut self.limiters[index];
+
+            if limiter.throttle.classify_stall(stall, is_one_direction, limiter.has_bulk_traffic()) {
+                self.monitors[index].ignore_slow_time(now);
+                // Hardly any disk reads more slowly than it writes.
+                if let Some(limit) = limiter.throttle.get_limit().filter(|_| index == Direction::Write as usize) {
+                    self.limiters[Direction::Read as usize].throttle.suggest_limit(limit);
+                }
+            }
+        }
+    }
+
+    /// Must be called after each batch of completions and of submissions.
+    pub fn advance(&mut self, now: Timestamp, counts: [TransferCounts; 2]) {
+        self.record_counts(now, counts);
         let elapsed = now - self.interval_start_time;
         if elapsed >= MEASUREMENT_INTERVAL {
             self.interval_start_time = now;
@@ -243,71 +272,6 @@ impl DiskPacer {
     }
 
     fn is_unloaded(&self) -> bool {
-        self.limiters.iter().all(|limiter| limiter.bulk.rate <= MAX_UNLOADED_RATE)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Runs 5 s without bulk I/O and 40 s with it in `direction`, at one WAL write and one guest read per millisecond.
-    /// `get_latencies` receives the bulk rate and returns theirs in microseconds. Returns the mean bulk rate of the
-    /// last 20 s.
-    fn measure_bulk_rate(direction: Direction, get_latencies: impl Fn(f64) -> [u64; 2]) -> f64 {
-        const TRANSFER_BYTES: usize = 64 << 10;
-        let (mut pacer, mut start_time, mut byte_count) = (DiskPacer::default(), Timestamp::default(), 0);
-        for millisecond in 0..45_000 {
-            let now = Timestamp(Duration::from_millis(millisecond));
-            pacer.advance(now);
-            for _ in (0..32).filter(|_| millisecond >= 5_000) {
-                if start_time <= now {
-                    start_time = pacer.reserve_transfer(now, direction, TRANSFER_BYTES, true);
-                    byte_count += if millisecond >= 25_000 { TRANSFER_BYTES } else { 0 };
-                }
-            }
-            let [wal_latency, read_latency] =
-                get_latencies(pacer.limiters[direction as usize].bulk.rate).map(Duration::from_micros);
-            pacer.record_transfer(now, Direction::Write, 4096);
-            pacer.record_wal_write(4096, now, now + wal_latency);
-            pacer.record_guest_read(now, now + read_latency);
-        }
-        byte_count as f64 / 20.0
-    }
-
-    #[test]
-    fn settle_below_the_rate_that_delays_the_wal() {
-        for direction in [Direction::Read, Direction::Write] {
-            let rate = measure_bulk_rate(direction, |rate| [if rate > 200e6 { 2000 } else { 200 }, 200]);
-            assert!((100e6..200e6).contains(&rate), "rate={rate}");
-        }
-    }
-
-    #[test]
-    fn settle_below_the_rate_that_delays_guest_reads() {
-        let rate = measure_bulk_rate(Direction::Read, |rate| [200, if rate > 200e6 { 2000 } else { 200 }]);
-        assert!((100e6..200e6).contains(&rate), "rate={rate}");
-    }
-
-    #[test]
-    fn keep_the_rate_despite_stalls_that_bulk_transfers_do_not_cause() {
-        let call_count = std::cell::Cell::new(0);
-        let rate = measure_bulk_rate(Direction::Write, |_| {
-            call_count.set(call_count.get() + 1);
-            [if call_count.get() % 2000 == 0 { 20_000 } else { 200 }, 200]
-        });
-        assert!(rate > 100e6, "rate={rate}");
-    }
-
-    #[test]
-    fn use_the_whole_disk_if_the_wal_is_not_delayed() {
-        let rate = measure_bulk_rate(Direction::Write, |_| [200, 200]);
-        assert!(rate > 2e9, "rate={rate}");
-    }
-
-    #[test]
-    fn keep_the_minimum_rate_if_any_bulk_transfer_delays_the_wal() {
-        let rate = measure_bulk_rate(Direction::Write, |rate| [200 + rate as u64 / 1000, 200]);
-        assert!(rate >= 0.99 * MIN_RATE, "rate={rate}");
+        !self.limiters.iter().any(BulkLimiter::has_bulk_traffic)
     }
 }

@@ -66,6 +66,8 @@ pub struct StoreStatus {
     pub free_bytes: u64,
     /// Free space is less than the reserve, a write waits for space, or the block maps cannot grow any more.
     pub is_disk_full: bool,
+    /// Bulk reads wait for the throughput limit of the disk.
+    pub is_read_throttled: bool,
     /// Size of the entries that are not yet durable.
     pub backlog_bytes: u64,
     /// The longest of: the age of the oldest WAL write, the time without a completion while I/O is in flight, and the
@@ -504,6 +506,7 @@ impl Store {
             capacity_bytes: space.capacity_bytes,
             free_bytes: space.free_bytes,
             is_disk_full: engine.is_disk_full() || engine.is_map_full(),
+            is_read_throttled: engine.pacer.borrow().is_read_throttled(),
             backlog_bytes: wal.backlog_bytes,
             stall_duration: engine.disk.get_stall_duration(engine.get_time()),
         }

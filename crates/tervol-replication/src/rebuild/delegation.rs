@@ -140,7 +140,14 @@ impl DelegatedLane {
         {
             return None;
         }
-        if self.lane.is_damaged || self.lane.is_timed_out(server) || !local.can_vote() || local.log.is_recovering() {
+        // The primary reads every block for the proof anyway, so this lane spares only its link.
+        let is_wasteful = server.is_disk_read_throttled;
+        if is_wasteful
+            || self.lane.is_damaged
+            || self.lane.is_timed_out(server)
+            || !local.can_vote()
+            || local.log.is_recovering()
+        {
             primary.send(local, context, FollowerMessage::BaseProgress { session, progress: None });
             return None;
         }

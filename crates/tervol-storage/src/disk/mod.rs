@@ -22,6 +22,7 @@ pub use file_disk::FileDisk;
 pub use file_name::FileName;
 pub use memory_disk::MemoryDisk;
 pub use queue::DiskQueue;
+pub(crate) use queue::TransferCounts;
 
 /// Alignment of every buffer, offset and length.
 pub const PAGE_SIZE: usize = 4096;

@@ -10,6 +10,7 @@ use futures::channel::oneshot;
 use tervol_protocol::Timestamp;
 
 use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName};
+use crate::pacer::Direction;
 
 /// While other requests complete, one outside the WAL counts as stalled only after this time: a flush may take seconds.
 const SLOW_REQUEST_GRACE: Duration = Duration::from_secs(8);
@@ -24,6 +25,15 @@ struct QueueState {
     requests: VecDeque<DiskRequest>,
     pending_requests: BTreeMap<u64, PendingRequest>,
     last_completion_time: Option<Timestamp>,
+    /// By `Direction`.
+    transfer_counts: [TransferCounts; 2],
+}
+
+/// The totals of one direction. A failed transfer counts as completed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TransferCounts {
+    pub submitted_bytes: u64,
+    pub completed_bytes: u64,
 }
 
 struct PendingRequest {
@@ -31,6 +41,8 @@ struct PendingRequest {
     file: Option<FileName>,
     /// A guest write waits for it.
     is_foreground: bool,
+    direction: Direction,
+    transfer_bytes: u64,
     start_time: Option<Timestamp>,
 }
 
@@ -69,6 +81,7 @@ impl DiskQueue {
         if request.file.is_some() {
             state.last_completion_time = None;
         }
+        state.transfer_counts[request.direction as usize].completed_bytes += request.transfer_bytes;
         drop(state);
         let _ = request.sender.send(completion.result);
     }
@@ -83,7 +96,12 @@ impl DiskQueue {
         let is_redirected =
             matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, is_durable: true, .. });
         let is_foreground = is_redirected || file == Some(FileName::Wal);
-        state.pending_requests.insert(id, PendingRequest { sender, file, is_foreground, start_time: None });
+        let direction =
+            if matches!(operation, DiskOperation::Write { .. }) { Direction::Write } else { Direction::Read };
+        let transfer_bytes = operation.get_transfer_bytes() as u64;
+        state.transfer_counts[direction as usize].submitted_bytes += transfer_bytes;
+        let request = PendingRequest { sender, file, is_foreground, direction, transfer_bytes, start_time: None };
+        state.pending_requests.insert(id, request);
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }
     }
@@ -95,6 +113,11 @@ impl DiskQueue {
         for request in state.pending_requests.values_mut().rev().take_while(|request| request.start_time.is_none()) {
             request.start_time = Some(now);
         }
+    }
+
+    /// By `Direction`.
+    pub(crate) fn get_transfer_counts(&self) -> [TransferCounts; 2] {
+        self.0.borrow().transfer_counts
     }
 
     pub(crate) fn get_stall_duration(&self, now: Timestamp) -> Duration {
