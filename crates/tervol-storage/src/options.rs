@@ -67,6 +67,11 @@ impl StoreOptions {
         }
     }
 
+    pub fn set_delta_bytes(&mut self, delta_bytes: u64) {
+        self.total_delta_limit = (delta_bytes / DELTA_BYTES) as usize;
+        self.replica_delta_limit = self.total_delta_limit;
+    }
+
     /// Limits so low that a short test wraps the WAL, evicts pages and groups, merges deltas, rewrites index logs and redirects
     /// writes.
     pub fn new_tiny() -> Self {

@@ -218,6 +218,13 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
         );
         store.cache_bytes = cache_size.0 as usize;
     }
+    if let Some(delta_size) = config.metadata_delta_size {
+        ensure!(
+            delta_size.0 <= memory_limit.0 / 8,
+            "metadata_delta_size={delta_size} exceeds an eighth of memory_limit={memory_limit}"
+        );
+        store.set_delta_bytes(delta_size.0);
+    }
     store.min_redirect_bytes = config.redirect_threshold.map_or(store.min_redirect_bytes, |threshold| threshold.0);
     let (volume_retention_bytes, server_retention_bytes) = (memory_limit.0 / 16 * 3, memory_limit.0 / 16 * 5);
     Ok((store, ReplicationLimits { volume_retention_bytes, server_retention_bytes, ..ReplicationLimits::default() }))

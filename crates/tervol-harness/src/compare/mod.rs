@@ -32,7 +32,7 @@ const OSD_OVERHEAD_BYTES: u64 = 2 << 30;
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum SystemKind {
     Tervol,
-    /// Tervol with a metadata cache for 1% of one volume set's table, on the random workloads
+    /// Tervol with a metadata cache for 1% of one volume set's table and the table merges of a 500 GiB volume, on the random workloads
     SmallCache,
     Ceph,
     Disk,

@@ -5,12 +5,13 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use super::workload::{FioTarget, Workload};
+use super::workload::{FioTarget, LARGE_VOLUME_BYTES, Workload};
 use crate::network::Network;
 use crate::{ClusterOptions, LocalCluster};
 
 /// A table page of 4 KiB describes 1 MiB.
 const DATA_BYTES_PER_TABLE_BYTE: u64 = 256;
+const DEFAULT_DELTA_BYTES: u64 = 128 << 20;
 
 /// Dropping a system stops its processes and deletes its data.
 pub trait System: Sync {
@@ -72,10 +73,16 @@ impl Tervol {
         Ok(Self { cluster: Some(cluster), has_small_cache: false })
     }
 
-    /// The cache holds 1% of the table for `data_bytes`.
+    /// The cache holds 1% of the table for `data_bytes`. The deltas have the same share of that table as with a large
+    /// volume, so each write causes as much merging as it would there.
     pub fn start_with_small_cache(binary: &Path, server_settings: &[String], data_bytes: u64) -> Result<Self> {
-        let setting = format!("metadata_cache_size = {}", data_bytes / DATA_BYTES_PER_TABLE_BYTE / 100);
-        let mut system = Self::start(binary, &[server_settings, &[setting]].concat())?;
+        let delta_bytes =
+            (DEFAULT_DELTA_BYTES as f64 * (data_bytes as f64 / LARGE_VOLUME_BYTES as f64).min(1.0)) as u64;
+        let settings = [
+            format!("metadata_cache_size = {}", data_bytes / DATA_BYTES_PER_TABLE_BYTE / 100),
+            format!("metadata_delta_size = {delta_bytes}"),
+        ];
+        let mut system = Self::start(binary, &[server_settings, &settings].concat())?;
         system.has_small_cache = true;
         Ok(system)
     }
@@ -87,8 +94,7 @@ impl Tervol {
 
 impl System for Tervol {
     fn supports_workload(&self, workload: Workload) -> bool {
-        !self.has_small_cache
-            || matches!(workload, Workload::RandomRead | Workload::RandomWrite | Workload::Mixed | Workload::FirstWrite)
+        !self.has_small_cache || matches!(workload, Workload::RandomRead | Workload::RandomWrite | Workload::Mixed)
     }
 
     fn get_wal_bytes(&self) -> Result<Option<u64>> {

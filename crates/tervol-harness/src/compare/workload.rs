@@ -9,6 +9,8 @@ use serde_json::Value;
 
 use crate::process::run_command;
 
+pub const LARGE_VOLUME_BYTES: u64 = 500 << 30;
+
 /// The fio options that select one volume or file.
 pub type FioTarget = Vec<String>;
 
@@ -25,7 +27,7 @@ impl VolumeSet {
     /// Returns the count of volumes and the size of each. A prefilled set has about `total_bytes`.
     pub fn get_shape(self, total_bytes: u64) -> (usize, u64) {
         let volume_count = match self {
-            Self::Sparse => return (1, 500 << 30),
+            Self::Sparse => return (1, LARGE_VOLUME_BYTES),
             Self::Single => 1,
             Self::Sixteen => 16,
             Self::TwoHundred => 200,

@@ -73,6 +73,17 @@ fn keep_the_chunk_of_a_truncated_part_for_the_earlier_parts() {
 }
 
 #[test]
+fn keep_the_chunk_of_an_unapplied_part_when_a_peer_replaces_the_earlier_parts() {
+    let (mut driver, mut records) = start_with_unapplied_part();
+    records.push(create_trim(9, 256..280));
+    let versions = Content::from_records(&records).read_versions(256..280, ALL_STAMPS);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+    driver.run_for(8 * SECOND);
+    commit_record(&mut driver, &records[8]);
+    verify_content(&mut driver, REPLICA, &Content::from_records(&records));
+}
+
+#[test]
 fn reuse_the_chunk_of_a_truncated_write_only_after_its_transfer() {
     let mut driver = start_with_default_thresholds();
     driver.select_fault = |operation| match operation {

@@ -117,6 +117,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 wal_size: state.settings.wal_bytes.map(ByteSize),
                 memory_limit: state.settings.memory_bytes.map(ByteSize),
                 metadata_cache_size: None,
+                metadata_delta_size: None,
                 redirect_threshold: None,
             };
             write_config(&node.config_file, &config)

@@ -54,9 +54,11 @@ pub struct ServerConfig {
     pub send_threads: Option<usize>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
-    /// Scales the retained log, the deltas and the default of `metadata_cache_size`.
+    /// Scales the retained log and the defaults of the next two.
     pub memory_limit: Option<ByteSize>,
     pub metadata_cache_size: Option<ByteSize>,
+    /// The memory of recent block versions, above which they are merged into the tables.
+    pub metadata_delta_size: Option<ByteSize>,
     /// The least part of a write, within one 1 MiB region, that bypasses the WAL. Above 1 MiB nothing does.
     pub redirect_threshold: Option<ByteSize>,
 }
