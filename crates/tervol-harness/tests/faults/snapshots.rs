@@ -80,7 +80,8 @@ fn refuse_invalid_snapshot_requests() -> Result<()> {
 #[test]
 fn snapshot_holds_a_prefix_of_dependent_writes() -> Result<()> {
     let scenario = start_scenario(FaultOptions::default())?;
-    scenario.create_volume("ledger", 1 << 40)?;
+    // The model of a checked volume of this size would reserve 16 GiB of memory.
+    scenario.run_tervol(&["volume", "create", "ledger", "--size", "1TiB"])?;
     let (offsets, is_done) = ([0, (1 << 40) - BLOCK_SIZE], AtomicBool::new(false));
     thread::scope(|scope| {
         let writer = scope.spawn(|| {
