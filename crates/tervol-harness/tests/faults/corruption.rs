@@ -218,10 +218,11 @@ fn withhold_promotion_of_corrupted_learner() -> Result<()> {
 
 /// The primary restarts with damage that costs it its vote until a rebuild has proven it.
 fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<()> {
-    // The fill bypassed the WAL, but shorter writes do not.
+    // The fill bypassed the WAL, but shorter writes in descending order do not. They wrap the default ring, which
+    // takes a durable checkpoint.
     let create_write =
         |index| Request { operation: Operation::Write, offset: 8 * MIB + index * MIB / 2, length: 512 << 10 };
-    scenario.volume.execute_requests((0..48).map(create_write))?;
+    scenario.volume.execute_requests((0..48).rev().map(create_write))?;
     let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
     scenario.kill_node(victim)?;
     scenario.flip_bits(victim, pattern, &[offset])?;
@@ -235,7 +236,7 @@ fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<(
 
 #[test]
 fn rebuild_replica_with_damaged_wal() -> Result<()> {
-    // The writes stay in the WAL, because a checkpoint starts only when a quarter of it is used.
+    // The writes stay in the WAL, because a checkpoint starts only when 3/8 of it are used.
     let cluster = FaultOptions { server_count: 3, wal_bytes: 256 * MIB, ..FaultOptions::default() };
     check_damaged_log(start_scenario(cluster)?, "wal", 4 * MIB + 100)
 }

@@ -6,7 +6,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rand::Rng;
 use tervol_nbd::client::{ClientError, Command, NbdClient, ReplyReceiver, RequestSender};
 
 use crate::admin::retry_until_success;
@@ -15,7 +14,6 @@ use crate::history::{Entry, Kind, Outcome, Request, SegmentWriter, Time, get_tim
 use crate::workload::{Extent, Workload};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-const MAX_BATCH_LENGTH: usize = 3;
 
 #[derive(clap::Args)]
 pub struct LoadOptions {
@@ -29,7 +27,7 @@ pub struct LoadOptions {
     /// Each connection's delay between batches of 1 to 3 pipelined requests
     #[arg(long, default_value = "0ms")]
     batch_delay: humantime::Duration,
-    /// The share of requests that are 1 or 2 MiB, aligned to 1 MiB
+    /// The share of requests that are 1 or 2 MiB, aligned to 1 MiB, and of batches that continue a sequential stream
     #[arg(long, default_value_t = 1)]
     large_request_percent: u32,
     /// Disks may be full, so writes may fail with ENOSPC
@@ -136,15 +134,8 @@ impl Recorder {
                     continue;
                 };
                 while !is_stopped() && socket == get_socket() {
-                    let batch: Vec<_> = {
-                        let mut workload = workload.lock().unwrap();
-                        let batch_length = rng.random_range(1..=MAX_BATCH_LENGTH);
-                        let choose_request = |_| match reader_socket {
-                            Some(_) => workload.choose_extent(&mut rng, Kind::Read, connection.volume_sector_count),
-                            None => workload.choose_request(&mut rng, connection.volume_sector_count),
-                        };
-                        (0..batch_length).map(choose_request).collect()
-                    };
+                    let (is_read_only, sector_count) = (reader_socket.is_some(), connection.volume_sector_count);
+                    let batch = workload.lock().unwrap().choose_batch(&mut rng, is_read_only, sector_count);
                     if self.execute_batch(&mut connection, &batch)?.is_none() {
                         break;
                     }
