@@ -21,6 +21,27 @@ pub fn compute_checksum(data: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
 }
 
+/// Starts loading `data` into the cache. The processor's own prefetcher restarts at each page, and data from a device or
+/// another core has a long latency.
+#[inline]
+pub fn prefetch_bytes(data: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in data.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: a prefetch has no effect on the program's state, and every x86-64 processor has it.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
+    }
+}
+
+/// Returns the checksum of each block of `data`.
+pub fn compute_block_checksums(data: &[u8]) -> impl Iterator<Item = u32> {
+    let mut next_blocks = data.chunks(BLOCK_SIZE).skip(1);
+    data.chunks(BLOCK_SIZE).map(move |block| {
+        prefetch_bytes(next_blocks.next().unwrap_or_default());
+        compute_checksum(block)
+    })
+}
+
 /// Returns the indexes of the blocks in `regions`.
 pub fn get_region_blocks(regions: Range<u64>) -> Range<u64> {
     regions.start * BLOCKS_PER_REGION..regions.end * BLOCKS_PER_REGION
@@ -36,11 +57,11 @@ pub struct Payload {
 
 impl Payload {
     pub fn new(data: Bytes) -> Self {
-        Self { checksums: data.chunks(BLOCK_SIZE).map(compute_checksum).collect(), data }
+        Self { checksums: compute_block_checksums(&data).collect(), data }
     }
 
     pub fn is_valid(&self) -> bool {
-        self.data.chunks(BLOCK_SIZE).map(compute_checksum).eq(self.checksums.iter().copied())
+        compute_block_checksums(&self.data).eq(self.checksums.iter().copied())
     }
 
     pub fn get_block_count(&self) -> u64 {

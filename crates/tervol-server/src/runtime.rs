@@ -19,7 +19,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Without a limit, all requests of a guest move through the gateway, this thread and the disk as one batch, and only
 /// one of those works at a time.
-const MAX_BATCH_READ_COUNT: usize = 32;
+const MAX_BATCH_READ_COUNT: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {

@@ -3,7 +3,7 @@
 use tervol_protocol::{Message, decode_shared};
 
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
-const HEADER_BYTES: usize = 4;
+pub(crate) const HEADER_BYTES: usize = 4;
 /// A frame of this size gets a buffer of its own, which its payload may keep.
 const MIN_SHARED_FRAME_BYTES: usize = 32 << 10;
 

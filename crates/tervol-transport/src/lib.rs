@@ -18,6 +18,8 @@ mod offload;
 mod polling;
 mod receiver;
 mod record;
+mod send_pipeline;
+mod send_queue;
 mod sender;
 mod standby;
 mod tls;

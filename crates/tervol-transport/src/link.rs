@@ -12,7 +12,7 @@ use crate::connection::Connection;
 use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::handshake::{Endpoint, Established, HandshakeError};
 use crate::offload::TransferThreads;
-use crate::sender::SendQueue;
+use crate::send_queue::SendQueue;
 
 /// Queued messages share their payloads with the sender's log or cache, so this is rarely additional memory.
 const MAX_QUEUE_BYTES: usize = 512 << 20;
@@ -148,14 +148,14 @@ impl Link {
     }
 
     /// Returns the count of bytes read. If that is `buffer.len()` or more, the caller must call again.
-    pub fn read_frames(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>, threads: &mut TransferThreads) -> usize {
+    pub fn read_frames(&mut self, buffer: &mut [u8], frames: &mut Vec<Frame>, threads: &TransferThreads) -> usize {
         // A bulk lane stays within the budget of the node's thread.
-        let mut threads = (self.lane == Lane::Foreground).then_some(threads);
+        let threads = (self.lane == Lane::Foreground).then_some(threads);
         let mut context = Context::from_waker(&self.waker);
         let results = self
             .connections
             .iter_mut()
-            .map(|connection| connection.receiver.read_frames(&mut context, buffer, frames, threads.as_deref_mut()));
+            .map(|connection| connection.receiver.read_frames(&mut context, buffer, frames, threads));
         results.sum::<io::Result<usize>>().unwrap_or_else(|error| {
             if error.kind() == ErrorKind::InvalidData {
                 tracing::warn!(peer = self.peer_name, %error, "received invalid data");
@@ -176,7 +176,7 @@ impl Link {
     }
 
     /// Returns the count of bytes written, or `None` if the link wakes when it can continue.
-    pub fn write_frames(&mut self, limit_bytes: usize, threads: &mut TransferThreads) -> Option<usize> {
+    pub fn write_frames(&mut self, limit_bytes: usize, threads: &TransferThreads) -> Option<usize> {
         let mut context = Context::from_waker(&self.waker);
         match self.connections.first_mut()?.sender.poll_send(&mut context, &self.queue, limit_bytes, threads) {
             Poll::Ready(Ok(written_bytes)) => return Some(written_bytes),

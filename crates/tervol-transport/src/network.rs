@@ -22,7 +22,7 @@ use crate::handshake::{Endpoint, Established};
 use crate::link::Link;
 use crate::listener::{accept_connections, bind_listener};
 use crate::offload::TransferThreads;
-use crate::polling::Poller;
+use crate::polling::{Poller, count_guest_read_bytes};
 use crate::standby::maintain_connection;
 use crate::tls_stream::{build_acceptor_config, build_dialer_config};
 use crate::wakeups::Wakeups;
@@ -110,6 +110,8 @@ pub struct Network {
     transfer_threads: TransferThreads,
     /// Queued or received since the bulk lanes were last served.
     foreground_bytes: usize,
+    /// The data of guest reads since the poller was last told of a transfer.
+    guest_read_bytes: usize,
     read_buffer: Vec<u8>,
     received_frames: Vec<Frame>,
     woken_links: Vec<usize>,
@@ -164,6 +166,7 @@ impl Network {
             poller: None,
             transfer_threads: TransferThreads::default(),
             foreground_bytes: 0,
+            guest_read_bytes: 0,
             read_buffer: vec![0; FOREGROUND_BATCH_BYTES],
             received_frames: Vec::new(),
             woken_links: Vec::new(),
@@ -211,6 +214,7 @@ impl Network {
             let Some(address) = self.addresses.get(&destination) else { return };
             link.start_dial(&self.endpoint, address.clone());
         }
+        self.guest_read_bytes += count_guest_read_bytes(&message);
         let frame_bytes = link.enqueue_frame(Frame(message));
         self.foreground_bytes += if lane == Lane::Foreground { frame_bytes } else { 0 };
         self.schedule_write(index);
@@ -273,12 +277,13 @@ impl Network {
         self.flush();
         for _ in 0..self.foreground.readers.len() {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
-            let limit_bytes =
-                self.links[index].get_missing_frame_bytes().clamp(FOREGROUND_READ_BYTES, FOREGROUND_BATCH_BYTES);
+            let limit_bytes = self.links[index]
+                .get_missing_frame_bytes()
+                .clamp(FOREGROUND_READ_BYTES >> 10 << 10, FOREGROUND_BATCH_BYTES);
             self.foreground_bytes += self.read_link(index, limit_bytes, events);
         }
         if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
-            poller.record_transfer(self.foreground_bytes);
+            poller.record_transfer(self.foreground_bytes, std::mem::take(&mut self.guest_read_bytes));
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };
@@ -312,7 +317,7 @@ impl Network {
     fn write_link(&mut self, index: usize, limit_bytes: usize) -> usize {
         self.links[index].is_write_scheduled = false;
         self.links[index]
-            .write_frames(limit_bytes, &mut self.transfer_threads)
+            .write_frames(limit_bytes, &self.transfer_threads)
             .inspect(|_| self.schedule_write(index))
             .unwrap_or(0)
     }
@@ -320,11 +325,8 @@ impl Network {
     fn read_link(&mut self, index: usize, limit_bytes: usize, events: &mut Vec<NetworkEvent>) -> usize {
         let link = &mut self.links[index];
         link.is_read_scheduled = false;
-        let read_bytes = link.read_frames(
-            &mut self.read_buffer[..limit_bytes],
-            &mut self.received_frames,
-            &mut self.transfer_threads,
-        );
+        let read_bytes =
+            link.read_frames(&mut self.read_buffer[..limit_bytes], &mut self.received_frames, &self.transfer_threads);
         let source = link.peer;
         for Frame(message) in self.received_frames.drain(..) {
             let Some(message) = self.access.intercept_message(link, message) else { continue };
@@ -332,6 +334,7 @@ impl Network {
                 link.close(&"the peer sent a message that its role may not send");
                 break;
             }
+            self.guest_read_bytes += count_guest_read_bytes(&message);
             events.push(NetworkEvent::Message { source, message });
         }
         if link.take_disconnect() {

@@ -2,6 +2,7 @@
 //!
 //! A handover costs a wake-up, so small batches stay on the node's thread. See `journal/data-path.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
@@ -39,10 +40,9 @@ impl TransferThread {
 }
 
 /// The default has no threads.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct TransferThreads {
-    threads: Vec<TransferThread>,
-    next_index: usize,
+    threads: Arc<[TransferThread]>,
 }
 
 impl TransferThreads {
@@ -53,18 +53,18 @@ impl TransferThreads {
             .min(MAX_THREAD_COUNT);
         let threads = (0..thread_count).map(|_| TransferThread::start()).collect::<Result<_, _>>();
         let threads = threads.inspect_err(|error| tracing::warn!(%error, "cannot start the transfer threads"));
-        Self { threads: threads.unwrap_or_default(), next_index: 0 }
+        Self { threads: threads.unwrap_or_default() }
     }
 
-    /// Returns the thread for a batch of `batch_bytes` and one to assist it, or `None` if the caller should transfer it.
-    pub fn select_threads(&mut self, batch_bytes: usize) -> Option<[&Handle; 2]> {
+    /// Returns the least busy thread, or `None` if the caller should transfer a batch of `batch_bytes` itself.
+    pub fn select_thread(&self, batch_bytes: usize) -> Option<&Handle> {
         if batch_bytes < MIN_BATCH_BYTES {
             return None;
         }
-        self.next_index = (self.next_index + 1).checked_rem(self.threads.len())?;
-        Some(
-            [0, self.threads.len() / 2]
-                .map(|offset| &self.threads[(self.next_index + offset) % self.threads.len()].runtime),
-        )
+        self.threads.iter().map(|thread| &thread.runtime).min_by_key(|runtime| runtime.metrics().num_alive_tasks())
+    }
+
+    pub fn find_idle_thread(&self) -> Option<&Handle> {
+        self.select_thread(MIN_BATCH_BYTES).filter(|runtime| runtime.metrics().num_alive_tasks() == 0)
     }
 }

@@ -1,17 +1,19 @@
 //! Keeps the node's thread awake between the messages of a latency-bound workload.
 //!
 //! A write wakes four threads in sequence, and waking an idle CPU takes longer than the work that follows. Polling
-//! costs up to one core, so it needs frequent messages, little data, and spare cores. See `journal/data-path.md`.
+//! costs up to one core, so it needs frequent messages, few writes, and spare cores. See `journal/data-path.md`.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use tervol_protocol::{GuestReply, GuestReplyBody, Message, OperationOutput};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 /// The decision to poll is renewed at this interval, from the traffic of the previous one.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-/// Above this rate, requests queue anyway, and sleeping makes larger batches.
+/// Above this rate, writes queue anyway, and sleeping makes larger batches. The data of reads does not count: they share
+/// no flush, and the disk is idle while a thread wakes (`journal/read-path.md`).
 const MAX_BYTES_PER_SECOND: f64 = 80e6;
 /// With fewer cores, the polling nodes of one machine take them from their guests and from the kernel's I/O workers.
 const MIN_CORE_COUNT: usize = 8;
@@ -22,6 +24,8 @@ struct PollingPolicy {
     sample_start: Instant,
     last_transfer_time: Instant,
     sample_bytes: usize,
+    /// The part of `sample_bytes` that is the data of guest reads.
+    guest_read_bytes: usize,
     /// The sum of the gaps between transfers that polling would have bridged.
     bridged_duration: Duration,
     is_enabled: bool,
@@ -29,8 +33,16 @@ struct PollingPolicy {
 
 impl PollingPolicy {
     fn new(poll_duration: Duration, now: Instant) -> Self {
-        let (sample_bytes, bridged_duration, is_enabled) = Default::default();
-        Self { poll_duration, sample_start: now, last_transfer_time: now, sample_bytes, bridged_duration, is_enabled }
+        let (sample_bytes, guest_read_bytes, bridged_duration, is_enabled) = Default::default();
+        Self {
+            poll_duration,
+            sample_start: now,
+            last_transfer_time: now,
+            sample_bytes,
+            guest_read_bytes,
+            bridged_duration,
+            is_enabled,
+        }
     }
 
     fn record_transfer(&mut self, now: Instant, byte_count: usize, has_spare_cores: impl FnOnce() -> bool) {
@@ -41,8 +53,9 @@ impl PollingPolicy {
         self.sample_bytes += byte_count;
         let sample_duration = now - self.sample_start;
         if sample_duration >= SAMPLE_INTERVAL {
+            let counted_bytes = self.sample_bytes.saturating_sub(std::mem::take(&mut self.guest_read_bytes));
             self.is_enabled = self.bridged_duration >= sample_duration / 4
-                && self.sample_bytes as f64 <= MAX_BYTES_PER_SECOND * sample_duration.as_secs_f64()
+                && counted_bytes as f64 <= MAX_BYTES_PER_SECOND * sample_duration.as_secs_f64()
                 && has_spare_cores();
             (self.sample_start, self.sample_bytes, self.bridged_duration) = (now, 0, Duration::ZERO);
         }
@@ -85,8 +98,9 @@ impl Poller {
         Some(Self { shared, core_count, _task: task })
     }
 
-    pub fn record_transfer(&self, byte_count: usize) {
+    pub fn record_transfer(&self, byte_count: usize, guest_read_bytes: usize) {
         let mut policy = self.shared.lock_policy();
+        policy.guest_read_bytes += guest_read_bytes;
         let has_spare_cores = || count_runnable_threads().is_some_and(|count| count <= self.core_count * 3 / 4);
         policy.record_transfer(Instant::now(), byte_count, has_spare_cores);
         if policy.is_enabled {
@@ -104,6 +118,16 @@ async fn poll_reactor(shared: Arc<SharedPolicy>) {
             // The kernel completes a durable write in a worker that is bound to this core.
             std::thread::yield_now();
         }
+    }
+}
+
+pub(crate) fn count_guest_read_bytes(message: &Message) -> usize {
+    match message {
+        Message::GuestReply(GuestReply {
+            body: GuestReplyBody::Completed { result: Ok(OperationOutput::Blocks(payload)), .. },
+            ..
+        }) => payload.data.len(),
+        _ => 0,
     }
 }
 
@@ -154,6 +178,17 @@ mod tests {
         let heartbeat_time = now + Duration::from_millis(200);
         policy.record_transfer(heartbeat_time, 64, || true);
         assert!(!policy.should_poll(heartbeat_time));
+    }
+
+    #[test]
+    fn poll_at_any_rate_of_guest_reads() {
+        let start = Instant::now();
+        let mut policy = PollingPolicy::new(POLL_DURATION, start);
+        for index in 0..1000 {
+            policy.guest_read_bytes += 65536;
+            policy.record_transfer(start + index * POLL_DURATION / 5, 65536 + 500, || true);
+        }
+        assert!(policy.is_enabled);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Read};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
@@ -17,6 +17,9 @@ use crate::record::RecordOpener;
 /// A thread stops reading while this many batches wait for the node.
 const BATCH_QUEUE_CAPACITY: usize = 8;
 
+/// Large frames that follow each other within this time are a stream that would occupy most of the node's thread.
+const MAX_STREAM_INTERVAL: Duration = Duration::from_micros(1500);
+
 struct FrameReader {
     socket: OwnedReadHalf,
     opener: RecordOpener,
@@ -25,6 +28,8 @@ struct FrameReader {
     early_plaintext: Vec<u8>,
     /// A thread's receive buffer.
     buffer: Vec<u8>,
+    /// When the last two large frames started, the later one first.
+    large_frame_times: [Option<Instant>; 2],
 }
 
 enum ThreadOutput {
@@ -42,7 +47,18 @@ impl FrameReader {
         if ciphertext.is_empty() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        self.opener.open_records(ciphertext, |data| decode_plaintext(&mut self.decoder, data, frames))
+        self.opener.open_records(ciphertext, |data| {
+            let previous_bytes = self.decoder.get_missing_bytes();
+            decode_plaintext(&mut self.decoder, data, frames)?;
+            if self.decoder.get_missing_bytes() > previous_bytes.max(THREAD_BATCH_BYTES) {
+                self.large_frame_times = [Some(Instant::now()), self.large_frame_times[0]];
+            }
+            Ok(())
+        })
+    }
+
+    fn is_streaming(&self) -> bool {
+        matches!(self.large_frame_times, [Some(last), Some(previous)] if last - previous < MAX_STREAM_INTERVAL)
     }
 
     fn read_frames(&mut self, context: &mut Context, buffer: &mut [u8], frames: &mut Vec<Frame>) -> io::Result<usize> {
@@ -103,7 +119,14 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub fn new(socket: OwnedReadHalf, opener: RecordOpener, early_plaintext: Vec<u8>) -> Self {
-        let reader = FrameReader { socket, opener, decoder: Default::default(), early_plaintext, buffer: Vec::new() };
+        let reader = FrameReader {
+            socket,
+            opener,
+            decoder: Default::default(),
+            early_plaintext,
+            buffer: Vec::new(),
+            large_frame_times: [None; 2],
+        };
         Self { reader: Some(Box::new(reader)), task: None }
     }
 
@@ -118,7 +141,7 @@ impl Receiver {
         context: &mut Context,
         buffer: &mut [u8],
         frames: &mut Vec<Frame>,
-        threads: Option<&mut TransferThreads>,
+        threads: Option<&TransferThreads>,
     ) -> io::Result<usize> {
         let mut read_bytes = 0;
         if self.poll_task(context, frames, &mut read_bytes)?.is_pending() {
@@ -126,9 +149,10 @@ impl Receiver {
         }
         let reader = self.reader.as_mut().expect("no task has the reader");
         let own_bytes = reader.read_frames(context, buffer, frames)?;
-        // Only a backlog is worth a thread. On a slow link it would mostly poll.
-        let backlog_bytes = if own_bytes == buffer.len() { reader.decoder.get_missing_bytes() } else { 0 };
-        if let Some([thread, _]) = threads.and_then(|threads| threads.select_threads(backlog_bytes)) {
+        // Only a backlog or a fast stream is worth a thread. On a slow link it would mostly poll.
+        let backlog_bytes =
+            if own_bytes == buffer.len() || reader.is_streaming() { reader.decoder.get_missing_bytes() } else { 0 };
+        if let Some(thread) = threads.and_then(|threads| threads.select_thread(backlog_bytes)) {
             let ((sender, outputs), mut task) = (mpsc::channel(BATCH_QUEUE_CAPACITY), JoinSet::new());
             let reader = self.reader.take().expect("no task has the reader");
             let read = async move { _ = sender.send(ThreadOutput::Done(reader.read_stream(&sender).await)).await };

@@ -71,9 +71,11 @@ impl KeySchedule {
 }
 
 struct TrafficKey {
-    key: LessSafeKey,
+    key: Arc<LessSafeKey>,
     iv: [u8; NONCE_LEN],
     sequence: u64,
+    /// Nonces from here on belong to another sealer.
+    end_sequence: u64,
 }
 
 impl TrafficKey {
@@ -82,10 +84,12 @@ impl TrafficKey {
             unreachable!("AES-128-GCM is the only configured cipher suite");
         };
         let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has 16 bytes"));
-        Self { key, iv: iv.as_ref().try_into().expect("the IV has 12 bytes"), sequence }
+        let iv = iv.as_ref().try_into().expect("the IV has 12 bytes");
+        Self { key: key.into(), iv, sequence, end_sequence: u64::MAX }
     }
 
     fn take_nonce(&mut self) -> Nonce {
+        assert!(self.sequence < self.end_sequence, "sequence={} was not reserved", self.sequence);
         let mut nonce = self.iv;
         nonce[NONCE_LEN - 8..].iter_mut().zip(self.sequence.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
         self.sequence += 1;
@@ -129,7 +133,7 @@ impl SharedKeys {
 pub(crate) fn create_record_layer(secrets: ExtractedSecrets, schedule: KeySchedule) -> (RecordSealer, RecordOpener) {
     let shared = Arc::new(SharedKeys { schedule: schedule.into(), is_update_requested: false.into() });
     let sealer = RecordSealer {
-        shared: shared.clone(),
+        shared: Some(shared.clone()),
         key: TrafficKey::new(secrets.tx),
         max_records_per_key: MAX_RECORDS_PER_KEY,
         staged_bytes: Vec::new(),
@@ -140,7 +144,8 @@ pub(crate) fn create_record_layer(secrets: ExtractedSecrets, schedule: KeySchedu
 
 /// Written bytes become records at the latest in [`Self::seal_staged_bytes`].
 pub(crate) struct RecordSealer {
-    shared: Arc<SharedKeys>,
+    /// `None` in a sealer of reserved records, which must not update the key.
+    shared: Option<Arc<SharedKeys>>,
     key: TrafficKey,
     max_records_per_key: u64,
     /// Plaintext for the next record, so that small messages share one.
@@ -174,7 +179,10 @@ impl RecordSealer {
         self.staged_bytes.extend_from_slice(head);
         self.seal_staged_bytes();
         let (records, tail) = remainder.as_chunks::<MAX_CONTENT_BYTES>();
-        records.iter().for_each(|content| self.seal_data(content));
+        for content in records {
+            tervol_protocol::prefetch_bytes(content);
+            self.seal_data(content);
+        }
         self.staged_bytes.extend_from_slice(tail);
     }
 
@@ -187,13 +195,31 @@ impl RecordSealer {
         }
     }
 
-    fn seal_data(&mut self, content: &[u8]) {
-        if self.shared.is_update_requested.swap(false, Ordering::Relaxed)
-            || self.key.sequence >= self.max_records_per_key
+    /// Returns a sealer for the next `plaintext_bytes`, which another thread may use. Exactly that many must be written
+    /// to it and then sealed, and its output precedes all later output of `self`. `self` must have no unsent bytes.
+    pub fn reserve_records(&mut self, plaintext_bytes: usize, mut output: Vec<u8>) -> Self {
+        debug_assert_eq!(self.get_unsent_bytes(), 0);
+        self.update_key_if_due();
+        output.clear();
+        output.append(&mut self.output);
+        let end_sequence = self.key.sequence + plaintext_bytes.div_ceil(MAX_CONTENT_BYTES) as u64;
+        let sequence = std::mem::replace(&mut self.key.sequence, end_sequence);
+        let key = TrafficKey { key: self.key.key.clone(), iv: self.key.iv, sequence, end_sequence };
+        Self { shared: None, key, max_records_per_key: self.max_records_per_key, staged_bytes: Vec::new(), output }
+    }
+
+    fn update_key_if_due(&mut self) {
+        if let Some(shared) = &self.shared
+            && (shared.is_update_requested.swap(false, Ordering::Relaxed)
+                || self.key.sequence >= self.max_records_per_key)
         {
             self.key.seal_record(TYPE_HANDSHAKE, &KEY_UPDATE, &mut self.output);
-            self.key = self.shared.lock_schedule().derive_send_key();
+            self.key = shared.lock_schedule().derive_send_key();
         }
+    }
+
+    fn seal_data(&mut self, content: &[u8]) {
+        self.update_key_if_due();
         self.key.seal_record(TYPE_APPLICATION_DATA, content, &mut self.output);
     }
 }
@@ -273,6 +299,33 @@ impl RecordOpener {
 mod tests {
     use super::*;
     use crate::tls_stream::tests::connect_streams;
+
+    #[tokio::test]
+    async fn open_reserved_records_across_key_updates() {
+        let (mut client, mut server) = connect_streams().await;
+        client.sealer.limit_records_per_key(3);
+        let lengths = [1, MAX_CONTENT_BYTES, MAX_CONTENT_BYTES + 1, 5 * MAX_CONTENT_BYTES, 100, 100_000, 7];
+        let mut sealers =
+            lengths.map(|length| (client.sealer.reserve_records(length, vec![9]), vec![length as u8; length]));
+        for (sealer, plaintext) in sealers.iter_mut().rev() {
+            plaintext.chunks(20_000).for_each(|chunk| sealer.write_plaintext(chunk));
+            sealer.seal_staged_bytes();
+        }
+        client.sealer.write_plaintext(b"end");
+        client.sealer.seal_staged_bytes();
+        for (mut sealer, expected) in sealers.into_iter().chain([(client.sealer, b"end".into())]) {
+            let mut received = Vec::new();
+            server.opener.open_records(&mut sealer.output, |data| io::Write::write_all(&mut received, data)).unwrap();
+            assert!(received == expected, "length={}", expected.len());
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "was not reserved")]
+    async fn never_use_a_nonce_beyond_the_reservation() {
+        let (mut client, _server) = connect_streams().await;
+        client.sealer.reserve_records(1, Vec::new()).write_plaintext(&[0; 2 * MAX_CONTENT_BYTES]);
+    }
 
     #[tokio::test]
     async fn refuse_oversized_content() {

@@ -1,68 +1,23 @@
-//! The sending direction of a connection: its queue, and the thread that currently serves it.
-
-use std::collections::VecDeque;
+//! The sending direction of a connection, and the thread that currently serves it.
 
 use std::io;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
 
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWrite;
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio::runtime::Handle;
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinHandle;
 
-use crate::frame::Frame;
-use crate::offload::{THREAD_BATCH_BYTES, THREAD_POLL_DURATION, TransferThreads};
+use crate::offload::TransferThreads;
 use crate::record::RecordSealer;
+use crate::send_pipeline::drain_queue;
+use crate::send_queue::SendQueue;
 
-#[derive(Default)]
-struct QueuedFrames {
-    /// Each with its length.
-    frames: VecDeque<(Frame, usize)>,
-    byte_count: usize,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct SendQueue(Arc<Mutex<QueuedFrames>>);
-
-impl SendQueue {
-    fn lock_frames(&self) -> MutexGuard<'_, QueuedFrames> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-
-    /// Returns the memory that the queued frames use. It is zero only if there are none.
-    pub fn get_size_bytes(&self) -> usize {
-        self.lock_frames().byte_count
-    }
-
-    /// Returns the new size.
-    pub fn push_frame(&self, frame: Frame, frame_bytes: usize) -> usize {
-        let mut queue = self.lock_frames();
-        queue.frames.push_back((frame, frame_bytes));
-        queue.byte_count += frame_bytes + size_of::<Frame>();
-        queue.byte_count
-    }
-
-    fn pop_frame(&self) -> Option<(Frame, usize)> {
-        let mut queue = self.lock_frames();
-        let (frame, frame_bytes) = queue.frames.pop_front()?;
-        queue.byte_count -= frame_bytes + size_of::<Frame>();
-        Some((frame, frame_bytes))
-    }
-
-    /// Moves the frames to a new queue, which the transfer thread of a dropped connection cannot reach.
-    pub fn take_frames(&self) -> Self {
-        Self(Arc::new(Mutex::new(std::mem::take(&mut self.lock_frames()))))
-    }
-}
-
-struct FrameWriter {
-    socket: OwnedWriteHalf,
-    sealer: RecordSealer,
+pub(crate) struct FrameWriter {
+    pub socket: OwnedWriteHalf,
+    pub sealer: RecordSealer,
     /// The part of `sealer.output` that the socket has taken.
-    sent_bytes: usize,
+    pub sent_bytes: usize,
 }
 
 /// Encrypts about `limit_bytes` of `queue`, unless ciphertext is pending.
@@ -95,38 +50,6 @@ impl FrameWriter {
         }
         Poll::Ready(Ok(written_bytes))
     }
-
-    /// While frames are queued behind a batch, `assistant` writes that batch and this thread encrypts the next.
-    async fn drain_queue(self: Box<Self>, queue: SendQueue, assistant: Handle) -> io::Result<Box<Self>> {
-        let Self { mut socket, mut sealer, mut sent_bytes } = *self;
-        let (mut end_time, mut spare_buffer, mut writes) = (Instant::now(), Vec::new(), JoinSet::new());
-        loop {
-            seal_frames(&mut sealer, &queue, THREAD_BATCH_BYTES);
-            let (batch_bytes, start) = (sealer.output.len(), std::mem::take(&mut sent_bytes));
-            if batch_bytes == 0 && Instant::now() >= end_time {
-                return Ok(Box::new(Self { socket, sealer, sent_bytes }));
-            }
-            if batch_bytes == 0 {
-                std::thread::yield_now();
-            } else if queue.get_size_bytes() < THREAD_BATCH_BYTES {
-                socket.write_all(&sealer.output[start..]).await?;
-                sealer.output.clear();
-            } else {
-                let batch = std::mem::replace(&mut sealer.output, spare_buffer);
-                writes.spawn_on(
-                    async move { socket.write_all(&batch[start..]).await.map(|()| (socket, batch)) },
-                    &assistant,
-                );
-                seal_frames(&mut sealer, &queue, THREAD_BATCH_BYTES);
-                (socket, spare_buffer) = writes.join_next().await.expect("a write was spawned")??;
-                spare_buffer.clear();
-            }
-            if batch_bytes >= THREAD_BATCH_BYTES {
-                end_time = Instant::now() + THREAD_POLL_DURATION;
-            }
-            tokio::task::yield_now().await;
-        }
-    }
 }
 
 /// The writer has one owner at a time, which keeps the frames in order. Exactly one field is set.
@@ -151,18 +74,18 @@ impl Sender {
         context: &mut Context,
         queue: &SendQueue,
         limit_bytes: usize,
-        threads: &mut TransferThreads,
+        threads: &TransferThreads,
     ) -> Poll<io::Result<usize>> {
         if let Some(task) = &mut self.thread_task {
             self.writer = Some(ready!(Pin::new(task).poll(context))??);
             self.thread_task = None;
         }
-        let Some([thread, assistant]) = threads.select_threads(queue.get_size_bytes()) else {
+        let Some(thread) = threads.select_thread(queue.get_size_bytes()) else {
             return self.writer.as_mut().expect("no task has the writer").poll_write(context, queue, limit_bytes);
         };
         // The task is polled only once more frames are queued, so its end does not normally wake this thread.
         let writer = self.writer.take().expect("no task has the writer");
-        self.thread_task = Some(thread.spawn(writer.drain_queue(queue.clone(), assistant.clone())));
+        self.thread_task = Some(thread.spawn(drain_queue(writer, queue.clone(), threads.clone())));
         Poll::Pending
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod authorization;
 mod frontend;
 pub(crate) mod link;
 mod membership;
+mod probes;
 mod reads;
 mod size;
 mod slow_backups;
@@ -24,6 +25,7 @@ use self::frontend::Frontend;
 pub(crate) use self::frontend::validate_operation;
 use self::link::{Announcement, Link, LinkState};
 use self::membership::Membership;
+use self::probes::ProbeRouter;
 use self::slow_backups::SlowBackups;
 use self::verify::Verification;
 pub(crate) use self::writes::get_touched_blocks;
@@ -58,6 +60,7 @@ pub(crate) struct Primary {
     peers: Vec<Peer>,
     membership: Membership,
     slow_backups: SlowBackups,
+    probe_router: ProbeRouter,
     frontend: Frontend,
     standby: Frontend,
     size: size::VolumeSize,
@@ -91,6 +94,7 @@ impl Primary {
                 .collect(),
             membership: Membership::default(),
             slow_backups: SlowBackups::default(),
+            probe_router: ProbeRouter::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
             standby: Frontend::new(local, epoch_start_lsn),
             size: size::VolumeSize::new(local, epoch_start_lsn),
@@ -275,11 +279,15 @@ impl Primary {
         self.advance_snapshot_operation(local, context, is_heartbeat);
         let is_write_waiting = self.admit_writes(local, context);
         let is_rebuild_waiting = self.advance_proofs(local, context);
+        let probe_sequence = self.frontend.reads.take_probe_sequence();
+        let is_probe_waiting =
+            self.probe_router.advance(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
         self.send_to_followers(local, context, is_heartbeat);
         self.release_log(local);
         self.accounted_bytes = local.log.get_retained_bytes();
         is_write_waiting
             || is_rebuild_waiting
+            || is_probe_waiting
             || self.frontend.reads.has_retries()
             || self.standby.reads.has_retries()
             || self.frontend.writes.has_retries()
@@ -358,12 +366,11 @@ impl Primary {
             self.peers.iter().filter(|peer| peer.rebuild.as_ref().is_none_or(|rebuild| rebuild.get_proof().is_some()));
         let released_lsn =
             members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
-        let probe_sequence = self.frontend.reads.take_probe_sequence();
         let retention_bytes = self.get_retention_bytes(context.server);
         for Peer { link, rebuild, .. } in &mut self.peers {
             let is_probed = rebuild.is_none() || self.membership.is_joining(link.endpoint.replica_id);
-            link.announcement =
-                Announcement { released_lsn, probe_sequence: if is_probed { probe_sequence } else { 0 }, is_heartbeat };
+            let probe_sequence = if is_probed { self.probe_router.get_sequence(link) } else { 0 };
+            link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat };
             match rebuild {
                 Some(rebuild) => {
                     if is_heartbeat {

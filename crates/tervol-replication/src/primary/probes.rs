@@ -1,20 +1,22 @@
-//! Chooses the backups that get a read probe at once. The others get it with their next append.
+//! Chooses the backups that get a read probe.
 //!
 //! One confirmation suffices, and each probe costs the primary a send, a wake-up and a receive. So a volume with many
 //! reads probes only the backup that answered last, and the others if that one is late. See `journal/read-path.md`.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use tervol_protocol::Timestamp;
+use tervol_protocol::{ReplicaId, Timestamp};
 
+use super::Peer;
+use super::link::Link;
 use crate::ServerState;
 
-/// The probes are counted in intervals of this fraction of the failure timeout.
-const INTERVALS_PER_TIMEOUT: u32 = 100;
-/// Below this count, a second probe costs little, and hides every delay of one backup.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Below this count per interval, a second probe costs little, and hides every delay of one backup.
 const MIN_FREQUENT_PROBE_COUNT: u32 = 20;
-/// A probe is late after this fraction of the failure timeout.
-const HEDGE_DELAYS_PER_TIMEOUT: u32 = 2000;
+/// A probe is late after this time. On a longer path the second backup only gets its probes in batches.
+const HEDGE_DELAY: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct ProbeRouter {
@@ -22,20 +24,24 @@ pub(super) struct ProbeRouter {
     interval_start: Timestamp,
     probe_count: u32,
     was_frequent: bool,
-    /// The unconfirmed probes that only one backup got, with their send times. None is older than the hedge delay.
+    /// The unconfirmed probes that only one backup got, with their send times. None is older than `HEDGE_DELAY`.
     single_probes: VecDeque<(u64, Timestamp)>,
     /// Every backup must get this probe or a later one.
-    pub broadcast_sequence: u64,
+    broadcast_sequence: u64,
+    /// The backup that got the last probe.
+    target: Option<ReplicaId>,
 }
 
 impl ProbeRouter {
     /// Returns true while a probe may yet become late.
-    pub fn advance(&mut self, server: &ServerState, sequence: u64, confirmed_sequence: u64) -> bool {
+    pub fn advance(&mut self, server: &ServerState, peers: &[Peer], sequence: u64, confirmed_sequence: u64) -> bool {
         while self.single_probes.pop_front_if(|(sequence, _)| *sequence <= confirmed_sequence).is_some() {}
-        let hedge_delay = server.failure_timeout / HEDGE_DELAYS_PER_TIMEOUT;
-        let mut is_broadcast = self.single_probes.front().is_some_and(|(_, time)| server.now - *time >= hedge_delay);
+        let mut is_broadcast = self.single_probes.front().is_some_and(|(_, time)| server.now - *time >= HEDGE_DELAY);
         if sequence > std::mem::replace(&mut self.last_sequence, sequence) {
-            is_broadcast |= !self.count_probe(server);
+            let backups = peers.iter().filter(|peer| peer.is_healthy_backup(server));
+            let target = backups.max_by_key(|peer| peer.link.confirmed_probe_sequence);
+            self.target = target.map(|peer| peer.link.endpoint.replica_id);
+            is_broadcast |= !self.count_probe(server) || self.target.is_none();
             self.single_probes.push_back((sequence, server.now));
         }
         if is_broadcast {
@@ -45,11 +51,16 @@ impl ProbeRouter {
         !self.single_probes.is_empty()
     }
 
+    /// Returns the probe that `link` must send now, unless it has sent that one or a later one.
+    pub fn get_sequence(&self, link: &Link) -> u64 {
+        if self.target == Some(link.endpoint.replica_id) { self.last_sequence } else { self.broadcast_sequence }
+    }
+
     /// Returns whether one backup suffices for this probe. The first of each interval lets the faster backup take over.
     fn count_probe(&mut self, server: &ServerState) -> bool {
-        let (interval, elapsed) = (server.failure_timeout / INTERVALS_PER_TIMEOUT, server.now - self.interval_start);
-        if elapsed >= interval {
-            self.was_frequent = self.probe_count >= MIN_FREQUENT_PROBE_COUNT && elapsed < 2 * interval;
+        let elapsed = server.now - self.interval_start;
+        if elapsed >= SAMPLE_INTERVAL {
+            self.was_frequent = self.probe_count >= MIN_FREQUENT_PROBE_COUNT && elapsed < 2 * SAMPLE_INTERVAL;
             (self.interval_start, self.probe_count) = (server.now, 0);
         }
         self.probe_count += 1;

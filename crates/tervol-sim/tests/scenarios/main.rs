@@ -26,6 +26,7 @@ mod moves;
 mod mutations;
 mod old_disks;
 mod proof;
+mod read_probes;
 mod recovery;
 mod regressions;
 mod snapshots;

@@ -4,10 +4,12 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
+use super::read_window::ReadWindow;
 use super::ring::Ring;
 use super::{Directory, DiskCompletion, DiskOperation, DiskOutput, DiskQueue, DiskRequest};
 use crate::StoreError;
@@ -15,10 +17,13 @@ use crate::scheduler::COMPUTE_JOB_COUNT;
 
 /// This many reads at once show that the event loop is busy, so they go to the ring with a kernel thread.
 const MIN_OFFLOADED_READ_COUNT: usize = 8;
+/// With this many reads in flight, that thread is running anyway. A submission can cost more than ten reads.
+const MIN_DEEP_READ_COUNT: usize = 16;
 /// With fewer cores, that thread's polling would take time from the event loop.
 const MIN_OFFLOAD_CORE_COUNT: usize = 8;
 /// The event loop answers these reads before it takes more, so that their receiver works in parallel with it.
-const MAX_READ_COMPLETION_COUNT: usize = 32;
+const MAX_READ_COMPLETION_COUNT: usize = 16;
+const MAX_READ_COMPLETION_BYTES: usize = 256 << 10;
 
 /// Must be created and used inside a tokio runtime.
 ///
@@ -29,6 +34,7 @@ pub struct FileDisk {
     ring: Option<Ring>,
     read_ring: Option<Ring>,
     directory: Arc<Directory>,
+    read_window: ReadWindow,
     compute_pool: ComputePool,
     /// Holds at most one completion per request in flight.
     pool_sender: mpsc::UnboundedSender<DiskCompletion>,
@@ -72,6 +78,7 @@ impl FileDisk {
         let directory = Arc::new(Directory::open(directory, true)?);
         Ok(Self {
             directory,
+            read_window: ReadWindow::default(),
             compute_pool: ComputePool::new(),
             ring: None,
             read_ring: None,
@@ -82,16 +89,40 @@ impl FileDisk {
 
     /// Starts all requests of `queue`.
     pub fn submit_requests(&mut self, queue: &DiskQueue) {
-        let offloads_reads = self.read_ring.is_some() && queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT;
+        let offloads_reads = self.read_ring.as_ref().is_some_and(|ring| {
+            ring.count_reads() + self.ring.as_ref().map_or(0, Ring::count_reads) >= MIN_DEEP_READ_COUNT
+                || queue.count_queued_reads() >= MIN_OFFLOADED_READ_COUNT
+        });
         while let Some(request) = queue.poll_request() {
+            let Some(request) = self.read_window.intercept_request(request) else { continue };
             let is_offloaded = offloads_reads && matches!(request.operation, DiskOperation::Read { .. });
-            let refused = match if is_offloaded { &mut self.read_ring } else { &mut self.ring } {
-                Some(ring) => ring.push_request(&self.directory, request),
-                None => Some(request),
-            };
-            refused.into_iter().for_each(|request| self.submit_to_pool(request));
+            self.push_request(request, is_offloaded);
         }
+        self.push_large_reads();
         self.ring.iter_mut().chain(&mut self.read_ring).for_each(Ring::submit_requests);
+    }
+
+    fn push_request(&mut self, request: DiskRequest, is_offloaded: bool) {
+        let refused = match if is_offloaded { &mut self.read_ring } else { &mut self.ring } {
+            Some(ring) => ring.push_request(&self.directory, request),
+            None => Some(request),
+        };
+        refused.into_iter().for_each(|request| self.submit_to_pool(request));
+    }
+
+    fn push_large_reads(&mut self) {
+        while let Some(request) = self.read_window.start_read(Instant::now) {
+            self.push_request(request, false);
+        }
+    }
+
+    /// The next large read starts at once, so that the disk works while the store verifies this one.
+    fn complete_request(&mut self, queue: &DiskQueue, completion: DiskCompletion) {
+        if self.read_window.record_completion(completion.id, Instant::now) {
+            self.push_large_reads();
+            self.ring.iter_mut().for_each(Ring::submit_requests);
+        }
+        queue.complete(completion);
     }
 
     fn submit_to_pool(&self, request: DiskRequest) {
@@ -108,23 +139,26 @@ impl FileDisk {
         };
     }
 
-    /// Delivers a batch of the available completions to `queue` without a system call, and returns their number.
+    /// Delivers a batch of the available completions to `queue`, and returns their number.
     pub fn deliver_completions(&mut self, queue: &DiskQueue) -> usize {
-        let (mut completion_count, mut read_count) = (0, 0);
+        let (mut completion_count, mut read_count, mut read_bytes) = (0, 0, 0);
         while read_count < MAX_READ_COMPLETION_COUNT
+            && read_bytes < MAX_READ_COMPLETION_BYTES
             && let Some(result) = self.ring.iter_mut().chain(&mut self.read_ring).find_map(Ring::take_completion)
         {
             match result {
                 Ok(completion) => {
-                    read_count += usize::from(matches!(completion.result, Ok(DiskOutput::Data(_))));
-                    queue.complete(completion);
+                    if let Ok(DiskOutput::Data(data)) = &completion.result {
+                        (read_count, read_bytes) = (read_count + 1, read_bytes + data.len());
+                    }
+                    self.complete_request(queue, completion);
                     completion_count += 1;
                 }
                 Err(request) => self.submit_to_pool(request),
             }
         }
         while let Ok(completion) = self.pool_receiver.try_recv() {
-            queue.complete(completion);
+            self.complete_request(queue, completion);
             completion_count += 1;
         }
         completion_count
@@ -137,7 +171,7 @@ impl FileDisk {
             return Poll::Ready(());
         }
         self.pool_receiver.poll_recv(context).map(|completion| {
-            queue.complete(completion.expect("`pool_sender` keeps the channel open"));
+            self.complete_request(queue, completion.expect("`pool_sender` keeps the channel open"));
         })
     }
 

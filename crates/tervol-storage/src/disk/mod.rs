@@ -8,6 +8,7 @@ mod file_name;
 mod memory_disk;
 mod operations;
 mod queue;
+mod read_window;
 mod ring;
 
 use std::any::Any;

@@ -23,6 +23,7 @@ pub(super) struct Ring {
     ring: AsyncFd<IoUring>,
     /// Not keyed by `DiskRequest::id`: it is unique only within one queue, and a collision would free a buffer in use.
     requests: Slab<RingRequest>,
+    read_count: usize,
 }
 
 /// Owns what the kernel uses until the completion.
@@ -54,7 +55,12 @@ impl Ring {
     fn register(ring: IoUring) -> io::Result<Self> {
         // SAFETY: an `IoUring` owns its descriptor and never replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring, requests: Slab::new() })
+        Ok(Self { ring, requests: Slab::new(), read_count: 0 })
+    }
+
+    /// Counts the reads in flight.
+    pub fn count_reads(&self) -> usize {
+        self.read_count
     }
 
     /// Returns the request if the ring cannot take it.
@@ -88,6 +94,7 @@ impl Ring {
             // A kernel thread frees its entries only after a whole batch.
             return Some(request);
         }
+        self.read_count += usize::from(read_buffer.is_some());
         self.requests.insert(RingRequest { id: request.id, operation: request.operation, read_buffer, _file: file });
         None
     }
@@ -107,6 +114,7 @@ impl Ring {
     pub fn take_completion(&mut self) -> Option<Result<DiskCompletion, DiskRequest>> {
         let entry = self.ring.get_mut().completion().next()?;
         let RingRequest { id, operation, read_buffer, .. } = self.requests.remove(entry.user_data() as usize);
+        self.read_count -= usize::from(read_buffer.is_some());
         let result = match usize::try_from(entry.result()) {
             Ok(length) if length == operation.get_transfer_bytes() => {
                 Ok(read_buffer.map_or(DiskOutput::Done, |buffer| DiskOutput::Data(buffer.freeze())))
