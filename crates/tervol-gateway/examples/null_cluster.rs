@@ -69,28 +69,13 @@ fn build_output(operation: Operation, zeros: &Payload) -> OperationOutput {
 fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig {
     let replica_id = ReplicaId(1);
     let location = ReplicaLocation { replica_id, server_id: ServerId::from_name("null"), address: address.to_owned() };
+    let members = vec![Member { location, has_vote: true }];
     VolumeConfig {
-        volume_id: VolumeId(volume_index),
-        name,
-        size_bytes: 100 << 30,
         revision: Revision(1),
-        epoch: Epoch(1),
-        config_version: ConfigVersion(1),
         primary: Some(Primary { replica_id, boot_id: BootId(1) }),
         is_new: false,
-        pending_size_bytes: None,
-        limits: Default::default(),
-        standby: None,
-        takeover: None,
-        recovery: None,
-        retiring_member: None,
-        snapshot_operation: None,
-        readers: Vec::new(),
-        origin: None,
-        cluster_id: Default::default(),
-        members: vec![Member { location, has_vote: true }],
-        learners: Vec::new(),
         attachment: Some(Attachment { gateway_id: GatewayId::from_name("null"), generation: AttachmentGeneration(1) }),
+        ..VolumeConfig::new(Default::default(), VolumeId(volume_index), name, 100 << 30, members)
     }
 }
 

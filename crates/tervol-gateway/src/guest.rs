@@ -111,7 +111,7 @@ pub enum ControlError {
     UnknownSnapshot { name: String },
     #[error("reader_limit={reader_limit} connections to snapshots are already open")]
     TooManyReaders { reader_limit: usize },
-    #[error("volume {name:?} is locked by an import or export")]
+    #[error("volume {name:?} is locked by an import, an export or a client over TLS")]
     Locked { name: String },
     #[error("volume {name:?} cannot be locked, because it has another client on this gateway")]
     InUse { name: String },

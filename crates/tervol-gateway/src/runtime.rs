@@ -73,6 +73,7 @@ pub async fn run(
     // Waking a spawned task needs no system call, unlike waking the future that the runtime blocks on.
     let mut driver = JoinSet::new();
     driver.spawn(drive_core(shared.clone(), network, counters));
+    let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();
     let serve_connections = async {
         match restarter {
             Some(restarter) => restarter.serve_connections(server, &shared).await,
@@ -81,7 +82,7 @@ pub async fn run(
     };
     tokio::select! {
         () = shutdown => {}
-        never = tls_listener.serve_connections(backend.clone()) => match never {},
+        never = tls_listener.serve_connections(backend.clone(), tls_connections) => match never {},
         never = serve_connections => match never {},
         Some(result) = driver.join_next() => result?,
     }

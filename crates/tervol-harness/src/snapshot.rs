@@ -128,7 +128,7 @@ impl SnapshotUser {
                 wait_until(TIMEOUT, || {
                     let _ = cluster.connect_export(&volume);
                     wait_until(Duration::from_secs(2), || {
-                        run_once(cluster, &["volume", "delete", &volume], "does not exist")
+                        run_once(cluster, &["volume", "delete", &volume, "--with-snapshots"], "does not exist")
                     })
                 })?;
                 self.volumes.remove(&volume);

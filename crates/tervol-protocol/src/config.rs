@@ -104,6 +104,39 @@ pub struct IoLimits {
 }
 
 impl VolumeConfig {
+    /// Returns the config of a volume before its first election.
+    pub fn new(
+        cluster_id: ClusterId,
+        volume_id: VolumeId,
+        name: String,
+        size_bytes: u64,
+        members: Vec<Member>,
+    ) -> Self {
+        Self {
+            cluster_id,
+            volume_id,
+            name,
+            size_bytes,
+            pending_size_bytes: None,
+            limits: IoLimits::default(),
+            revision: Revision::default(),
+            epoch: Epoch(1),
+            config_version: ConfigVersion(1),
+            primary: None,
+            is_new: true,
+            members,
+            learners: Vec::new(),
+            retiring_member: None,
+            attachment: None,
+            standby: None,
+            takeover: None,
+            recovery: None,
+            snapshot_operation: None,
+            readers: Vec::new(),
+            origin: None,
+        }
+    }
+
     /// Returns the member that is to send the base lane of `learner`.
     pub fn find_source_location(&self, learner: &Learner) -> Option<&ReplicaLocation> {
         let backup = learner.source.and_then(|replica_id| self.find_member(replica_id));

@@ -207,7 +207,7 @@ impl<'a> FaultInjector<'a> {
             Action::ReleaseMessages(rule) => self.simulation.release_messages(rule),
             Action::ResumeDisk(server) => self.simulation.resume_disk(server),
             Action::FreeSpace(server) => self.simulation.set_free_space(server, None),
-            Action::DeleteVolume(name) => _ = self.simulation.submit_admin_request(AdminRequest::DeleteVolume { name }),
+            Action::DeleteVolume(name) => _ = self.simulation.request_deletion(name),
             Action::UseSnapshots => self.use_snapshots(),
             Action::Submit(request) => _ = self.simulation.submit_admin_request(request),
             Action::Activate(server) => _ = self.simulation.request_server_mode(server, ServerMode::Active),

@@ -1,5 +1,6 @@
 //! Credentials, mutual TLS, the message network between nodes, and the metrics endpoint.
 
+mod accept;
 mod access;
 mod authority;
 mod authorization;
@@ -27,6 +28,7 @@ mod tls_stream;
 mod trust;
 mod wakeups;
 
+pub use accept::serve_tcp_connections;
 pub use authority::{CertificateAuthority, IssueRequest, MAX_VALIDITY, get_current_serial};
 pub use certificate::{CertificateInfo, find_authority_name};
 pub use credentials::{Credentials, CredentialsError, PemParts};

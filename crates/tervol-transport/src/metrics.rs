@@ -1,29 +1,36 @@
 //! The Prometheus `/metrics` endpoint. It is plain HTTP, so it exposes only numbers.
 
+use std::convert::Infallible;
 use std::fmt::{self, Write};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::{StatusCode, header};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tervol_protocol::{LATENCY_BOUNDS_MICROSECONDS, LatencyHistogram};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::{Credentials, NetworkError};
+use crate::{Credentials, NetworkError, serve_tcp_connections};
 
 const SCRAPE_QUEUE_CAPACITY: usize = 16;
+/// The port has no authentication, so its clients must not be able to take the node's memory or file descriptors.
+const MAX_CONNECTION_COUNT: usize = 64;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// Forwards HTTP requests to the task that owns the counters, which therefore need no synchronization.
 pub struct MetricsEndpoint {
     scrapes: mpsc::Receiver<Scrape>,
     credentials: Option<Credentials>,
     /// Aborts the HTTP server on drop.
-    _server_task: JoinSet<std::io::Result<()>>,
+    _server_task: JoinSet<Infallible>,
 }
 
 /// One pending request.
@@ -49,7 +56,9 @@ impl MetricsEndpoint {
                 Ok::<_, StatusCode>(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
             };
             let router = axum::Router::new().route("/metrics", axum::routing::get(handler));
-            server_task.spawn(axum::serve(listener, router).into_future());
+            server_task.spawn(serve_tcp_connections(listener, MAX_CONNECTION_COUNT, move |socket, _| {
+                serve_request(socket, router.clone())
+            }));
         }
         Ok(Self { scrapes, credentials: None, _server_task: server_task })
     }
@@ -94,6 +103,18 @@ impl Scrape {
     }
 }
 
+async fn serve_request(socket: TcpStream, router: axum::Router) {
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder
+        .keep_alive(false)
+        .max_buf_size(MAX_REQUEST_BYTES)
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT);
+    if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router)).await {
+        tracing::debug!(%error, "metrics connection failed");
+    }
+}
+
 fn write_header(text: &mut String, name: &str, description: &str, metric_type: &str) -> fmt::Result {
     writeln!(text, "# HELP {name} {}\n# TYPE {name} {metric_type}", description.replace('_', " "))
 }
@@ -134,4 +155,19 @@ fn write_histogram(text: &mut String, name: &str, histogram: &LatencyHistogram) 
     }
     let (count, sum_seconds) = (histogram.count_samples(), histogram.sum_microseconds as f64 / 1e6);
     writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum_seconds}\n{name}_count {count}")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn close_connection_without_request() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        serve_request(listener.accept().await.unwrap().0, axum::Router::new()).await;
+        assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    }
 }

@@ -1,6 +1,7 @@
 //! `tervol controller`, `tervol server` and `tervol gateway`: from a configuration file to a running node.
 
 mod config;
+mod data_directory;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
@@ -19,6 +20,7 @@ use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Ro
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::config::*;
+use self::data_directory::claim_data_directory;
 use crate::config_file::load_config;
 use crate::logging::start_logging;
 
@@ -48,6 +50,7 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
         members: config.members,
     };
     validate_controllers(runtime_config.members.values().cloned().collect())?;
+    claim_data_directory(&runtime_config.data_directory, runtime_config.credentials.get_identity())?;
     Ok(tervol_controller::runtime::run(runtime_config, watch_termination()?).await?)
 }
 
@@ -76,18 +79,20 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         limits,
         scrub: Default::default(),
     };
+    let controller_addresses = validate_controllers(config.controllers)?;
+    let data_directory = directory.join(config.data_directory);
+    claim_data_directory(&data_directory, credentials.get_identity())?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: Some(listen_address),
         source_ip: None,
-        controller_addresses: validate_controllers(config.controllers)?,
+        controller_addresses,
         failure_timeout,
     });
     let mut network = network.await?;
     network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
     network.enable_send_threads(config.send_threads);
     let metrics = start_metrics(config.metrics_address, "tervol_server").await?.with_credentials(credentials);
-    let data_directory = directory.join(config.data_directory);
     let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
     Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
 }
@@ -103,6 +108,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
             listen_address,
             credentials: credentials.clone(),
             clients: config.tls_clients,
+            is_closed_by_reload: config.reload_closes_tls,
         }
     });
     let runtime_config = tervol_gateway::runtime::RuntimeConfig {

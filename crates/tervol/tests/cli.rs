@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -86,6 +87,11 @@ fn manage_volume_in_directory_with_long_path() {
     workspace.run_command("volume create db --size 8MiB");
     workspace.assert_failure("volume create db --size 8MiB", "already exists");
     workspace.assert_failure("volume create odd --size 1000", "size_bytes=1000");
+    workspace.assert_failure("volume create odd --size 64G", "write 64GiB or 64GB");
+    for (header, expected) in [(b"KDMV".as_slice(), "VMDK header"), (b"TVSTREAM", "tervol snapshot import")] {
+        fs::write(workspace.root.path().join("image"), [header, &[0; 4096]].concat()).unwrap();
+        workspace.assert_failure("volume import odd image", expected);
+    }
     workspace.assert_failure("volume uri missing", "\"missing\" does not exist");
     assert_eq!(workspace.read_json("volume list")[0]["size_bytes"], 8 << 20);
     assert_eq!(workspace.read_json("status")["online_server_count"], 4);
@@ -119,8 +125,14 @@ fn manage_volume_in_directory_with_long_path() {
     let mut client = NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
     assert!(client.read_at(0, 8 << 20).unwrap() == expected);
     workspace.assert_failure("volume detach db", "disconnect its clients");
+    workspace.assert_failure("volume attach db --gateway gatewy-1 --force", "not granted to gateway \"gatewy-1\"");
+    workspace.assert_failure("volume handoff db --to gatewy-2", "not granted to gateway \"gatewy-2\"");
+    client.write_at(0, &[1]).unwrap();
     workspace.run_command("volume detach db --force");
-    workspace.run_command("volume delete db");
+    workspace.run_command("snapshot create db nightly");
+    workspace.assert_failure("volume delete db", "snapshot_count=1");
+    assert_eq!(workspace.read_json("snapshot list db")[0]["name"], "nightly");
+    workspace.run_command("volume delete db --with-snapshots");
     assert_eq!(workspace.run_command("volume list --json"), "[]");
 }
 
@@ -157,6 +169,29 @@ fn restart_and_stop_only_own_processes() {
     assert_eq!(workspace.count_processes(), 0);
     assert!(workspace.list_nodes().iter().all(|node| node["pid"].is_null()));
     assert!(unrelated.wait().unwrap().success(), "`cat` must end through its closed stdin, not through a signal");
+}
+
+#[test]
+fn keep_data_of_swapped_directories_and_unrelated_files() {
+    let workspace = Workspace::new("cluster");
+    workspace.run_command("cluster up --servers 3 --wal-size 16MiB");
+    workspace.run_command("volume create db --size 1MiB");
+    let connect = || NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
+    connect().write_at(0, &[7; 4096]).unwrap();
+    let unrelated_path = workspace.cluster_directory.join("run/unrelated");
+    fs::write(&unrelated_path, "").unwrap();
+    workspace.run_command("cluster down");
+    assert!(unrelated_path.exists());
+
+    for (first, second) in [("server-1", "server-2"), ("controller-1", "controller-2"), ("server-3", "controller-3")] {
+        let [first_path, second_path] = [first, second].map(|name| workspace.cluster_directory.join("data").join(name));
+        let swap_directories = || renameat_with(CWD, &first_path, CWD, &second_path, RenameFlags::EXCHANGE).unwrap();
+        swap_directories();
+        workspace.assert_failure(&format!("cluster start-node {first}"), &format!("the file \"owner.{second}."));
+        swap_directories();
+    }
+    workspace.run_command("cluster up");
+    assert_eq!(connect().read_at(0, 4096).unwrap(), [7; 4096].as_slice());
 }
 
 #[test]

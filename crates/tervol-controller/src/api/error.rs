@@ -30,6 +30,10 @@ pub enum ApiError {
     InvalidLimit { parameter: String },
     #[error("volume {name:?} is attached: disconnect its clients, and detach it if it is reserved for a gateway")]
     VolumeAttached { name: String },
+    #[error("volume {name:?} has snapshot_count={snapshot_count}: delete them first, or pass --with-snapshots")]
+    VolumeHasSnapshots { name: String, snapshot_count: usize },
+    #[error("volume {name:?} is not granted to gateway {gateway:?}: check that name, or add a grant")]
+    NotGranted { name: String, gateway: String },
     #[error("a gateway holds volume {name:?}: disconnect its clients, or force the detach")]
     VolumeInUse { name: String },
     #[error("volume {name:?} is attached to another gateway: detach it, hand it off, or force the attach")]
@@ -95,6 +99,8 @@ impl ApiError {
             | Self::TooManyRollbacks { .. }
             | Self::ServerInUse { .. }
             | Self::VolumeAttached { .. }
+            | Self::VolumeHasSnapshots { .. }
+            | Self::NotGranted { .. }
             | Self::VolumeInUse { .. }
             | Self::AttachedElsewhere { .. }
             | Self::NoHandoffSource { .. }

@@ -3,7 +3,7 @@
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Epoch, ReplicaId, VolumeId};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::RebuildStatus;
 
@@ -112,4 +112,14 @@ impl VolumeStatus {
         let servers = self.list_in_sync_servers();
         self.health == Health::Healthy && servers.iter().filter(|server| *server != failed_server).count() >= 3
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteVolumeQuery {
+    /// Whether to delete the volume's snapshots too. Otherwise a volume that has any is refused.
+    #[serde(default)]
+    pub with_snapshots: bool,
+    /// Treats a volume with another ID as unknown, so that a retry cannot delete a later volume of the same name.
+    pub volume_id: Option<u64>,
 }

@@ -3,7 +3,9 @@
 use reqwest::{Method, RequestBuilder};
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::api::{ApiError, CreateVolumeRequest, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
+use crate::api::{
+    ApiError, CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus,
+};
 
 impl ApiClient {
     /// Returns when the volume has a primary.
@@ -33,9 +35,10 @@ impl ApiClient {
         self.send_request(Method::GET, &format_volume_path(name, "")?, |request| request).await
     }
 
-    pub async fn delete_volume(&self, name: &str) -> Result<(), ClientError> {
-        self.get_volume(name).await?;
-        match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request).await {
+    /// Refused if the volume has snapshots, unless `with_snapshots` is set.
+    pub async fn delete_volume(&self, name: &str, with_snapshots: bool) -> Result<(), ClientError> {
+        let query = DeleteVolumeQuery { with_snapshots, volume_id: Some(self.get_volume(name).await?.volume_id.0) };
+        match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query)).await {
             // An attempt whose response was lost has deleted it.
             Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),
             result => result,

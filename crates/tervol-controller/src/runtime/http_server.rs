@@ -5,38 +5,23 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tervol_transport::{CertificateInfo, Credentials};
+use tervol_transport::{CertificateInfo, Credentials, serve_tcp_connections};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request may still run after its connection has been closed for further ones.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONNECTION_COUNT: usize = 4096;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping the future closes all connections.
 pub(super) async fn serve_connections(listener: TcpListener, credentials: Credentials, router: Router) {
     let acceptor = TlsAcceptor::from(std::sync::Arc::new(credentials.build_server_config()));
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
-                Ok((stream, address)) => {
-                    let connection = serve_connection(stream, acceptor.clone(), credentials.clone(), router.clone());
-                    connections.spawn(async move {
-                        connection.await.unwrap_or_else(|error| tracing::debug!(%address, error, "API connection failed"));
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an API connection");
-                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
-            },
-        }
-    }
+    let serve_socket = |stream, address| {
+        let connection = serve_connection(stream, acceptor.clone(), credentials.clone(), router.clone());
+        async move { connection.await.unwrap_or_else(|error| tracing::debug!(%address, error, "API connection failed")) }
+    };
+    match serve_tcp_connections(listener, MAX_CONNECTION_COUNT, serve_socket).await {}
 }
 
 async fn serve_connection(

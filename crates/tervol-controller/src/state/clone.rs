@@ -57,6 +57,6 @@ impl Transaction<'_> {
     /// Nothing was ever attached to a pending clone, so its request can start again on other servers.
     pub(super) fn abandon_clone(&mut self, volume_id: VolumeId) -> Option<()> {
         self.state.volumes.get(&volume_id)?.find_pending_origin()?;
-        self.delete_volume(volume_id)
+        self.delete_volume(volume_id, false)
     }
 }

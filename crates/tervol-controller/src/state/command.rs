@@ -33,6 +33,8 @@ pub enum Command {
     },
     DeleteVolume {
         volume_id: VolumeId,
+        #[serde(default)]
+        with_snapshots: bool,
     },
     StartElection {
         volume_id: VolumeId,

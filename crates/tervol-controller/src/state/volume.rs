@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tervol_protocol::{
-    BLOCK_BYTES, ConfigVersion, Epoch, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision,
-    ServerId, VolumeConfig, VolumeId,
+    BLOCK_BYTES, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision, ServerId, VolumeConfig,
+    VolumeId,
 };
 
 use super::{ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
@@ -24,6 +24,19 @@ pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiErro
     validate_name(name)?;
     let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES);
     is_valid.then_some(()).ok_or(ApiError::InvalidSize { size_bytes })
+}
+
+impl VolumeRecord {
+    pub(crate) fn validate_deletion(&self, with_snapshots: bool) -> Result<(), ApiError> {
+        let (name, snapshot_count) = (self.config.name.clone(), self.registry.snapshots.len());
+        if self.is_attached() {
+            return Err(ApiError::VolumeAttached { name });
+        }
+        if snapshot_count > 0 && !with_snapshots {
+            return Err(ApiError::VolumeHasSnapshots { name, snapshot_count });
+        }
+        Ok(())
+    }
 }
 
 impl Transaction<'_> {
@@ -75,34 +88,13 @@ impl Transaction<'_> {
             reserved_gateway: None,
             handoff_gateway: None,
             update_token: 0,
-            config: VolumeConfig {
-                cluster_id: self.state.get_cluster_id(),
-                volume_id,
-                name: name.to_owned(),
-                size_bytes,
-                revision: Revision::default(),
-                epoch: Epoch(1),
-                config_version: ConfigVersion(1),
-                primary: None,
-                is_new: true,
-                pending_size_bytes: None,
-                limits: Default::default(),
-                standby: None,
-                takeover: None,
-                recovery: None,
-                retiring_member: None,
-                snapshot_operation: None,
-                readers: Vec::new(),
-                origin: None,
-                members,
-                learners: Vec::new(),
-                attachment: None,
-            },
+            config: VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members),
         })
     }
 
-    pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Option<()> {
-        if self.state.volumes.get(&volume_id)?.is_attached() || self.state.has_pending_clone(volume_id, None) {
+    pub(super) fn delete_volume(&mut self, volume_id: VolumeId, with_snapshots: bool) -> Option<()> {
+        self.state.volumes.get(&volume_id)?.validate_deletion(with_snapshots).ok()?;
+        if self.state.has_pending_clone(volume_id, None) {
             return None;
         }
         let config = self.remove_volume(volume_id)?.config;

@@ -97,10 +97,22 @@ fn fence_attachments_and_ignore_replays() {
 }
 
 #[test]
+fn keep_later_volume_when_deletion_is_repeated() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    let volume_id = Some(fixture.get_config().volume_id.0);
+    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, volume_id };
+    let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
+    assert_eq!(fixture.execute(deletion.clone()), Ok(AdminReply::Done));
+    fixture.create_volume("db").unwrap();
+    assert_eq!(fixture.execute(deletion), Err(ApiError::UnknownVolume { name: "db".into() }));
+}
+
+#[test]
 fn delete_only_detached_volume() {
     let (mut fixture, servers) = Fixture::with_volume(3);
     let volume_id = fixture.get_config().volume_id;
-    let deletion = AdminRequest::DeleteVolume { name: "db".into() };
+    let deletion = AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() };
     assert_eq!(fixture.execute(deletion.clone()), Err(ApiError::VolumeAttached { name: "db".into() }));
     fixture
         .execute(AdminRequest::UpdateVolume {

@@ -77,7 +77,7 @@ fn drop_grant_with_its_volume() {
     fixture.create_volume("db").unwrap();
     add_grant(&mut fixture, "db");
     assert_eq!(list_names(&mut fixture, None), ["db"]);
-    fixture.execute(AdminRequest::DeleteVolume { name: "db".into() }).unwrap();
+    fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
     fixture.create_volume("db").unwrap();
     assert!(list_names(&mut fixture, None).is_empty());
 }

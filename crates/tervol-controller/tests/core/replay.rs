@@ -32,7 +32,7 @@ fn execute_action(fixture: &mut Fixture, action: u8, index: usize) {
         9 => fixture.run_for(REPLACEMENT_DELAY),
         10 => drop(fixture.attach(GATEWAY, fixture.log.len() as u64, false)),
         11 => drop(fixture.submit(build_creation("temporary", VOLUME_BYTES))),
-        12 => drop(fixture.submit(AdminRequest::DeleteVolume { name: "temporary".into() })),
+        12 => drop(fixture.submit(AdminRequest::DeleteVolume { name: "temporary".into(), query: Default::default() })),
         _ => fixture.run_for(TIMEOUT),
     }
 }

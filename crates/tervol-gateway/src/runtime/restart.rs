@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::driver::SharedCore;
+use super::tls_listener::ConnectionCounter;
 use crate::gateway::saved_state::SavedState;
 
 /// Names the descriptor of the file that holds the encoded [`InheritedState`].
@@ -49,6 +50,8 @@ pub enum RestartError {
     Refused { program: PathBuf, message: String },
     #[error("a connection had requests in flight throughout timeout={DRAIN_TIMEOUT:?}; is its volume unavailable?")]
     DrainTimeout,
+    #[error("it would close tls_connection_count={connection_count}: disconnect them, or set reload_closes_tls = true")]
+    TlsConnections { connection_count: usize },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -59,6 +62,7 @@ struct InheritedState {
     core: SavedState,
     /// The successor serves the attached volumes without a controller, so it cannot wait for the list from one.
     revocations: (Vec<Revocation>, u64),
+    tls_connection_count: usize,
     listener: RawFd,
     /// With the size of each export, in the order of the core's clients.
     connections: Vec<(RawFd, u64, ConnectionState)>,
@@ -71,6 +75,7 @@ pub struct Restarter {
     credentials: Credentials,
     requests: Signal,
     inherited_state: Option<InheritedState>,
+    pub(super) tls_connections: ConnectionCounter,
 }
 
 impl Restarter {
@@ -79,7 +84,11 @@ impl Restarter {
     pub fn initialize(config: &RuntimeConfig, credentials: Credentials) -> Result<Option<Self>, RestartError> {
         let identity = (config.options.name.clone(), config.socket_path.clone());
         if std::env::var_os(CHECK_VARIABLE).is_some() {
-            return read_state(io::stdin(), &identity).map(|_| None);
+            let connection_count = read_state(io::stdin(), &identity)?.tls_connection_count;
+            if connection_count > 0 && config.tls.as_ref().is_some_and(|tls| !tls.is_closed_by_reload) {
+                return Err(RestartError::TlsConnections { connection_count });
+            }
+            return Ok(None);
         }
         let descriptor = std::env::var(STATE_VARIABLE).ok().and_then(|text| text.parse().ok());
         let read_descriptor = |descriptor| read_state(File::from(adopt_descriptor(descriptor)?), &identity);
@@ -89,7 +98,8 @@ impl Restarter {
         }
         let requests = signal(SignalKind::user_defined2())?;
         set_signal_mask(libc::SIG_UNBLOCK);
-        Ok(Some(Self { program: std::env::current_exe()?, identity, credentials, requests, inherited_state }))
+        let (program, tls_connections) = (std::env::current_exe()?, ConnectionCounter::default());
+        Ok(Some(Self { program, identity, credentials, requests, inherited_state, tls_connections }))
     }
 
     /// Returns the predecessor's server, if there was a predecessor.
@@ -131,7 +141,7 @@ impl Restarter {
         server: &mut Server<VolumeBackend>,
         shared: &SharedCore,
     ) -> Result<Infallible, RestartError> {
-        let state_file = self.save_state(server, shared)?;
+        let (state_file, checked_tls_count) = (self.save_state(server, shared)?, self.tls_connections.get_count());
         tokio::select! {
             never = server.serve_connections() => match never {},
             result = self.check_program(state_file) => result?,
@@ -139,6 +149,10 @@ impl Restarter {
         timeout(DRAIN_TIMEOUT, server.suspend_connections(PAUSE_DURATION))
             .await
             .map_err(|_| RestartError::DrainTimeout)?;
+        // The check has permitted closing connections over TLS only if it saw one.
+        if let (0, connection_count @ 1..) = (checked_tls_count, self.tls_connections.get_count()) {
+            return Err(RestartError::TlsConnections { connection_count });
+        }
 
         // Nothing awaits from here on, so the core sends nothing after its state is saved.
         let state_file = self.save_state(server, shared)?;
@@ -189,6 +203,7 @@ impl Restarter {
             identity: self.identity.clone(),
             core: shared.lock_state().core.save_state(&client_ids),
             revocations: self.credentials.list_revocations(),
+            tls_connection_count: self.tls_connections.get_count(),
             listener: server.get_listener().get_socket().as_raw_fd(),
             connections: connections.iter().map(save_connection).collect(),
         };

@@ -9,22 +9,20 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tervol_nbd::{Backend, Bitmap, ExportError, await_starttls, serve_secured_connection};
-use tervol_protocol::matches_volume_pattern;
-use tervol_transport::{CertificateInfo, Credentials, Role};
+use tervol_protocol::{GatewayId, SNAPSHOT_SEPARATOR, matches_volume_pattern};
+use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::RuntimeError;
+use crate::format_locked_name;
 
-/// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 1024;
 /// Bounds how long a peer without credentials occupies a connection.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client whose machine has died releases its attachment after about 30 s.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(5)).with_retries(4);
@@ -35,6 +33,22 @@ pub struct TlsConfig {
     pub credentials: Credentials,
     /// The volume patterns of each client, by the name in its credentials. The gateway's own grants apply as well.
     pub clients: BTreeMap<String, Vec<String>>,
+    /// Whether a graceful restart closes the connections, instead of being refused. It cannot pass on TLS state.
+    pub is_closed_by_reload: bool,
+}
+
+/// Counts the open connections of configured clients. Each holds a weak reference.
+#[derive(Clone, Default)]
+pub(super) struct ConnectionCounter(Arc<()>);
+
+impl ConnectionCounter {
+    pub fn get_count(&self) -> usize {
+        Arc::weak_count(&self.0)
+    }
+
+    fn register_connection(&self) -> std::sync::Weak<()> {
+        Arc::downgrade(&self.0)
+    }
 }
 
 /// Without a configuration, it listens on nothing.
@@ -50,29 +64,16 @@ impl TlsListener {
     }
 
     /// Dropping the future closes all connections.
-    pub async fn serve_connections(self, backend: Arc<impl Backend>) -> Infallible {
+    pub async fn serve_connections(self, backend: Arc<impl Backend>, counter: ConnectionCounter) -> Infallible {
         let Some((listener, config)) = self.0 else { return std::future::pending().await };
         let acceptor = TlsAcceptor::from(Arc::new(config.credentials.build_server_config()));
-        let mut connections = JoinSet::new();
-        loop {
-            tokio::select! {
-                result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
-                    Ok((socket, address)) => {
-                        let connection = serve_socket(socket, acceptor.clone(), config.clone(), backend.clone());
-                        connections.spawn(async move {
-                            if let Err(error) = connection.await {
-                                tracing::warn!(%address, error, "closed an NBD connection");
-                            }
-                        });
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an NBD connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
-                Some(_) = connections.join_next() => {}
+        let serve_connection = |socket, address| {
+            let connection = serve_socket(socket, acceptor.clone(), config.clone(), backend.clone(), counter.clone());
+            async move {
+                connection.await.unwrap_or_else(|error| tracing::warn!(%address, error, "closed an NBD connection"))
             }
-        }
+        };
+        serve_tcp_connections(listener, MAX_CONNECTION_COUNT, serve_connection).await
     }
 }
 
@@ -83,6 +84,7 @@ async fn serve_socket(
     acceptor: TlsAcceptor,
     config: Arc<TlsConfig>,
     backend: Arc<impl Backend>,
+    counter: ConnectionCounter,
 ) -> ConnectionResult<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
@@ -96,8 +98,10 @@ async fn serve_socket(
     if patterns.is_none() {
         tracing::warn!(client = %peer.identity, "refusing all exports to a client that is not a configured nbd-client");
     }
+    let _registration = patterns.map(|_| counter.register_connection());
     let backend = RestrictedBackend {
         backend,
+        lock_token: GatewayId::from_name(&peer.identity.name).0,
         client: peer.identity.to_string(),
         patterns: patterns.cloned().unwrap_or_default(),
     };
@@ -115,13 +119,15 @@ async fn serve_socket(
 struct RestrictedBackend<B> {
     backend: Arc<B>,
     client: String,
+    /// A hash of the client's name. Clients run on different machines, so they exclude each other as gateways do.
+    lock_token: u64,
     patterns: Vec<String>,
 }
 
 impl<B> RestrictedBackend<B> {
     /// The export of a snapshot, `volume@snapshot`, follows its volume.
     fn check_export(&self, name: &str) -> Result<(), ExportError> {
-        let volume_name = name.split_once('@').map_or(name, |(volume_name, _)| volume_name);
+        let volume_name = name.split_once(SNAPSHOT_SEPARATOR).map_or(name, |(volume_name, _)| volume_name);
         if self.patterns.iter().any(|pattern| matches_volume_pattern(pattern, volume_name)) {
             return Ok(());
         }
@@ -157,6 +163,9 @@ impl<B: Backend> Backend for RestrictedBackend<B> {
 
     async fn open_export(&self, name: &str) -> Result<B::Export, ExportError> {
         self.check_export(name)?;
-        self.backend.open_export(name).await
+        if self.is_read_only(name) {
+            return self.backend.open_export(name).await;
+        }
+        self.backend.open_export(&format_locked_name(name, self.lock_token)).await
     }
 }

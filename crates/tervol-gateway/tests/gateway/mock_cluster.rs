@@ -28,28 +28,12 @@ impl MockCluster {
             let location = ReplicaLocation { replica_id: ReplicaId(index), server_id, address: address.to_owned() };
             Member { location, has_vote: true }
         };
+        let members = (0..3).map(create_member).collect();
         let config = VolumeConfig {
-            volume_id: VolumeId(1),
-            name: "db".to_owned(),
-            size_bytes: SIZE_BYTES,
             revision: Revision(1),
-            epoch: Epoch(1),
-            config_version: ConfigVersion(1),
             primary: Some(Primary { replica_id: ReplicaId(0), boot_id: BootId(0) }),
             is_new: false,
-            pending_size_bytes: None,
-            limits: Default::default(),
-            standby: None,
-            takeover: None,
-            recovery: None,
-            retiring_member: None,
-            snapshot_operation: None,
-            readers: Vec::new(),
-            origin: None,
-            cluster_id: Default::default(),
-            members: (0..3).map(create_member).collect(),
-            learners: Vec::new(),
-            attachment: None,
+            ..VolumeConfig::new(Default::default(), VolumeId(1), "db".to_owned(), SIZE_BYTES, members)
         };
         let (blocks, stream_id, last_saved) = Default::default();
         Self { config, blocks, last_attach_id: 0, stream_id, request_count: None, last_saved }

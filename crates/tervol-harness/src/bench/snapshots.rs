@@ -86,7 +86,9 @@ fn measure_operations(cluster: &LocalCluster, name: &str, size_bytes: u64, fille
     add_durations(&mut figures, "concurrent_clone", map_in_parallel(&indexes[..CLONE_COUNT], time_clone)?);
     cluster.run_tervol(&["volume", "verify", name])?;
     for volume in indexes.iter().map(|index| format!("{name}-{index}")).chain([name.to_owned()]) {
-        crate::wait_until(crate::cluster::STEP_TIMEOUT, || cluster.run_tervol(&["volume", "delete", &volume]))?;
+        crate::wait_until(crate::cluster::STEP_TIMEOUT, || {
+            cluster.run_tervol(&["volume", "delete", &volume, "--with-snapshots"])
+        })?;
     }
     Ok(figures)
 }

@@ -140,3 +140,49 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
+    cluster.restart_node("gateway-1")?;
+    issue_credentials(&cluster, "other", Role::NbdClient)?;
+    run_line(&cluster, "credentials export other.pem --output-directory other")?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume uri db --tls")?;
+    let copy_volume = |uri: &str| run_tool(&cluster, &format!("nbdcopy {uri} null:"));
+    // nbdcopy keeps its connection while it waits for input.
+    let start_copy = || -> Result<ChildGuard> {
+        let mut command = cluster.get_network().create_command("nbdcopy");
+        let wait_for_attachment = |expected: bool| {
+            wait_until(TIMEOUT, || {
+                let status: serde_json::Value = serde_json::from_str(&run_line(&cluster, "volume show db --json")?)?;
+                (status["attachment"].is_object() == expected).then_some(()).context("the attachment is unchanged")
+            })
+        };
+        wait_for_attachment(false)?;
+        let copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+        wait_for_attachment(true).map(|()| copy)
+    };
+    let finish_copy = |mut copy: ChildGuard| -> Result<bool> {
+        copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
+        Ok(copy.wait()?.success())
+    };
+
+    let copy = start_copy()?;
+    copy_volume(&uri)?;
+    assert_error(copy_volume(&uri.replace("credentials/nbd-client", "credentials/other")), "policy");
+    assert_error(volume.connect().map(drop), "locked");
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "or set reload_closes_tls = true")?;
+    assert!(finish_copy(copy)?);
+
+    let copy = start_copy()?;
+    cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    assert!(!finish_copy(copy)?);
+    assert_eq!(volume.connect()?.read_at(0, 4096)?, [1; 4096].as_slice());
+    cluster.close();
+    Ok(())
+}

@@ -184,7 +184,7 @@ fn keep_100_clones_after_their_source_is_deleted() -> Result<()> {
         scenario.run_tervol(&["volume", "clone", "image", "base", name])?;
         Ok(scenario.connect_export(name)?.write_at(index * 512, &[0xA5; 512])?)
     })?;
-    scenario.run_tervol(&["volume", "delete", "image"])?;
+    scenario.run_tervol(&["volume", "delete", "image", "--with-snapshots"])?;
     scenario.restart_node(server)?;
     for (index, name) in &clones {
         let mut expected = content.clone();

@@ -358,28 +358,18 @@ impl<'a> Generator<'a> {
         let member_indexes = (0..3).filter(|index| Some(*index) != self.learner_index);
         let create_learner =
             |index| Learner { location: get_location(index), session_id, source: None, recopy_regions: None };
+        let members = member_indexes.map(|index| Member { location: get_location(index), has_vote: true }).collect();
         let config = VolumeConfig {
-            pending_size_bytes: None,
-            limits: Default::default(),
-            standby: None,
-            takeover: None,
-            recovery: None,
-            retiring_member: None,
             snapshot_operation: action.map(|action| SnapshotOperation { id: Revision(1), action }),
             readers: vec![GatewayId(1)],
-            origin: None,
-            cluster_id: Default::default(),
-            volume_id: VOLUME_ID,
-            name: "volume".into(),
-            size_bytes: MAX_VOLUME_BYTES,
             revision,
             epoch: self.epoch,
             config_version: ConfigVersion(self.revision),
             primary: Some(Primary { replica_id: ReplicaId(primary_index as u64), boot_id: BOOT_ID }),
             is_new,
-            members: member_indexes.map(|index| Member { location: get_location(index), has_vote: true }).collect(),
             learners: self.learner_index.into_iter().map(create_learner).collect(),
             attachment: Some(Attachment { gateway_id: GatewayId(1), generation: AttachmentGeneration(1) }),
+            ..VolumeConfig::new(Default::default(), VOLUME_ID, "volume".into(), MAX_VOLUME_BYTES, members)
         };
         Message::ControlCommand(Box::new(ControlCommand::Assignments {
             cluster_id: Default::default(),

@@ -103,6 +103,12 @@ impl Simulation {
         self.submit_admin_request(AdminRequest::SetServerMode { name: Address::Server(server).to_string(), mode })
     }
 
+    /// Includes the volume's snapshots.
+    pub fn request_deletion(&mut self, name: String) -> bool {
+        let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, volume_id: None };
+        self.submit_admin_request(AdminRequest::DeleteVolume { name, query })
+    }
+
     /// Makes every server active, since healing may need all of them. No fault may be active.
     pub(super) fn activate_servers(&mut self) -> Result<(), Violation> {
         // A request whose command was lost repeats it after one timeout.

@@ -121,7 +121,7 @@ fn late_config_does_not_revive_a_deleted_replica(seed: u64) -> Outcome {
     let rule = simulation.intercept_kind(RuleAction::Copy, MessageKind::Config);
     create_volume(&mut simulation, "new");
     simulation.run_for(SETTLE_DURATION)?;
-    assert!(simulation.submit_admin_request(AdminRequest::DeleteVolume { name: "new".to_owned() }));
+    assert!(simulation.request_deletion("new".to_owned()));
     simulation.run_for(SETTLE_DURATION)?;
     let election_count = simulation.get_count("server.elections_won");
     assert!(!simulation.get_held_messages(rule).is_empty());

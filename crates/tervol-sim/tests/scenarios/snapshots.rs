@@ -226,7 +226,7 @@ fn keep_origin_until_clone_has_primary(seed: u64) -> Outcome {
         simulation.find_volume_config(clone).is_some_and(|config| config.primary.is_some())
     })?;
     simulation.retire_guest(source);
-    assert!(simulation.submit_admin_request(AdminRequest::DeleteVolume { name: format!("volume-{source}") }));
+    assert!(simulation.request_deletion(format!("volume-{source}")));
     simulation
         .wait_until(TIMEOUT, "the source is deleted", |simulation| simulation.find_volume_config(source).is_none())?;
     simulation.run_for(SETTLE_DURATION)?;

@@ -1,6 +1,8 @@
 //! `tervol volume import` and `tervol volume export`: raw images, through a gateway's NBD socket.
 
 pub mod lock;
+pub mod pending_file;
+pub mod progress;
 pub mod transfer;
 
 use std::fs::File;
@@ -12,18 +14,30 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use tervol_nbd::client::NbdClient;
 use tervol_protocol::BLOCK_BYTES;
 
 use self::lock::{VolumeLock, format_locked_uri};
+use self::pending_file::PendingFile;
+use self::progress::{print_summary, run_transfer};
 use super::Client;
-use crate::node::watch_termination;
-use crate::output::{create_progress_bar, format_bytes, print_line};
 
-const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
+const CONVERT: &str = "convert it with `qemu-img convert -O raw`";
+/// Files that are mistaken for raw images: the offset and bytes of the signature, the format, and the remedy.
+const SIGNATURES: [(u64, &[u8], &str, &str); 11] = [
+    (0, b"QFI\xfb", "qcow2", CONVERT),
+    (0, b"KDMV", "VMDK", CONVERT),
+    (0, b"# Disk DescriptorFile", "VMDK", CONVERT),
+    (0, b"vhdxfile", "VHDX", CONVERT),
+    (0, b"conectix", "VHD", CONVERT),
+    (64, b"\x7f\x10\xda\xbe", "VDI", CONVERT),
+    (0, b"\x1f\x8b\x08", "gzip", "decompress it"),
+    (0, b"\xfd7zXZ\0", "xz", "decompress it"),
+    (0, b"\x28\xb5\x2f\xfd", "zstd", "decompress it"),
+    (257, b"ustar", "tar", "extract it"),
+    (0, b"TVSTREAM", "backup stream", "use `tervol snapshot import`"),
+];
 const DETACH_TIMEOUT: Duration = Duration::from_secs(5);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ImportCommand {
@@ -31,9 +45,9 @@ pub struct ImportCommand {
     /// A raw image or a block device
     input: PathBuf,
     /// The volume's size [default: that of the image, rounded up to 4 KiB]
-    #[arg(long)]
+    #[arg(long, value_parser = super::volume::parse_volume_size)]
     size: Option<ByteSize>,
-    /// Copy the file as it is even if it has a qcow2 header
+    /// Copy the file as it is even if it has the header of another format, such as qcow2
     #[arg(long)]
     raw: bool,
     /// A gateway of the client configuration [default: the first]
@@ -126,84 +140,16 @@ async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, pending
     print_summary(format!("Exported {name} to {}", output.display()), size_bytes, data_bytes, start_time)
 }
 
-/// A new file that appears under its name only when it is complete and durable.
-pub struct PendingFile {
-    file: tempfile::NamedTempFile,
-    directory: PathBuf,
-    path: PathBuf,
-}
-
-impl PendingFile {
-    pub fn create(path: &Path) -> Result<Self> {
-        ensure!(path.symlink_metadata().is_err(), "output={} already exists", path.display());
-        let directory = std::path::absolute(path)?.parent().context("the output is not a file")?.to_owned();
-        let file = tempfile::Builder::new().prefix(".tervol-export-").tempfile_in(&directory);
-        let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { file, directory, path: path.to_owned() })
-    }
-
-    pub fn clone_handle(&self) -> Result<File> {
-        Ok(self.file.as_file().try_clone()?)
-    }
-
-    pub fn persist(self) -> Result<()> {
-        self.file.as_file().sync_all()?;
-        self.file.persist_noclobber(&self.path).with_context(|| format!("cannot create {}", self.path.display()))?;
-        Ok(File::open(self.directory)?.sync_all()?)
-    }
-}
-
-/// Runs the blocking `transfer` with the export's URI and size. Shows its progress, and fails on a termination signal.
-pub async fn run_transfer<Output: Send + 'static>(
-    message: String,
-    uri: String,
-    transfer: impl FnOnce(&str, u64, &ProgressBar) -> Result<Output> + Send + 'static,
-) -> Result<Output> {
-    let bar = create_progress_bar(message);
-    let task_bar = bar.clone();
-    let task = run_interruptibly(move || {
-        // This connection holds one attachment throughout, so no other gateway can attach between two phases.
-        let connection = NbdClient::connect(&uri)?;
-        transfer(&uri, connection.get_size_bytes(), &task_bar)
-    });
-    let result = tokio::select! {
-        result = task => result,
-        never = log_progress(&bar) => match never {},
-    };
-    bar.finish_and_clear();
-    result
-}
-
-/// Runs the blocking `job`, and fails on a termination signal.
-async fn run_interruptibly<Output: Send + 'static>(
-    job: impl FnOnce() -> Result<Output> + Send + 'static,
-) -> Result<Output> {
-    let termination = watch_termination()?;
-    tokio::select! {
-        result = tokio::task::spawn_blocking(job) => result?,
-        () = termination => bail!("the transfer was interrupted by a signal"),
-    }
-}
-
-/// Without a terminal, progress is one line per interval.
-async fn log_progress(bar: &ProgressBar) -> std::convert::Infallible {
-    loop {
-        tokio::time::sleep(PROGRESS_LINE_INTERVAL).await;
-        if bar.is_hidden() {
-            let [completed, total] = [bar.position(), bar.length().unwrap_or(0)].map(format_bytes);
-            eprintln!("{}: {completed} of {total}", bar.message());
-        }
-    }
-}
-
 /// Returns the file and its size.
 fn open_image(path: &Path, is_raw: bool) -> Result<(File, u64)> {
     let mut file = File::open(path)?;
     ensure!(!file.metadata()?.is_dir(), "it is a directory");
     let size_bytes = file.seek(SeekFrom::End(0)).context("the input must be a file or a block device")?;
-    let mut magic = [0; 4];
-    if !is_raw && file.read_exact_at(&mut magic, 0).is_ok() && magic == QCOW_MAGIC {
-        bail!("it has a qcow2 header: convert it with `qemu-img convert -O raw`, or pass --raw");
+    for (offset, signature, format, remedy) in SIGNATURES {
+        let mut bytes = vec![0; signature.len()];
+        if !is_raw && file.read_exact_at(&mut bytes, offset).is_ok() && bytes == signature {
+            bail!("it has a {format} header: {remedy}, or pass --raw");
+        }
     }
     Ok((file, size_bytes))
 }
@@ -221,11 +167,5 @@ pub async fn wait_until_detached(client: &Client, name: &str) {
 /// Fences the transfer's connections first, because an interrupted transfer still has them.
 pub async fn delete_volume(client: &Client, name: &str) -> Result<()> {
     client.api.detach_volume(name, true).await?;
-    Ok(client.api.delete_volume(name).await?)
-}
-
-pub fn print_summary(action: String, size_bytes: u64, data_bytes: u64, start_time: Instant) -> Result<()> {
-    let seconds = start_time.elapsed().as_secs_f64();
-    let [size, data, rate] = [size_bytes, data_bytes, (data_bytes as f64 / seconds) as u64].map(format_bytes);
-    print_line(format_args!("{action}: {size}, of which {data} is data, in {seconds:.1} s ({rate}/s)"))
+    Ok(client.api.delete_volume(name, true).await?)
 }

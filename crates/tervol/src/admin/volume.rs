@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use tervol_controller::api::VerifyResult;
 use tervol_protocol::REPLICA_COUNT;
@@ -19,7 +19,7 @@ pub enum VolumeCommand {
     Create {
         name: String,
         /// A multiple of 4 KiB, such as 1GiB
-        #[arg(long)]
+        #[arg(long, value_parser = parse_volume_size)]
         size: ByteSize,
     },
     /// Create a writable volume from a snapshot, without copying data, and wait until it is usable
@@ -33,7 +33,12 @@ pub enum VolumeCommand {
     /// List all volumes
     List(Format),
     /// Delete a volume that is not attached, and all its data
-    Delete { name: String },
+    Delete {
+        name: String,
+        /// Delete its snapshots too. Otherwise a volume that has any is refused
+        #[arg(long)]
+        with_snapshots: bool,
+    },
     /// Print the NBD URI; connecting to it attaches the volume
     Uri {
         name: String,
@@ -62,7 +67,7 @@ pub enum VolumeCommand {
     Resize {
         name: String,
         /// A multiple of 4 KiB, such as 2GiB
-        #[arg(long)]
+        #[arg(long, value_parser = parse_volume_size)]
         size: ByteSize,
     },
     /// Show a volume's IOPS and bandwidth limits, after changing those that are given
@@ -95,8 +100,8 @@ impl VolumeCommand {
             Self::List(format) => {
                 format.print_value(&api.list_volumes().await?, |volumes| format_volume_table(volumes))
             }
-            Self::Delete { name } => {
-                api.delete_volume(&name).await?;
+            Self::Delete { name, with_snapshots } => {
+                api.delete_volume(&name, with_snapshots).await?;
                 print_line(format_args!("Deleted {name}"))
             }
             Self::Uri { name, arguments } => arguments.print_uri(client, &api.get_volume(&name).await?.name),
@@ -121,6 +126,14 @@ impl VolumeCommand {
             Self::Recover(command) => command.execute(client).await,
         }
     }
+}
+
+/// Refuses a unit of one letter: `bytesize` reads `64G` as decimal, whereas QEMU and LVM read it as binary.
+pub fn parse_volume_size(text: &str) -> Result<ByteSize> {
+    let size = text.parse().map_err(|error| anyhow!("{error}"))?;
+    let text = text.trim().to_uppercase();
+    ensure!(!text.ends_with(['K', 'M', 'G', 'T', 'P']), "the unit is ambiguous: write {text}iB or {text}B");
+    Ok(size)
 }
 
 /// Fails unless the replicas are identical.

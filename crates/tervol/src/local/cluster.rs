@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use tervol_transport::Role;
 
 use super::addresses::{get_socket_directory, reserve_subnet};
-use super::files::{CLIENT_CONFIG_FILE, generate_files, replace_file};
+use super::files::{CLIENT_CONFIG_FILE, generate_files, get_socket_path, replace_file};
 use super::process::{Lifetime, Process};
 use super::readiness::{wait_for_cluster, wait_for_node};
 use super::state::{ClusterState, Settings};
@@ -149,10 +149,11 @@ impl LocalCluster {
             join_all(processes.map(stop_process)).await.into_iter().collect::<Result<()>>()?;
         }
         self.state.nodes.iter_mut().for_each(|node| node.set_process(None));
-        let socket_directory = get_socket_directory(&self.directory);
-        if socket_directory.exists() {
-            fs::remove_dir_all(&socket_directory).with_context(|| format!("cannot remove {socket_directory:?}"))?;
+        // The directory may have existed before the cluster, so it is removed only if that empties it.
+        for gateway in self.state.iter_nodes(Role::Gateway) {
+            _ = fs::remove_file(get_socket_path(&self.directory, gateway));
         }
+        _ = fs::remove_dir(get_socket_directory(&self.directory));
         self.save_state()
     }
 

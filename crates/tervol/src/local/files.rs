@@ -63,7 +63,7 @@ pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
             controllers: list_controller_addresses(state, API_PORT),
             gateways: state
                 .iter_nodes(Role::Gateway)
-                .map(|node| (node.name.clone(), get_socket_path(state, node)))
+                .map(|node| (node.name.clone(), get_socket_path(&state.directory, node)))
                 .collect(),
             tls_gateways: state.iter_nodes(Role::Gateway).map(describe_gateway).collect(),
         };
@@ -72,8 +72,8 @@ pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
     Ok(())
 }
 
-pub fn get_socket_path(state: &ClusterState, gateway: &NodeState) -> PathBuf {
-    get_socket_directory(&state.directory).join(format!("{}.sock", gateway.name))
+pub fn get_socket_path(cluster_directory: &Path, gateway: &NodeState) -> PathBuf {
+    get_socket_directory(cluster_directory).join(format!("{}.sock", gateway.name))
 }
 
 fn list_controller_addresses(state: &ClusterState, port: u16) -> Vec<String> {
@@ -125,10 +125,11 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
         _ => {
             let config = GatewayConfig {
                 credentials,
-                socket_path: get_socket_path(state, node),
+                socket_path: get_socket_path(&state.directory, node),
                 socket_group_access: false,
                 tls_listen_address: Some(node.format_address(NBD_PORT)),
                 tls_clients: [(NBD_CLIENT_NAME.into(), vec!["*".into()])].into(),
+                reload_closes_tls: false,
                 source_ip: Some(node.ip.into()),
                 metrics_address,
                 controllers,

@@ -56,7 +56,7 @@ async fn probe_node(state: &ClusterState, node: &NodeState) -> Result<()> {
     socket.read_to_string(&mut response).await?;
     ensure!(response.split(' ').nth(1) == Some("200"), "{} answered {response:?}", node.metrics_url);
     if node.role == Role::Gateway {
-        UnixStream::connect(get_socket_path(state, node)).await?;
+        UnixStream::connect(get_socket_path(&state.directory, node)).await?;
     }
     Ok(())
 }

@@ -76,6 +76,9 @@ pub struct GatewayConfig {
     /// The volume patterns of each `nbd-client` that may use `tls_listen_address`.
     #[serde(default)]
     pub tls_clients: BTreeMap<String, Vec<String>>,
+    /// Whether a graceful restart closes the connections over TLS, instead of being refused while there are any.
+    #[serde(default)]
+    pub reload_closes_tls: bool,
     pub source_ip: Option<std::net::IpAddr>,
     pub metrics_address: Option<String>,
     /// The `listen_address` of every controller.
@@ -87,7 +90,7 @@ pub struct GatewayConfig {
     pub poll_duration: Option<Duration>,
     /// Threads that send and receive large batches. Defaults to half the cores, at most 4, or to 0 below four cores.
     pub send_threads: Option<usize>,
-    /// Whether an NBD connection takes its volume from another gateway, instead of being refused.
+    /// Whether a connection to the socket takes its volume from another gateway, instead of being refused.
     #[serde(default)]
     pub force_attach: bool,
 }

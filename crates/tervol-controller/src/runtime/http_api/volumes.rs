@@ -6,7 +6,7 @@ use utoipa_axum::routes;
 
 use super::{ApiResult, PageQuery, Routes, SharedContext, execute_request, read_status};
 use crate::AdminRequest;
-use crate::api::{CreateVolumeRequest, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
+use crate::api::{CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -37,10 +37,14 @@ async fn get_volume(State(context): SharedContext, Path(name): Path<String>) -> 
     read_status(&context, |reader| reader.get_volume(&name)).await
 }
 
-/// Deletes a volume. Refused while it is attached.
-#[utoipa::path(delete, path = "/v1/volumes/{name}", responses((status = OK, body = ())))]
-async fn delete_volume(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
-    execute_request(&context, AdminRequest::DeleteVolume { name }).await
+/// Deletes a volume. Refused while it is attached, and by default while it has snapshots.
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(DeleteVolumeQuery), responses((status = OK, body = ())))]
+async fn delete_volume(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Query(query): Query<DeleteVolumeQuery>,
+) -> ApiResult {
+    execute_request(&context, AdminRequest::DeleteVolume { name, query }).await
 }
 
 /// Hands over to the replica on a server, and returns once it is the primary.

@@ -75,5 +75,5 @@ pub fn find_volume(name: &str) -> Result<Option<VolumeStatus>> {
 }
 
 pub fn delete_volume(name: &str) -> Result<()> {
-    run_until_effective(&["volume", "delete", name], || Ok(find_volume(name)?.is_none()))
+    run_until_effective(&["volume", "delete", name, "--with-snapshots"], || Ok(find_volume(name)?.is_none()))
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tervol_gateway::format_locked_name;
 use tervol_nbd::client::NbdClient;
 
-use super::run_interruptibly;
+use super::progress::run_interruptibly;
 use crate::admin::Client;
 
 /// The gateway refuses all connections but those to the same URI, and its attachment excludes other gateways.

@@ -15,8 +15,9 @@ use tervol_protocol::{BLOCK_BYTES, MAX_RANGE_BYTES, format_snapshot_name};
 use super::get_snapshot;
 use super::stream::{Change, Frame, Header, MAX_CHANGE_COUNT, SnapshotIdentity, StreamWriter};
 use crate::admin::Client;
+use crate::admin::image::pending_file::PendingFile;
+use crate::admin::image::progress::{print_summary, run_transfer};
 use crate::admin::image::transfer::{list_block_runs, run_workers, split_range};
-use crate::admin::image::{PendingFile, print_summary, run_transfer};
 
 /// In one frame, each block can be a change of its own.
 const BATCH_BYTES: u64 = MAX_CHANGE_COUNT as u64 * BLOCK_BYTES;

@@ -15,8 +15,9 @@ use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name}
 use super::stream::{Change, Header, SnapshotIdentity, StreamReader};
 use crate::admin::Client;
 use crate::admin::image::lock::{VolumeLock, format_locked_uri};
+use crate::admin::image::progress::{print_summary, run_transfer};
 use crate::admin::image::transfer::{run_workers, split_range};
-use crate::admin::image::{delete_volume, print_summary, run_transfer, wait_until_detached};
+use crate::admin::image::{delete_volume, wait_until_detached};
 use crate::output::{create_progress_bar, print_line};
 
 #[derive(clap::Args)]
@@ -40,64 +41,61 @@ impl ImportCommand {
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
         let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
         let name = format_snapshot_name(volume, &header.target.name);
-        let (base, lock) = match &header.base {
-            Some(base) => {
-                let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
-                if let Some(copy) = find_content(&snapshots, &header.target) {
-                    return print_line(format_args!(
-                        "Already imported as {}",
-                        format_snapshot_name(volume, &copy.name)
-                    ));
-                }
-                self.prepare_volume(client, &uri, &header, base, &snapshots)
-                    .await
-                    .map(|(name, lock)| (Some(name), Ok(lock)))
-                    .with_context(describe_refusal)?
+        let data_bytes = if let Some(base) = &header.base {
+            let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
+            if let Some(copy) = find_content(&snapshots, &header.target) {
+                return print_line(format_args!("Already imported as {}", format_snapshot_name(volume, &copy.name)));
             }
-            None => {
-                client.api.create_volume(volume, header.size_bytes).await?;
-                (None, VolumeLock::acquire(uri.clone()).await)
-            }
+            let base_name = self.find_base(&snapshots, &header, base).with_context(describe_refusal)?;
+            let lock = self.prepare_volume(client, &uri, &header, base_name).await.with_context(describe_refusal)?;
+            let result = self.apply_stream(client, uri, lock, file, &header).await;
+            undo_on_error(&name, result, roll_back_volume(client, volume, base_name)).await?
+        } else {
+            client.api.create_volume(volume, header.size_bytes).await?;
+            let fill_volume = async {
+                let lock = VolumeLock::acquire(uri.clone()).await?;
+                self.apply_stream(client, uri, lock, file, &header).await
+            };
+            undo_on_error(&name, fill_volume.await, delete_volume(client, volume)).await?
         };
-        match async { self.apply_stream(client, uri, lock?, file, &header).await }.await {
-            Ok(data_bytes) => {
-                print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
-            }
-            Err(error) => Err(error.context(match self.undo_import(client, base.as_deref()).await {
-                Ok(()) => format!("the import of {name} failed, and its writes were discarded"),
-                Err(cause) => format!("the import of {name} failed, and some of its writes remain ({cause:#})"),
-            })),
-        }
+        print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
     }
 
-    /// Unless a client connects meanwhile, it makes every refusal before its first change. Returns the local name of the
-    /// base, whose content the volume has.
-    async fn prepare_volume(
+    /// Returns the local name of `base`. Fails if the stream's snapshot cannot be added to `snapshots`.
+    fn find_base<'a>(
         &self,
-        client: &Client,
-        uri: &str,
+        snapshots: &'a [SnapshotStatus],
         header: &Header,
         base: &SnapshotIdentity,
-        snapshots: &[SnapshotStatus],
-    ) -> Result<(String, VolumeLock)> {
-        let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
+    ) -> Result<&'a str> {
+        let volume = self.volume.clone();
         let Some(SnapshotStatus { name: base_name, .. }) = find_content(snapshots, base) else {
             bail!("no snapshot has content_id={} of the stream's base {:?}", base.content_id, base.name);
         };
         if snapshots.iter().any(|snapshot| snapshot.name == header.target.name) {
-            bail!(ApiError::SnapshotExists { volume: volume.clone(), name: header.target.name.clone() });
+            bail!(ApiError::SnapshotExists { volume, name: header.target.name.clone() });
         }
         if snapshots.len() >= MAX_SNAPSHOT_COUNT {
-            bail!(ApiError::TooManySnapshots { volume: volume.clone(), snapshot_limit: MAX_SNAPSHOT_COUNT });
+            bail!(ApiError::TooManySnapshots { volume, snapshot_limit: MAX_SNAPSHOT_COUNT });
         }
+        Ok(base_name)
+    }
+
+    /// Locks the volume, with the base's content and the stream's size. Unless a client connects meanwhile, it makes
+    /// every refusal before its first change.
+    async fn prepare_volume(&self, client: &Client, uri: &str, header: &Header, base_name: &str) -> Result<VolumeLock> {
+        let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
         let status = api.get_volume(volume).await?;
         ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: volume.clone() });
         ensure!(status.size_bytes <= size_bytes, "size_bytes={} exceeds the stream's {size_bytes}", status.size_bytes);
+        let must_grow = status.size_bytes < size_bytes;
         if self.roll_back {
             api.roll_back_volume(volume, base_name).await?;
-        }
-        if status.size_bytes < size_bytes {
+        } else if must_grow {
+            // A resize cannot be undone, so this refusal precedes it. Only the check under the lock excludes a guest.
             self.check_unchanged(client, base_name).await?;
+        }
+        if must_grow {
             api.resize_volume(volume, size_bytes).await?;
         }
         // A rollback needs a detached volume, and a new attachment has the new size.
@@ -107,7 +105,7 @@ impl ImportCommand {
             wait_until_detached(client, volume).await;
             return Err(error);
         }
-        Ok((base_name.clone(), lock))
+        Ok(lock)
     }
 
     /// Only snapshots can be compared, so this takes a temporary one.
@@ -170,12 +168,20 @@ impl ImportCommand {
         wait_until_detached(client, &self.volume).await;
         Ok(data_bytes)
     }
+}
 
-    async fn undo_import(&self, client: &Client, base_name: Option<&str>) -> Result<()> {
-        let Some(base_name) = base_name else { return delete_volume(client, &self.volume).await };
-        client.api.detach_volume(&self.volume, true).await?;
-        Ok(client.api.roll_back_volume(&self.volume, base_name).await?)
-    }
+async fn undo_on_error<T>(name: &str, result: Result<T>, undo: impl Future<Output = Result<()>>) -> Result<T> {
+    let Err(error) = result else { return result };
+    Err(error.context(match undo.await {
+        Ok(()) => format!("the import of {name} failed, and its writes were discarded"),
+        Err(cause) => format!("the import of {name} failed, and some of its writes remain ({cause:#})"),
+    }))
+}
+
+/// Fences the transfer's connections first, because an interrupted transfer still has them.
+async fn roll_back_volume(client: &Client, volume: &str, snapshot: &str) -> Result<()> {
+    client.api.detach_volume(volume, true).await?;
+    Ok(client.api.roll_back_volume(volume, snapshot).await?)
 }
 
 fn find_content<'a>(snapshots: &'a [SnapshotStatus], identity: &SnapshotIdentity) -> Option<&'a SnapshotStatus> {

@@ -1,0 +1,177 @@
+//! The operator's requests, and their validation and conversion to goals.
+
+use tervol_protocol::{GatewayId, ServerId, Timestamp};
+
+use super::Operation;
+use super::goal::{Goal, InitialContent};
+use crate::api::{
+    ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
+    ServerMode, SnapshotRequest, SnapshotStatus, VerifyStatus, VolumeStatus,
+};
+use crate::leader::Leader;
+use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
+use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
+use crate::{ClusterState, VolumeUpdate};
+
+const OPERATION_CAPACITY: usize = 1024;
+const OPERATION_TIMEOUTS: u32 = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminRequest {
+    /// Answered by `Volume` once a primary is elected.
+    CreateVolume(CreateVolumeRequest),
+    /// Answered by `Done`.
+    DeleteVolume { name: String, query: DeleteVolumeQuery },
+    /// Answered by `Snapshot` for a creation, and otherwise by `Done`, once the change is saved.
+    ChangeSnapshots { name: String, kind: SnapshotCommandKind, request: SnapshotRequest },
+    /// Answered by `Volume` once the clone has a primary.
+    CloneVolume { source_name: String, request: CloneRequest },
+    /// Answered by `Volume` once the replica on `server` is elected.
+    SetPrimary { name: String, server: String },
+    /// Answered by `Volume` once the update has taken effect.
+    UpdateVolume { name: String, update: VolumeUpdate },
+    /// Answered by `Recovery` at once; [`StatusReader::get_recovery_plan`] returns the progress.
+    PlanRecovery { name: String, server: Option<String> },
+    /// Answered like `UpdateVolume`.
+    Recover { name: String, plan_id: u64 },
+    /// Answered by `Verify` at once; [`StatusReader::get_verification`] returns the progress.
+    StartVerify { name: String },
+    /// Answered by `Done`.
+    SetRebuildLimits(RebuildLimits),
+    /// Answered by `Done` once the mode is committed. [`StatusReader::get_server`] returns the progress.
+    SetServerMode { name: String, mode: ServerMode },
+    /// Starts one round of moves or handovers, and is answered by `Rebalance` at once.
+    Rebalance,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminReply {
+    Done,
+    Volume(Box<VolumeStatus>),
+    Verify(VerifyStatus),
+    Recovery(Box<RecoveryStatus>),
+    Snapshot(SnapshotStatus),
+    Rebalance(RebalanceStatus),
+}
+
+impl Leader {
+    pub fn submit_admin_request(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        request: AdminRequest,
+    ) -> Result<u64, ApiError> {
+        if self.operations.len() + self.admin_replies.len() >= OPERATION_CAPACITY {
+            return Err(ApiError::Overloaded);
+        }
+        let request_id = self.allocate_unique_id();
+        let find_volume =
+            |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
+        let (goal, name) = match request {
+            AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token }) => {
+                validate_volume(&name, size_bytes)?;
+                (
+                    Goal::Create {
+                        content: InitialContent::Empty { size_bytes },
+                        token: idempotency_token.unwrap_or(request_id),
+                    },
+                    name,
+                )
+            }
+            AdminRequest::CloneVolume { source_name, request: CloneRequest { name, snapshot, idempotency_token } } => {
+                validate_name(&name)?;
+                let content = InitialContent::Clone(CloneGoal::new(state, source_name, snapshot));
+                (Goal::Create { content, token: idempotency_token.unwrap_or(request_id) }, name)
+            }
+            AdminRequest::ChangeSnapshots { name, kind, request } => {
+                let token = request.idempotency_token.unwrap_or(request_id);
+                let command =
+                    SnapshotCommand { kind, snapshot_name: request.name, content_id: request.content_id, token };
+                let (volume_id, detach_deadline) =
+                    (find_volume(&name)?.config.volume_id, now + self.options.failure_timeout / 2);
+                (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)
+            }
+            AdminRequest::DeleteVolume { name, query } => {
+                let volume_id = find_volume(&name)?.config.volume_id;
+                if query.volume_id.is_some_and(|expected| expected != volume_id.0) {
+                    return Err(ApiError::UnknownVolume { name });
+                }
+                (Goal::Delete { volume_id, with_snapshots: query.with_snapshots }, name)
+            }
+            AdminRequest::SetPrimary { name, server } => {
+                let volume_id = find_volume(&name)?.config.volume_id;
+                (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
+            }
+            AdminRequest::UpdateVolume { name, update } => {
+                let volume_id = find_volume(&name)?.config.volume_id;
+                validate_gateway(state, &name, &update)?;
+                (Goal::Update { volume_id, token: request_id, update, is_applied: false }, name)
+            }
+            AdminRequest::PlanRecovery { name, server } => {
+                let status = self.start_recovery_plan(now, state, find_volume(&name)?, server)?;
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Recovery(Box::new(status)))));
+                return Ok(request_id);
+            }
+            AdminRequest::Recover { name, plan_id } => {
+                let record = find_volume(&name)?;
+                let update = VolumeUpdate::Recover(self.find_recovery_order(now, state, record, plan_id)?);
+                (
+                    Goal::Update { volume_id: record.config.volume_id, token: request_id, update, is_applied: false },
+                    name,
+                )
+            }
+            AdminRequest::SetRebuildLimits(limits) => {
+                validate_limits(&limits)?;
+                (Goal::SetLimits(limits), String::new())
+            }
+            AdminRequest::SetServerMode { name, mode } => {
+                let server_id = ServerId::from_name(&name);
+                let Some(server) = state.get_servers().get(&server_id) else {
+                    return Err(ApiError::UnknownServer { name });
+                };
+                let (replica_count, observation) = (server.load.volumes.len(), self.servers.get_observation(server_id));
+                if mode == ServerMode::Removed && server.mode != mode && replica_count > 0 && observation.is_online() {
+                    return Err(ApiError::ServerInUse { name, replica_count });
+                }
+                (Goal::SetMode { server_id, mode }, name)
+            }
+            AdminRequest::Rebalance => {
+                let status = self.run_rebalance_round(now, state);
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Rebalance(status))));
+                return Ok(request_id);
+            }
+            AdminRequest::StartVerify { name } => {
+                let status = self.start_verification(now, state, find_volume(&name)?)?;
+                self.admin_replies.push_back((request_id, Ok(AdminReply::Verify(status))));
+                return Ok(request_id);
+            }
+        };
+        let deadline = now + self.options.failure_timeout * OPERATION_TIMEOUTS;
+        self.operations.insert(request_id, Operation { goal, name, deadline, next_attempt_at: now, pending: None });
+        Ok(request_id)
+    }
+}
+
+/// A mistyped gateway name would otherwise lock the guest out of its volume, and with force fence it.
+fn validate_gateway(state: &ClusterState, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
+    match update {
+        VolumeUpdate::Attach { gateway, .. } | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
+            if !state.is_granted(GatewayId::from_name(gateway), name) =>
+        {
+            Err(ApiError::NotGranted { name: name.into(), gateway: gateway.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn validate_limits(limits: &RebuildLimits) -> Result<(), ApiError> {
+    let parameters = [
+        ("source_slots", limits.source_slots.map(u64::from)),
+        ("target_slots", limits.target_slots.map(u64::from)),
+        ("max_bytes_per_second", limits.max_bytes_per_second),
+    ];
+    match parameters.into_iter().find(|(_, value)| *value == Some(0)) {
+        Some((parameter, _)) => Err(ApiError::InvalidLimit { parameter: parameter.into() }),
+        None => Ok(()),
+    }
+}

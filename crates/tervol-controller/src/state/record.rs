@@ -1,0 +1,103 @@
+//! What the state holds about each server and volume.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{
+    ConfigVersion, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId, VolumeConfig, VolumeId,
+};
+
+use super::attachment::AttachRequest;
+use super::{ElectionCause, SnapshotRegistry};
+use crate::api::ServerMode;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerRecord {
+    /// The current boot's registration. Heartbeats advance its `wal_position`.
+    pub registration: Registration,
+    pub load: ServerLoad,
+    pub mode: ServerMode,
+    /// When `mode` was set.
+    pub mode_revision: Revision,
+}
+
+/// An index over the configs that name a server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerLoad {
+    pub volumes: BTreeSet<VolumeId>,
+    pub config_fingerprint: u64,
+    pub provisioned_bytes: u64,
+    pub primary_count: u64,
+    pub learner_count: u64,
+    /// Admitted rebuilds that the server sends.
+    pub source_count: u64,
+    /// Admitted rebuilds that the server receives.
+    pub target_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    pub config: VolumeConfig,
+    pub registry: SnapshotRegistry,
+    pub(crate) creation_token: u64,
+    /// The primary of the last epoch that had one.
+    pub(crate) last_elected: Option<Primary>,
+    /// The cause of the current or last election. `None` for the first.
+    pub(crate) election_cause: Option<ElectionCause>,
+    pub(crate) replicas: BTreeMap<ReplicaId, ReplicaRecord>,
+    /// The latest proposal that was accepted or refused, so that its retransmissions log no event.
+    pub(crate) last_proposal: Option<(Epoch, ConfigVersion)>,
+    pub(super) attach_requests: VecDeque<AttachRequest>,
+    /// The only gateway that may attach without force.
+    pub(crate) reserved_gateway: Option<String>,
+    /// The gateway whose attach makes it the standby.
+    pub(crate) handoff_gateway: Option<String>,
+    /// Of the last `Command::UpdateVolume`.
+    pub(crate) update_token: u64,
+    /// The latest stale sessions that have an event, each with the server that refused it.
+    pub(super) logged_refusals: VecDeque<(ServerId, tervol_protocol::Session)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaRecord {
+    /// The revision at which the replica last became a member.
+    pub joined_revision: Option<Revision>,
+    pub is_disk_replaced: bool,
+    pub mismatch_count: u32,
+    /// Of the replica's last promotion. It outlives the event.
+    pub proof: Option<tervol_protocol::Proof>,
+}
+
+impl VolumeRecord {
+    pub(crate) fn find_server(&self, replica_id: ReplicaId) -> Option<ServerId> {
+        self.config.iter_locations().find(|location| location.replica_id == replica_id).map(|found| found.server_id)
+    }
+
+    pub(crate) fn find_replica(&self, server_id: ServerId) -> Option<ReplicaId> {
+        self.config.iter_locations().find(|location| location.server_id == server_id).map(|found| found.replica_id)
+    }
+
+    pub(crate) fn find_primary_server(&self) -> Option<ServerId> {
+        self.config.find_primary_location().map(|location| location.server_id)
+    }
+
+    pub(crate) fn is_primary(&self, replica_id: ReplicaId) -> bool {
+        self.config.primary.is_some_and(|primary| primary.replica_id == replica_id)
+    }
+
+    pub(crate) fn has_vote(&self, replica_id: ReplicaId) -> bool {
+        self.config.find_member(replica_id).is_some_and(|member| member.has_vote)
+    }
+
+    pub(super) fn increment_config_version(&mut self) {
+        self.config.config_version.0 += 1;
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        let config = &self.config;
+        config.primary.is_some()
+            && config.learners.is_empty()
+            && config.members.len() == REPLICA_COUNT
+            && config.members.iter().all(|member| member.has_vote)
+    }
+}
