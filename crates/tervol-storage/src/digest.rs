@@ -174,10 +174,10 @@ impl View {
         let known_data: Vec<_> = versions.iter().map(|version| find_known(version).cloned()).collect();
         let unknown_versions: Vec<_> =
             versions.iter().filter(|version| find_known(version).is_none()).copied().collect();
-        let blocks = self.load_blocks(&unknown_versions, IoClass::Bulk).await;
+        let blocks = self.load_scattered_blocks(&unknown_versions, IoClass::Bulk).await;
         self.engine
             .compute(move || {
-                let mut data = blocks.verify_region(region, &unknown_versions)?.data;
+                let mut data = blocks.gather_blocks(&unknown_versions).verify_region(region, &unknown_versions)?.data;
                 if unknown_versions.len() < versions.len() {
                     // BLAKE3 is several times faster on one long input than on 4 KiB pieces, which outweighs the copy.
                     let mut all_data = Vec::with_capacity(versions.len() * BLOCK_SIZE);

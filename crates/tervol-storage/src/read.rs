@@ -8,7 +8,8 @@ use tervol_protocol::{
 
 use crate::ReadError;
 use crate::geometry::{
-    Extent, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions, intersect_region,
+    Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions,
+    intersect_region,
 };
 use crate::region::{BlockEntry, BlockKind, LiveVersions};
 use crate::scheduler::IoClass;
@@ -179,7 +180,11 @@ impl View {
         };
         let runs = versions.chunk_by(is_same_run).map(create_run).collect();
         versions.retain(BlockEntry::has_data);
-        let payload = self.load_blocks(&versions, IoClass::Bulk).await.verify_region(region, &versions)?;
+        let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
+        let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
+        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(region, &versions);
+        // Copying and checking a whole region would hold up the guests' requests.
+        let payload = if is_large { self.engine.compute(verify_blocks).await } else { verify_blocks() }?;
         Ok((BlockVersions { runs, payload }, first_block + indexes.end as u64))
     }
 }

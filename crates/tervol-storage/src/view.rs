@@ -170,25 +170,48 @@ impl View {
     }
 
     pub async fn load_blocks(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
+        self.load_scattered_blocks(entries, class).await.gather_blocks(entries)
+    }
+
+    /// Leaves the copying to the caller, so that bulk work can do it outside the event loop.
+    pub async fn load_scattered_blocks(&self, entries: &[BlockEntry], class: IoClass) -> ScatteredBlocks {
         let dirty_blocks: Vec<_> =
             entries.iter().map(|entry| entry.has_data().then(|| self.find_dirty_data(entry)).flatten()).collect();
-        // One key space for all files. No read crosses a segment boundary, so none spans two replicas.
-        let get_key = |entry: &BlockEntry| u64::from(entry.depth) << 40 | entry.address;
         let stored_entries =
             entries.iter().zip(&dirty_blocks).filter(|(entry, dirty)| entry.has_data() && dirty.is_none());
-        let mut keys: Vec<_> = stored_entries.map(|(entry, _)| get_key(entry)).collect();
+        let mut keys: Vec<_> = stored_entries.map(|(entry, _)| get_page_key(entry)).collect();
         let is_in_order = keys.len() == entries.len() && keys.is_sorted_by(|left, right| left + 1 == *right);
         keys.sort_unstable();
         let locate_key = |key: u64| self.locate_data((key >> 40) as u32, key % (1 << 40));
-        let mut buffers = PageBuffers::read(&self.engine, keys, class, locate_key).await;
+        let buffers = PageBuffers::read(&self.engine, keys, class, locate_key).await;
+        ScatteredBlocks { buffers, dirty_blocks, is_in_order }
+    }
+}
+
+/// One key space for all files. No read crosses a segment boundary, so none spans two replicas.
+fn get_page_key(entry: &BlockEntry) -> u64 {
+    u64::from(entry.depth) << 40 | entry.address
+}
+
+/// The data of some block versions, as it was read.
+pub(crate) struct ScatteredBlocks {
+    buffers: PageBuffers,
+    dirty_blocks: Vec<Option<Bytes>>,
+    /// All versions are on disk, and consecutive there.
+    is_in_order: bool,
+}
+
+impl ScatteredBlocks {
+    /// `entries` are those for which the data was loaded.
+    pub fn gather_blocks(self, entries: &[BlockEntry]) -> LoadedBlocks {
+        let Self { mut buffers, dirty_blocks, is_in_order } = self;
         if let ([(_, Some(data))], true) = (&mut buffers.0[..], is_in_order) {
             return LoadedBlocks { data: std::mem::take(data), unreadable_positions: Vec::new() };
         }
-
         let (mut data, mut unreadable_positions) = (BytesMut::with_capacity(entries.len() * BLOCK_SIZE), Vec::new());
         for (position, (entry, dirty_data)) in entries.iter().zip(&dirty_blocks).enumerate() {
             let block =
-                dirty_data.as_deref().or_else(|| buffers.find_page(get_key(entry))).filter(|_| entry.has_data());
+                dirty_data.as_deref().or_else(|| buffers.find_page(get_page_key(entry))).filter(|_| entry.has_data());
             data.extend_from_slice(block.unwrap_or(&[0; BLOCK_SIZE]));
             unreadable_positions.extend((entry.has_data() && block.is_none()).then_some(position));
         }
