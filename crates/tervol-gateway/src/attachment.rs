@@ -163,7 +163,7 @@ impl AttachedVolume {
             node_id
         });
         self.end_stream(now, outputs);
-        self.detector.record_liveness(now);
+        self.detector.record_new_primary(now);
         self.outage_start = now;
         self.next_tick = now;
     }
@@ -212,7 +212,7 @@ impl AttachedVolume {
             {
                 let has_gap = reply_sequence > *reply_count + 1;
                 *reply_count = reply_sequence;
-                self.detector.record_liveness(now);
+                self.detector.record_completion(now);
                 if let Ok(OperationOutput::Saved(position)) = result {
                     self.last_saved = self.last_saved.max(position);
                 }
@@ -248,7 +248,7 @@ impl AttachedVolume {
             return;
         }
         self.detector.discount_pause(now, &mut self.next_tick);
-        if !self.detector.take_pause_grace(now) {
+        if !self.detector.take_reset_grace(now) {
             self.suspect_primary(now, outputs);
         }
         self.end_stream(now, outputs);
@@ -289,7 +289,9 @@ impl AttachedVolume {
                 (GuestRequestBody::Ping { request_count }, self.timeouts.ping_interval)
             }
         };
-        self.send_request(body, outputs);
+        if !matches!(body, GuestRequestBody::Ping { .. }) || self.detector.is_ping_needed(now) {
+            self.send_request(body, outputs);
+        }
         self.next_tick = now + delay;
         let volume_id = self.config.volume_id;
         if self.detector.is_primary_suspected {

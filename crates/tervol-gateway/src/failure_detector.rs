@@ -17,6 +17,10 @@ pub(crate) struct FailureDetector {
     last_server_progress: Timestamp,
     /// Until then, a reset may be the primary's reaction to a pause of this process.
     pause_grace_end: Timestamp,
+    /// The primary is new and has not answered yet, so the connection may be to an earlier process of its server.
+    is_connection_untested: bool,
+    /// Until then, the last completion has shown all that a `Pong` would.
+    ping_needed_at: Timestamp,
     idle_tick_count: u64,
     is_ping_answered: bool,
     pub is_primary_suspected: bool,
@@ -31,6 +35,8 @@ impl FailureDetector {
             last_heard: now,
             last_server_progress: now,
             pause_grace_end: now,
+            is_connection_untested: false,
+            ping_needed_at: now,
             idle_tick_count: 0,
             is_ping_answered: false,
             is_primary_suspected: false,
@@ -48,9 +54,25 @@ impl FailureDetector {
 
     pub fn record_liveness(&mut self, now: Timestamp) {
         self.last_heard = now;
+        self.is_connection_untested = false;
         self.is_ping_answered = true;
         self.is_primary_suspected = false;
         self.is_config_suspected = false;
+    }
+
+    pub fn record_new_primary(&mut self, now: Timestamp) {
+        self.record_liveness(now);
+        self.is_connection_untested = true;
+    }
+
+    pub fn record_completion(&mut self, now: Timestamp) {
+        self.record_liveness(now);
+        self.ping_needed_at = now + self.timeouts.ping_interval / 2;
+    }
+
+    /// In a large fleet each ping is a packet of its own, because a gateway's volumes have distinct primaries.
+    pub fn is_ping_needed(&self, now: Timestamp) -> bool {
+        now >= self.ping_needed_at
     }
 
     pub fn record_server_progress(&mut self, time: Timestamp) {
@@ -73,10 +95,10 @@ impl FailureDetector {
         }
     }
 
-    /// Returns whether a pause of this process explains a reset. It explains only one: if the primary is dead, the
-    /// reconnection is refused, and that is reported.
-    pub fn take_pause_grace(&mut self, now: Timestamp) -> bool {
-        now < std::mem::take(&mut self.pause_grace_end)
+    /// Returns whether a pause of this process or an old connection explains a reset. They explain only one: if the
+    /// primary is dead, the reconnection is refused, and that is reported.
+    pub fn take_reset_grace(&mut self, now: Timestamp) -> bool {
+        (now < std::mem::take(&mut self.pause_grace_end)) | std::mem::take(&mut self.is_connection_untested)
     }
 
     /// Returns whether this tick must send an `Open` or a `Ping`.

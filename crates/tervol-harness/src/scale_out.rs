@@ -27,6 +27,8 @@ const PHASE_GAP: Duration = Duration::from_secs(5);
 const WATCH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll starts a process on a machine that generates load.
 const CLIENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the fill and of the final check.
+const CONCURRENT_VOLUME_COUNT: usize = 10;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Subcommand)]
@@ -121,7 +123,9 @@ fn run_client(arguments: &ClientArguments) -> Result<()> {
         let uri = tervol_nbd::format_export_uri(&arguments.socket, &name);
         volumes.push(CheckedVolume::new(&name, &uri, arguments.volume_size.0));
     }
-    volumes.chunks(4).try_for_each(|volumes| map_in_parallel(volumes, CheckedVolume::fill).map(drop))?;
+    volumes
+        .chunks(CONCURRENT_VOLUME_COUNT)
+        .try_for_each(|volumes| map_in_parallel(volumes, CheckedVolume::fill).map(drop))?;
     eprintln!("Filled at {}", humantime::format_rfc3339_seconds(SystemTime::now()));
 
     let request_sizes = vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 2.0)];
@@ -153,10 +157,9 @@ fn run_client(arguments: &ClientArguments) -> Result<()> {
         }
     }
 
-    for volume in &volumes {
-        volume.read_back()?;
-        run_tervol(&["volume", "verify", &volume.name])?;
-    }
+    let check_volume =
+        |volume: &CheckedVolume| volume.read_back().and_then(|_| run_tervol(&["volume", "verify", &volume.name]));
+    volumes.chunks(CONCURRENT_VOLUME_COUNT).try_for_each(|volumes| map_in_parallel(volumes, check_volume).map(drop))?;
     Ok(std::fs::write(&arguments.output, serde_json::to_vec(&result)?)?)
 }
 

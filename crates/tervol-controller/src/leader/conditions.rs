@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tervol_protocol::{REPLICA_COUNT, ServerId, Timestamp, VolumeId};
 
 use super::Leader;
@@ -38,7 +38,7 @@ pub(super) struct VolumeGroup {
     pub size_bytes: u64,
 }
 
-/// An entry is current unless its volume is dirty, or a server of it differs from `offline_servers`.
+/// An entry is current unless its volume is stale, or a server of it differs from `offline_servers`.
 #[derive(Default)]
 pub(super) struct ConditionIndex {
     /// With the size that the volume adds to its group.
@@ -47,9 +47,19 @@ pub(super) struct ConditionIndex {
     pub groups: BTreeMap<Condition, VolumeGroup>,
     /// As of the last refresh. A server that a new leader has not heard yet makes no volume dirty.
     offline_servers: BTreeSet<ServerId>,
+    stale_volumes: FxHashSet<VolumeId>,
 }
 
 impl ConditionIndex {
+    pub fn mark_stale(&mut self, volume_id: VolumeId) {
+        self.stale_volumes.insert(volume_id);
+    }
+
+    pub fn remove_volume(&mut self, volume_id: VolumeId) {
+        self.stale_volumes.remove(&volume_id);
+        self.set_entry(volume_id, None);
+    }
+
     fn set_entry(&mut self, volume_id: VolumeId, entry: Option<(Condition, u64)>) {
         let previous = match entry {
             Some(entry) => self.entries.insert(volume_id, entry),
@@ -79,23 +89,25 @@ impl ConditionIndex {
 }
 
 impl Leader {
-    pub(super) fn update_condition(&self, now: Timestamp, state: &ClusterState, volume_id: VolumeId) {
-        let entry = state.get_volumes().get(&volume_id).and_then(|record| {
-            let view = VolumeView::new(now, self.options, state, record, &self.servers);
-            Some((self.compute_condition(&view)?, record.config.size_bytes))
-        });
-        self.conditions.borrow_mut().set_entry(volume_id, entry);
-    }
-
     /// Makes every entry current.
     pub(super) fn refresh_conditions(&self, now: Timestamp, state: &ClusterState) {
+        let conditions = &mut *self.conditions.borrow_mut();
         let servers = state.get_servers().keys().zip(self.servers.iter_observations());
         let offline_servers: BTreeSet<_> =
             servers.filter(|(_, server)| !server.is_online()).map(|(server_id, _)| *server_id).collect();
-        let previous = std::mem::replace(&mut self.conditions.borrow_mut().offline_servers, offline_servers.clone());
-        let changed_servers = previous.symmetric_difference(&offline_servers);
-        let volume_ids = changed_servers.flat_map(|server_id| &state.get_servers()[server_id].load.volumes);
-        volume_ids.chain(&self.dirty_volumes).for_each(|volume_id| self.update_condition(now, state, *volume_id));
+        let changed_servers = conditions.offline_servers.symmetric_difference(&offline_servers);
+        let mut volume_ids = Vec::from_iter(std::mem::take(&mut conditions.stale_volumes));
+        volume_ids.extend(changed_servers.flat_map(|server_id| &state.get_servers()[server_id].load.volumes));
+        conditions.offline_servers = offline_servers;
+        volume_ids.sort_unstable();
+        volume_ids.dedup();
+        for volume_id in volume_ids {
+            let entry = state.get_volumes().get(&volume_id).and_then(|record| {
+                let view = VolumeView::new(now, self.options, state, record, &self.servers);
+                Some((self.compute_condition(&view)?, record.config.size_bytes))
+            });
+            conditions.set_entry(volume_id, entry);
+        }
     }
 
     fn compute_condition(&self, view: &VolumeView) -> Option<Condition> {

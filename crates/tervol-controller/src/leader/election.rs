@@ -29,6 +29,10 @@ pub(super) struct Election {
 }
 
 impl Election {
+    pub fn has_report(&self, report: &SealReport) -> bool {
+        self.reports.get(&report.replica_id) == Some(report)
+    }
+
     /// `report` must be valid for the current election.
     pub fn record_report(&mut self, report: SealReport) {
         if self.epoch != report.epoch {

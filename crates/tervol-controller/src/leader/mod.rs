@@ -18,6 +18,7 @@ mod rebalance;
 mod recovery;
 mod repair;
 mod requests;
+mod resend_budget;
 mod servers;
 mod snapshots;
 mod status;
@@ -43,6 +44,7 @@ use self::failover::FailureDetector;
 use self::handover::HandoverPlanner;
 use self::outbox::Outbox;
 use self::repair::{Repair, RepairStep};
+use self::resend_budget::ResendBudget;
 use self::servers::{Reservation, ServerTable};
 pub use self::status::StatusReader;
 use self::verify::Verification;
@@ -67,6 +69,9 @@ pub(crate) struct Leader {
     verifications: BTreeMap<u64, Verification>,
     recoveries: BTreeMap<u64, recovery::PlannedRecovery>,
     outbox: Outbox,
+    /// For single configs and for whole assignments, so that neither starves the other.
+    config_budget: ResendBudget,
+    assignment_budget: ResendBudget,
     /// The sum of what the servers have reported to this leader.
     guest_latency: tervol_protocol::GuestLatency,
 }
@@ -97,12 +102,12 @@ impl PendingCommand {
 
 impl Leader {
     pub fn new(now: Timestamp, options: ControllerOptions, term: u64, state: &ClusterState) -> Self {
-        Self {
+        let mut leader = Self {
             options,
             last_unique_id: term << 32,
             servers: ServerTable::new(now, options.failure_timeout, state),
             trackers: FxHashMap::default(),
-            dirty_volumes: state.get_unsettled_volumes().clone(),
+            dirty_volumes: BTreeSet::new(),
             timers: BTreeSet::new(),
             admission_queue: AdmissionQueue::default(),
             conditions: RefCell::default(),
@@ -111,8 +116,12 @@ impl Leader {
             verifications: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             outbox: Outbox::default(),
+            config_budget: ResendBudget::default(),
+            assignment_budget: ResendBudget::default(),
             guest_latency: Default::default(),
-        }
+        };
+        leader.mark_volumes_dirty(state.get_unsettled_volumes().iter().copied());
+        leader
     }
 
     pub fn is_ready(&self, now: Timestamp) -> bool {
@@ -166,7 +175,7 @@ impl Leader {
             if applied.changes.is_empty() {
                 self.admission_queue.record_freed_slots(pending.iter_servers());
             }
-            self.dirty_volumes.insert(volume_id);
+            self.mark_volumes_dirty([volume_id]);
         }
         if let Command::SetServerMode { server_id, .. } = command {
             self.mark_server_dirty(state, *server_id);
@@ -195,9 +204,9 @@ impl Leader {
             self.dirty_volumes.insert(volume_id);
         }
         while let Some(volume_id) = self.dirty_volumes.pop_first() {
+            self.conditions.get_mut().mark_stale(volume_id);
             let candidate = self.reconcile_volume(now, state, volume_id);
             self.admission_queue.set_candidate(volume_id, candidate);
-            self.update_condition(now, state, volume_id);
         }
         self.admit_rebuilds(now, state);
         let deadlines = [
@@ -220,6 +229,7 @@ impl Leader {
         let Some(record) = record else {
             self.set_timer(volume_id, None);
             self.trackers.remove(&volume_id);
+            self.conditions.get_mut().remove_volume(volume_id);
             return None;
         };
         if tracker.pending.is_some() {
@@ -314,9 +324,16 @@ impl Leader {
         self.timers.extend(wake_at.map(|wake_at| (wake_at, volume_id)));
     }
 
+    fn mark_volumes_dirty(&mut self, volume_ids: impl IntoIterator<Item = VolumeId>) {
+        for volume_id in volume_ids {
+            self.dirty_volumes.insert(volume_id);
+            self.conditions.get_mut().mark_stale(volume_id);
+        }
+    }
+
     fn mark_server_dirty(&mut self, state: &ClusterState, server_id: ServerId) {
         if let Some(server) = state.get_servers().get(&server_id) {
-            self.dirty_volumes.extend(&server.load.volumes);
+            self.mark_volumes_dirty(server.load.volumes.iter().copied());
         }
     }
 
@@ -334,7 +351,7 @@ impl Leader {
         {
             self.admission_queue.record_freed_slots(previous.iter_locations().map(|location| location.server_id));
         }
-        self.dirty_volumes.insert(volume_id);
+        self.mark_volumes_dirty([volume_id]);
     }
 
     fn send_assignments(&mut self, state: &ClusterState, server_id: ServerId) {

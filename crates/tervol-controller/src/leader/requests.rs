@@ -17,12 +17,13 @@ impl Leader {
                 self.handle_heartbeat(now, state, server_id, heartbeat);
             }
             (NodeId::Server(server_id), ControlRequest::Register(registration)) => {
-                self.handle_registration(state, server_id, registration);
+                self.handle_registration(now, state, server_id, registration);
             }
             (NodeId::Server(server_id), request) => {
                 if let Some(record) = find_volume_id(&request).and_then(|id| state.get_volumes().get(&id))
                     && self.handle_replica_request(now, state, server_id, record, request).is_none()
                     && record.find_replica(server_id).is_some()
+                    && self.config_budget.take_configs(now, self.options.failure_timeout, 1)
                 {
                     // The sender probably missed an update.
                     self.outbox.send_volume(state, source, record.config.volume_id);
@@ -40,27 +41,29 @@ impl Leader {
         };
         let fingerprints = (heartbeat.config_fingerprint, server.load.config_fingerprint);
         if self.servers.poll_missed_update(now, server_id, fingerprints) || !heartbeat.has_assignments {
-            self.send_assignments(state, server_id);
+            self.resend_assignments(now, state, server_id);
         }
         if let Some(telemetry) = &heartbeat.telemetry {
             self.record_telemetry(state, server_id, telemetry);
         }
         let observation = self.servers.get_observation(server_id);
         let (reports, is_first_contact) = (&observation.reports, observation.is_unheard());
-        self.dirty_volumes
-            .extend(reports.keys().filter(|id| heartbeat.volumes.iter().all(|report| report.volume_id != **id)));
+        let is_withdrawn = |id: &VolumeId| heartbeat.volumes.iter().all(|report| report.volume_id != *id);
+        let withdrawn_ids: Vec<_> = reports.keys().copied().filter(is_withdrawn).collect();
         // In a mass outage most volumes are reported twice per timeout. Only rates and slowness depend on repetitions.
         let is_news = |report: &&VolumeReport| {
             !report.rebuilds.is_empty()
                 || !report.slow_members.is_empty()
                 || reports.get(&report.volume_id) != Some(report)
         };
-        for report in Vec::from_iter(heartbeat.volumes.iter().filter(is_news)) {
+        let new_reports: Vec<_> = heartbeat.volumes.iter().filter(is_news).collect();
+        self.mark_volumes_dirty(withdrawn_ids);
+        for report in new_reports {
             let record = state.get_volumes().get(&report.volume_id);
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;
             };
-            self.dirty_volumes.insert(report.volume_id);
+            self.mark_volumes_dirty([report.volume_id]);
             for rebuild in &report.rebuilds {
                 if record.is_session_current(rebuild.replica_id, rebuild.session) {
                     let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
@@ -100,6 +103,16 @@ impl Leader {
         }
     }
 
+    /// A server with a new connection has probably lost its updates, so the budget does not apply to it.
+    fn resend_assignments(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
+        let config_count = state.get_servers()[&server_id].load.volumes.len();
+        if !self.servers.get_observation(server_id).is_connected
+            || self.assignment_budget.take_configs(now, self.options.failure_timeout, config_count)
+        {
+            self.send_assignments(state, server_id);
+        }
+    }
+
     /// Idle volumes notice a silent primary late, so a suspicion of any volume counts against its primary's server.
     fn suspect_server(&mut self, state: &ClusterState, config: &tervol_protocol::VolumeConfig) {
         if let Some(primary) = config.find_primary_location()
@@ -120,13 +133,19 @@ impl Leader {
             .send(NodeId::Server(server_id), ControlCommand::RegistrationRequired { cluster_id, boot_id, nonce });
     }
 
-    fn handle_registration(&mut self, state: &ClusterState, server_id: ServerId, registration: Registration) {
+    fn handle_registration(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        server_id: ServerId,
+        registration: Registration,
+    ) {
         if ServerId::from_name(&registration.name) != server_id {
             return;
         }
         let previous_boot_id = state.get_servers().get(&server_id).map(|server| server.registration.boot_id);
         if previous_boot_id == Some(registration.boot_id) {
-            self.send_assignments(state, server_id);
+            self.resend_assignments(now, state, server_id);
         } else if self.servers.challenges.get(&server_id) == Some(&(registration.boot_id, registration.nonce)) {
             let previous_wal_position =
                 self.servers.find_observation(server_id).map_or(0, |server| server.wal_position);
@@ -149,7 +168,9 @@ impl Leader {
         match request {
             // Answering an invalid report with the config that caused it could start a message loop.
             ControlRequest::SealReport(report) if report.epoch == config.epoch && config.primary.is_none() => {
-                if report.replica_id == sender_replica && state.is_report_valid(record, &report) {
+                let is_repeated =
+                    self.trackers.get(&report.volume_id).is_some_and(|tracker| tracker.election.has_report(&report));
+                if !is_repeated && report.replica_id == sender_replica && state.is_report_valid(record, &report) {
                     self.mark_dirty(report.volume_id).election.record_report(report);
                 }
             }
@@ -276,7 +297,7 @@ impl Leader {
     }
 
     pub(super) fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
-        self.dirty_volumes.insert(volume_id);
+        self.mark_volumes_dirty([volume_id]);
         self.trackers.entry(volume_id).or_default()
     }
 }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use tervol_protocol::{BootId, Heartbeat, RebuildSettings, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
 
 use crate::api::ServerMode;
@@ -43,6 +45,8 @@ pub(super) struct ServerObservation {
     pub lost_since: Option<Timestamp>,
     /// The connection was reset or the server is silent.
     pub is_unreachable: bool,
+    /// The server was heard, and its connection has not been reset since. So it has lost no message.
+    pub is_connected: bool,
     /// A peer has suspected one of its primaries since the server was last heard.
     pub is_suspected: bool,
     pub online_since: Timestamp,
@@ -87,6 +91,7 @@ impl ServerObservation {
         }
         self.heard_at = Some(now);
         self.is_unreachable = false;
+        self.is_connected = true;
         self.is_suspected = false;
         self.is_disk_stalled = is_disk_stalled;
         if is_disk_stalled {
@@ -111,7 +116,8 @@ pub(super) struct ServerTable {
     grace_deadline: Timestamp,
     next_sweep_at: Timestamp,
     next_wal_batch_at: Timestamp,
-    observations: BTreeMap<ServerId, ServerObservation>,
+    /// Sorted by key.
+    observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     /// The upper median of the servers' rebuild rates at the last sweep.
     pub typical_rebuild_rate: Option<u64>,
     /// The last sweep that found a mass outage.
@@ -161,7 +167,10 @@ impl ServerTable {
     pub fn record_registration(&mut self, now: Timestamp, server_id: ServerId, registration: &Registration) {
         // The server may have disconnected while its registration was being committed.
         let is_connected = self.challenges.remove(&server_id).is_some();
-        let server = self.observations.entry(server_id).or_default();
+        if !self.observations.contains_key(&server_id) {
+            self.observations.insert_sorted(server_id, ServerObservation::default());
+        }
+        let server = &mut self.observations[&server_id];
         if is_connected {
             server.record_contact(now, false);
         }
@@ -176,7 +185,7 @@ impl ServerTable {
 
     /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.
     pub fn record_heartbeat(&mut self, now: Timestamp, server_id: ServerId, heartbeat: Heartbeat) -> bool {
-        let server = self.observations.entry(server_id).or_default();
+        let server = &mut self.observations[&server_id];
         let previous_availability = (server.is_online(), server.is_disk_full);
         server.record_contact(now, heartbeat.is_disk_stalled);
         server.is_disk_full = heartbeat.is_disk_full;
@@ -193,8 +202,7 @@ impl ServerTable {
     /// A heartbeat often crosses an update, and nearly always while the leader is behind. So on an unbroken connection,
     /// a mismatch counts only if it repeats unchanged or persists.
     pub fn poll_missed_update(&mut self, now: Timestamp, server_id: ServerId, fingerprints: (u64, u64)) -> bool {
-        let (server, timeout) =
-            (self.observations.entry(server_id).or_default(), self.failure_timeout * MISMATCH_TIMEOUTS);
+        let (server, timeout) = (&mut self.observations[&server_id], self.failure_timeout * MISMATCH_TIMEOUTS);
         let previous = server.mismatch.take();
         if fingerprints.0 == fingerprints.1 {
             return false;
@@ -207,8 +215,7 @@ impl ServerTable {
 
     /// Returns whether `settings` are to be sent to the server now.
     pub fn poll_settings_update(&mut self, now: Timestamp, server_id: ServerId, settings: RebuildSettings) -> bool {
-        let (server, interval) =
-            (self.observations.entry(server_id).or_default(), self.failure_timeout * SETTINGS_TIMEOUTS);
+        let (server, interval) = (&mut self.observations[&server_id], self.failure_timeout * SETTINGS_TIMEOUTS);
         let is_due = server.sent_settings.is_none_or(|(sent, time)| sent != settings || now - time >= interval);
         if is_due {
             server.sent_settings = Some((settings, now));
@@ -218,24 +225,26 @@ impl ServerTable {
 
     /// Returns whether this is the first suspicion of a server that is already unreachable.
     pub fn record_suspicion(&mut self, server_id: ServerId) -> bool {
-        let server = self.observations.entry(server_id).or_default();
+        let server = &mut self.observations[&server_id];
         !std::mem::replace(&mut server.is_suspected, true) && server.is_unreachable
     }
 
     pub fn mark_slow(&mut self, now: Timestamp, server_id: ServerId) {
-        self.observations.entry(server_id).or_default().slow_until =
-            Some(now + self.failure_timeout * SLOWNESS_TIMEOUTS);
+        self.observations[&server_id].slow_until = Some(now + self.failure_timeout * SLOWNESS_TIMEOUTS);
     }
 
     pub fn record_rebuild_rate(&mut self, server_id: ServerId, bytes_per_second: u64) {
-        self.observations.entry(server_id).or_default().rebuild_rate = Some(bytes_per_second);
+        self.observations[&server_id].rebuild_rate = Some(bytes_per_second);
     }
 
     /// Returns whether the server was reachable before.
     pub fn record_disconnect(&mut self, now: Timestamp, server_id: ServerId) -> bool {
         self.challenges.remove(&server_id);
-        let server = self.observations.get_mut(&server_id).filter(|server| !server.is_unreachable);
-        server.map(|server| server.mark_unreachable(now)).is_some()
+        let Some(server) = self.observations.get_mut(&server_id) else { return false };
+        let was_reachable = !server.is_unreachable;
+        server.is_connected = false;
+        server.mark_unreachable(now);
+        was_reachable
     }
 
     /// Returns the servers that have just become silent.
@@ -309,13 +318,13 @@ impl ServerTable {
 
     pub fn reserve(&mut self, reservations: &[Reservation]) {
         for (server_id, resource) in reservations {
-            self.observations.entry(*server_id).or_default().reserved_counts[*resource as usize] += 1;
+            self.observations[server_id].reserved_counts[*resource as usize] += 1;
         }
     }
 
     pub fn release(&mut self, reservations: &[Reservation]) {
         for (server_id, resource) in reservations {
-            self.observations.entry(*server_id).or_default().reserved_counts[*resource as usize] -= 1;
+            self.observations[server_id].reserved_counts[*resource as usize] -= 1;
         }
     }
 }

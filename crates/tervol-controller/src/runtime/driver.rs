@@ -7,11 +7,12 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
-use tervol_protocol::{ClusterId, NetworkOutput, Node};
-use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
+use tervol_protocol::{ClusterId, Node};
+use tervol_transport::{MetricsEndpoint, NetworkEvent};
 
 use super::duplicates::DuplicateFilter;
 use super::monitoring::answer_scrape;
+use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
 use crate::api::{ApiError, Event};
 use crate::{Command, ControllerCore};
@@ -26,7 +27,7 @@ const COMMIT_TIMEOUTS: u32 = 5;
 pub(super) async fn drive_core(
     context: &Context,
     raft: &Raft,
-    mut network: Network,
+    mut network: NodeNetwork,
     mut metrics: MetricsEndpoint,
 ) -> Result<(), RuntimeError> {
     let shared = &context.shared;
@@ -39,10 +40,13 @@ pub(super) async fn drive_core(
         |batch, hashes: Vec<u64>| raft.client_write(batch).map_ok(|response| (response.log_id.index, hashes));
     let mut duplicates = DuplicateFilter::default();
     let mut completed_write = None;
-    let mut events = Vec::<NetworkEvent>::new();
+    let mut published_term = None;
+    let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
     loop {
         let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
-        duplicates.filter_events(&mut events);
+        // Whatever ended the wait, a sweep for silent servers must follow the heartbeats that have arrived.
+        event_batches.extend(std::iter::from_fn(|| network.events.try_recv().ok()).take(EVENT_BATCH_CAPACITY));
+
         let (mut outputs, mut commands, mut new_events) = (Vec::new(), Vec::new(), Vec::new());
         let (deadline, is_leading) = {
             let (mut locked, now) = shared.lock();
@@ -71,7 +75,7 @@ pub(super) async fn drive_core(
             }
             super::revocation::publish_revocations(&context.credentials, core.get_state());
 
-            events.drain(..).for_each(|event| event.deliver_to(core, now));
+            event_batches.drain(..).flatten().for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);
             outputs.extend(std::iter::from_fn(|| core.poll_network_output()));
             while let Some((request_id, reply)) = core.poll_admin_reply() {
@@ -86,19 +90,20 @@ pub(super) async fn drive_core(
             }
             (shared.origin + deadline.0, core.is_leading())
         };
-        // Raft applies entries meanwhile, because these system calls do not hold the core.
+
         let hashes = duplicates.filter_commands(&mut commands);
         let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
         for (commands, hashes) in chunks {
             writes.push(write_batch(build_batch(commands), hashes.to_vec()));
         }
-        network.set_leader_term(is_leading.then_some(first_index));
-        for output in outputs {
-            if let NetworkOutput::Send { destination, lane, message } = output {
-                network.send(destination, lane, message);
-            }
+        let leader_term = is_leading.then_some(first_index);
+        if std::mem::replace(&mut published_term, leader_term) != leader_term || !outputs.is_empty() {
+            network
+                .outputs
+                .send(OutputBatch { leader_term, outputs })
+                .await
+                .expect("the network's task outlives its handle");
         }
-        network.flush();
         for event in new_events {
             tracing::info!(sequence = event.sequence, kind = %event.kind, volume = event.volume, server = event.server, "{}", event.detail);
             logged_sequence = event.sequence;
@@ -126,7 +131,7 @@ pub(super) async fn drive_core(
                 }
             }
             scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
-            () = network.receive_events(&mut events) => {}
+            1.. = network.events.recv_many(&mut event_batches, EVENT_BATCH_CAPACITY) => {}
             () = shared.input_signal.notified() => {}
             () = tokio::time::sleep_until(deadline.into()) => {}
         }

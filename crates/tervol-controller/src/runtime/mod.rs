@@ -9,6 +9,7 @@ mod http_server;
 mod leader_watch;
 mod log_store;
 mod monitoring;
+mod node_network;
 mod raft_rpc;
 mod recovery;
 mod revocation;
@@ -21,9 +22,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use openraft::storage::RaftLogStorage;
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,7 @@ use self::database::Database;
 use self::enrollment::Enrollment;
 pub use self::http_api::build_openapi;
 use self::log_store::LogStore;
+use self::node_network::NodeNetwork;
 use self::raft_rpc::Peers;
 use self::recovery::Recovery;
 use self::state_machine::StateMachine;
@@ -43,8 +46,6 @@ use self::thread_pool::ThreadPool;
 use crate::api::ApiError;
 use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
 
-/// Log entries between snapshots, which bounds both the log's memory and the replay after a restart.
-const SNAPSHOT_INTERVAL: u64 = 2000;
 /// An idle fleet appends few entries, but each has every server's WAL position. So snapshots also follow time.
 const SNAPSHOT_TIMEOUTS: u32 = 600;
 /// A member that lags a snapshot by more entries receives the snapshot.
@@ -108,9 +109,11 @@ type Raft = openraft::Raft<TypeConfig, StateMachine>;
 /// The core, shared by the driver, the Raft state machine and the API handlers. No one awaits while holding it.
 struct SharedCore {
     origin: Instant,
-    inner: Mutex<LockedCore>,
+    /// Eventually fair, so a busy driver starves neither Raft nor the API.
+    inner: parking_lot::Mutex<LockedCore>,
     /// Wakes the driver after another task has given the core an input.
     input_signal: Notify,
+    snapshot_signal: Notify,
 }
 
 struct LockedCore {
@@ -121,13 +124,13 @@ struct LockedCore {
 impl SharedCore {
     fn new(options: ControllerOptions) -> Self {
         let core = ControllerCore::new(options, ClusterState::default());
-        let inner = Mutex::new(LockedCore { core, admin_waiters: BTreeMap::new() });
-        Self { origin: Instant::now(), inner, input_signal: Notify::new() }
+        let inner = parking_lot::Mutex::new(LockedCore { core, admin_waiters: BTreeMap::new() });
+        Self { origin: Instant::now(), inner, input_signal: Notify::new(), snapshot_signal: Notify::new() }
     }
 
     /// Reads the clock under the lock, so the core never sees time decrease.
-    fn lock(&self) -> (MutexGuard<'_, LockedCore>, Timestamp) {
-        let guard = self.inner.lock().expect("no task panics while it holds the core");
+    fn lock(&self) -> (parking_lot::MutexGuard<'_, LockedCore>, Timestamp) {
+        let guard = self.inner.lock();
         (guard, Timestamp(self.origin.elapsed()))
     }
 }
@@ -164,6 +167,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_HANDSHAKE_THREAD_COUNT));
     let handshake_pool = ThreadPool::start("handshake", thread_count).map_err(RuntimeError::Thread)?;
     let api_pool = ThreadPool::start("api", API_THREAD_COUNT).map_err(RuntimeError::Thread)?;
+    let network_pool = ThreadPool::start("network", 1).map_err(RuntimeError::Thread)?;
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members).await?;
@@ -183,6 +187,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
             failure_timeout,
         }))
         .await?;
+    let network = NodeNetwork::start(&network_pool, network);
     let context = Arc::new(Context {
         name,
         credentials: config.credentials.clone(),
@@ -209,7 +214,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     if let Some(raft) = context.raft.get() {
         raft.shutdown().await.map_err(RuntimeError::from_raft)?;
     }
-    tokio::join!(raft_pool.stop(failure_timeout), handshake_pool.stop(failure_timeout), api_pool.stop(failure_timeout));
+    join_all([raft_pool, handshake_pool, api_pool, network_pool].map(|pool| pool.stop(failure_timeout))).await;
     result
 }
 
@@ -218,7 +223,7 @@ async fn run_raft(
     config: &RuntimeConfig,
     raft_pool: &ThreadPool,
     database: &Database,
-    network: Network,
+    network: NodeNetwork,
     mut metrics: MetricsEndpoint,
 ) -> Result<(), RuntimeError> {
     let log_store = tokio::select! {
@@ -241,12 +246,13 @@ async fn run_raft(
         raft.runtime_config().elect(true);
         Ok(leader_watch::watch_peers(context, raft).await)
     };
-    tokio::try_join!(enable_elections, driver, trigger_snapshots(raft, context.failure_timeout)).map(|_| ())
+    tokio::try_join!(enable_elections, driver, trigger_snapshots(context, raft)).map(|_| ())
 }
 
-async fn trigger_snapshots(raft: &Raft, failure_timeout: Duration) -> Result<(), RuntimeError> {
+async fn trigger_snapshots(context: &Context, raft: &Raft) -> Result<(), RuntimeError> {
     loop {
-        tokio::time::sleep(failure_timeout * SNAPSHOT_TIMEOUTS).await;
+        let max_interval = context.failure_timeout * SNAPSHOT_TIMEOUTS;
+        let _ = tokio::time::timeout(max_interval, context.shared.snapshot_signal.notified()).await;
         raft.trigger().snapshot().await.map_err(RuntimeError::from_raft)?;
     }
 }
@@ -270,7 +276,7 @@ fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
         election_timeout_max: tick_milliseconds * 7,
         install_snapshot_timeout: raft_rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
         max_payload_entries: 64,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
         enable_pre_vote: Some(true),
         // A former leader may have lost entries, and would reuse their log IDs.

@@ -14,11 +14,18 @@ use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
 use super::{Batch, SharedCore, TypeConfig};
 use crate::ClusterState;
 
+/// Commands between snapshots, which bounds both the log's memory and the replay after a restart.
+const MIN_SNAPSHOT_COMMAND_COUNT: usize = 4000;
+/// A snapshot costs time in proportion to the volumes, so its interval grows with them.
+const SNAPSHOT_COMMANDS_PER_VOLUME: usize = 2;
+
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
     applied: SnapshotMetaOf<TypeConfig>,
     /// With their log indexes. Includes every applied batch that the stored snapshot lacks.
     recent_batches: Vec<(u64, Batch)>,
+    /// Since the last `snapshot_signal`.
+    command_count: usize,
     file: Arc<SnapshotFile>,
 }
 
@@ -53,7 +60,7 @@ impl StateMachine {
             shared.lock().0.core.replace_state(decode_state(&snapshot.snapshot)?);
             applied = snapshot.meta;
         }
-        Ok(Self { shared, applied, recent_batches: Vec::new(), file: Arc::new(file) })
+        Ok(Self { shared, applied, recent_batches: Vec::new(), command_count: 0, file: Arc::new(file) })
     }
 }
 
@@ -83,6 +90,13 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 EntryPayload::Normal(batch) => {
                     let (mut locked, now) = self.shared.lock();
                     batch.0.iter().for_each(|command| locked.core.apply(now, command));
+                    self.command_count += batch.0.len();
+                    let volume_count = locked.core.get_state().get_volumes().len();
+                    if self.command_count >= MIN_SNAPSHOT_COMMAND_COUNT.max(volume_count * SNAPSHOT_COMMANDS_PER_VOLUME)
+                    {
+                        self.command_count = 0;
+                        self.shared.snapshot_signal.notify_one();
+                    }
                     self.shared.input_signal.notify_one();
                     self.recent_batches.push((entry.log_id.index, batch));
                 }

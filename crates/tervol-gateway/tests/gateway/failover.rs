@@ -77,6 +77,29 @@ fn refused_reconnection_after_a_pause_is_reported() {
 }
 
 #[test]
+fn report_new_primary_only_at_its_second_reset() {
+    let (mut scenario, _) = Scenario::create_attached();
+    scenario.cluster.elect_primary(Some(1));
+    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+    for expected_count in [0, 1] {
+        scenario.gateway.handle_disconnect(scenario.now, get_server(1));
+        scenario.take_requests();
+        assert_eq!(scenario.get_suspicion_times().len(), expected_count);
+    }
+}
+
+#[test]
+fn send_no_ping_while_requests_complete() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.sent_messages.clear();
+    for _ in 0..20 {
+        scenario.execute_request(client_id, build_write(0, 1, 1)).unwrap();
+        scenario.run_for(FAILURE_TIMEOUT / 20);
+    }
+    assert_eq!(scenario.sent_messages.len(), 20);
+}
+
+#[test]
 fn only_waiting_counts_as_alive_while_a_stream_opens() {
     for body in [GuestReplyBody::Waiting, GuestReplyBody::NotPrimary, GuestReplyBody::StreamClosed] {
         let (mut scenario, client_id) = Scenario::create_attached();

@@ -89,6 +89,8 @@ pub(crate) struct Link {
     pub liveness: Liveness,
     /// When the follower last acknowledged a record or had none in flight.
     progress_time: Timestamp,
+    /// Until then, the last acknowledgment of a record has shown all that a heartbeat would.
+    heartbeat_needed_at: Timestamp,
 }
 
 impl Link {
@@ -123,6 +125,7 @@ impl Link {
             round: 0,
             liveness: Liveness::new(now),
             progress_time: now,
+            heartbeat_needed_at: now,
         }
     }
 
@@ -219,6 +222,9 @@ impl Link {
         self.credit_bytes = (self.credit_bytes + earned_bytes).min(MAX_CREDIT_BYTES.max(earned_bytes));
         (self.acknowledged_lsn, self.progress_time) = (durable_lsn, server.now);
         self.sent_lsn = self.sent_lsn.max(durable_lsn);
+        if self.lane == Lane::Foreground {
+            self.heartbeat_needed_at = server.now + server.failure_timeout / 10;
+        }
         while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
             if self.lane == Lane::Foreground {
                 server.egress_pacer.record_round_trip(server.now, server.now - append.send_time);
@@ -259,7 +265,8 @@ impl Link {
         if !is_idle {
             self.liveness.end_quiescence(context.server);
         }
-        self.announcement.is_heartbeat &= !self.liveness.is_heartbeat_skipped(context.server);
+        self.announcement.is_heartbeat &=
+            now >= self.heartbeat_needed_at && !self.liveness.is_heartbeat_skipped(context.server);
         let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
         let window_bytes = window_bytes.min(self.receive_window_bytes);
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));
