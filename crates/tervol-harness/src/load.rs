@@ -74,11 +74,6 @@ impl LoadOptions {
         let total_weight: f64 = weights.clone().sum();
         weights.map(|weight| weight / total_weight).collect()
     }
-
-    pub fn compute_mean_request_size(&self) -> f64 {
-        let total_weight: f64 = self.request_sizes.iter().map(|(_, weight)| weight).sum();
-        self.request_sizes.iter().map(|(length, weight)| f64::from(*length) * weight / total_weight).sum()
-    }
 }
 
 /// Running load. It reconnects after a lost connection and counts the loss.

@@ -8,7 +8,10 @@ use tervol_harness::size_limits::{full_server, idle_replicas, rebuild_size, spar
 
 #[test]
 fn rebuild_only_the_data_of_a_16_tib_volume() -> Result<()> {
-    let arguments = sparse_volume::Arguments { volume_size: ByteSize::tib(16), data_size: ByteSize::mib(8) };
+    // The kill resets connections, so nothing waits for this timeout, and no stall of the machine reaches it.
+    let failure_timeout = Duration::from_secs(10).into();
+    let arguments =
+        sparse_volume::Arguments { volume_size: ByteSize::tib(16), data_size: ByteSize::mib(8), failure_timeout };
     let figures = sparse_volume::measure_operations(&arguments)?;
     assert!(figures.get_figure("received_mib").is_some_and(|mib| (8.0..10.0).contains(&mib)), "{figures}");
     assert!(figures.get_figure("trimmed_received_mib").is_some_and(|mib| mib < 1.0), "{figures}");

@@ -1,31 +1,20 @@
 //! A blocking, pipelined NBD client for the command line, tests and benchmarks.
-//!
-//! It shares no constants with the server, so a wrong value on one side fails a test instead of cancelling out.
 
 mod allocation;
+mod handshake;
+mod socket;
 
 use std::collections::HashMap;
 use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::net::{Shutdown, TcpStream};
-use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use self::allocation::AllocationClient;
+use self::handshake::{OptionList, negotiate_export};
+pub use self::socket::Socket;
+use self::socket::{open_socket, parse_uri};
+use crate::constants::*;
 
-const HANDSHAKE_MAGIC: u64 = 0x4e42_444d_4147_4943;
-const OPTION_MAGIC: u64 = 0x4948_4156_454f_5054;
-const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
-const FLAG_FIXED_NEWSTYLE: u32 = 1;
-const OPTION_GO: u32 = 7;
-const REPLY_ACK: u32 = 1;
-const REPLY_INFO: u32 = 3;
-const REPLY_META_CONTEXT: u32 = 4;
-const REPLY_ERROR_BIT: u32 = 1 << 31;
-const MAX_OPTION_REPLY_LENGTH: u32 = 64 << 10;
-const DEFAULT_PORT: u16 = 10809;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 const BUFFER_CAPACITY: usize = 128 << 10;
 
@@ -72,57 +61,6 @@ impl Reply {
     }
 }
 
-/// A connected socket. Clones refer to the same socket.
-#[derive(Clone)]
-pub enum Socket {
-    Tcp(Arc<TcpStream>),
-    Unix(Arc<UnixStream>),
-}
-
-impl Socket {
-    /// Closes both directions, which also wakes any thread that is blocked on this socket.
-    pub fn close(&self) {
-        // The only possible failure is that the peer has closed the socket already.
-        let _ = match self {
-            Self::Tcp(stream) => stream.shutdown(Shutdown::Both),
-            Self::Unix(stream) => stream.shutdown(Shutdown::Both),
-        };
-    }
-
-    /// Sets the timeout of each blocking read and write. The connection is unusable after a timeout.
-    pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
-        match self {
-            Self::Tcp(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
-            Self::Unix(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
-        }
-    }
-}
-
-impl Read for Socket {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self {
-            Self::Tcp(stream) => (&**stream).read(buffer),
-            Self::Unix(stream) => (&**stream).read(buffer),
-        }
-    }
-}
-
-impl Write for Socket {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        match self {
-            Self::Tcp(stream) => (&**stream).write(buffer),
-            Self::Unix(stream) => (&**stream).write(buffer),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-/// Handshake options, each with its data.
-type OptionList = Vec<(u32, Vec<u8>)>;
-
 /// Payload length of the expected reply by cookie: a simple reply does not state its length.
 type ReplyLengths = Arc<Mutex<HashMap<u64, u32>>>;
 
@@ -134,28 +72,33 @@ pub struct RequestSender {
 impl RequestSender {
     /// Buffers a request until `flush_requests`. `cookie` must differ from that of every request in flight.
     pub fn queue_request(&mut self, cookie: u64, command: Command<'_>) -> Result<(), ClientError> {
-        let (command_type, offset, length, payload): (u32, _, _, &[u8]) = match command {
-            Command::Read { offset, length } => (0, offset, length, &[]),
+        let (command_type, offset, length, payload): (_, _, _, &[u8]) = match command {
+            Command::Read { offset, length } => (CMD_READ, offset, length, &[]),
             Command::Write { offset, data } => {
-                (1, offset, u32::try_from(data.len()).expect("write length exceeds 32 bits"), data)
+                (CMD_WRITE, offset, u32::try_from(data.len()).expect("write length exceeds 32 bits"), data)
             }
-            Command::Flush => (3, 0, 0, &[]),
-            Command::Trim { offset, length } => (4, offset, length, &[]),
-            Command::WriteZeroes { offset, length } => (6, offset, length, &[]),
+            Command::Flush => (CMD_FLUSH, 0, 0, &[]),
+            Command::Trim { offset, length } => (CMD_TRIM, offset, length, &[]),
+            Command::WriteZeroes { offset, length } => (CMD_WRITE_ZEROES, offset, length, &[]),
         };
         let reply_length = if matches!(command, Command::Read { .. }) { length } else { 0 };
         let previous = self.reply_lengths.lock().unwrap().insert(cookie, reply_length);
         assert!(previous.is_none(), "cookie={cookie} is already in flight");
-        // The upper 16 bits of `command_type` are the command flags, which are all clear.
+        self.write_header(command_type, cookie, offset, length)?;
+        Ok(self.writer.write_all(payload)?)
+    }
+
+    fn write_header(&mut self, command_type: u16, cookie: u64, offset: u64, length: u32) -> io::Result<()> {
+        let command_flags = [0; 2];
         let fields: [&[u8]; 6] = [
             &REQUEST_MAGIC.to_be_bytes(),
+            &command_flags,
             &command_type.to_be_bytes(),
             &cookie.to_be_bytes(),
             &offset.to_be_bytes(),
             &length.to_be_bytes(),
-            payload,
         ];
-        Ok(fields.iter().try_for_each(|field| self.writer.write_all(field))?)
+        fields.iter().try_for_each(|field| self.writer.write_all(field))
     }
 
     pub fn flush_requests(&mut self) -> Result<(), ClientError> {
@@ -259,100 +202,6 @@ impl NbdClient {
     }
 }
 
-#[derive(Debug, PartialEq)]
-enum Endpoint {
-    Tcp(String),
-    Unix(String),
-}
-
-fn parse_uri(uri: &str) -> Option<(Endpoint, String)> {
-    let (scheme, remainder) = uri.split_once("://")?;
-    let (location, query) = remainder.split_once('?').unwrap_or((remainder, ""));
-    let (authority, export) = location.split_once('/').unwrap_or((location, ""));
-    let endpoint = match scheme {
-        "nbd" if authority.ends_with(']') || !authority.contains(':') => {
-            Endpoint::Tcp(format!("{authority}:{DEFAULT_PORT}"))
-        }
-        "nbd" => Endpoint::Tcp(authority.to_owned()),
-        "nbd+unix" => {
-            Endpoint::Unix(decode_component(query.split('&').find_map(|pair| pair.strip_prefix("socket="))?)?)
-        }
-        _ => return None,
-    };
-    Some((endpoint, decode_component(export)?))
-}
-
-fn decode_component(component: &str) -> Option<String> {
-    percent_encoding::percent_decode_str(component).decode_utf8().ok().map(String::from)
-}
-
-fn open_socket(endpoint: &Endpoint) -> io::Result<Socket> {
-    match endpoint {
-        Endpoint::Tcp(address) => {
-            let stream = TcpStream::connect(address)?;
-            stream.set_nodelay(true)?;
-            Ok(Socket::Tcp(Arc::new(stream)))
-        }
-        Endpoint::Unix(path) => Ok(Socket::Unix(Arc::new(UnixStream::connect(path)?))),
-    }
-}
-
-/// Runs the fixed newstyle handshake with `options` and NBD_OPT_GO, and returns the export's size.
-fn negotiate_export(
-    reader: &mut impl Read,
-    writer: &mut impl Write,
-    export: &str,
-    mut options: OptionList,
-) -> Result<u64, ClientError> {
-    check_field("handshake_magic", read_u64(reader)?, HANDSHAKE_MAGIC)?;
-    check_field("option_magic", read_u64(reader)?, OPTION_MAGIC)?;
-    let _handshake_flags: [u8; 2] = read_array(reader)?;
-    writer.write_all(&FLAG_FIXED_NEWSTYLE.to_be_bytes())?;
-    options.push((OPTION_GO, [encode_string(export), 0u16.to_be_bytes().into()].concat()));
-    let mut size_bytes = None;
-    for (option, data) in options {
-        let fields: [&[u8]; 4] =
-            [&OPTION_MAGIC.to_be_bytes(), &option.to_be_bytes(), &(data.len() as u32).to_be_bytes(), &data];
-        writer.write_all(&fields.concat())?;
-        writer.flush()?;
-        loop {
-            match read_option_reply(reader, option)? {
-                // NBD_INFO_EXPORT has type 0.
-                (REPLY_INFO, payload) if payload.starts_with(&[0, 0]) => {
-                    size_bytes = Some(read_u64(&mut &payload[2..])?)
-                }
-                (REPLY_INFO | REPLY_META_CONTEXT, _) => {}
-                (REPLY_ACK, _) => break,
-                (reply_type, payload) if reply_type & REPLY_ERROR_BIT != 0 => {
-                    let message = String::from_utf8_lossy(&payload).into_owned();
-                    return Err(ClientError::ExportRefused { export: export.to_owned(), reply_type, message });
-                }
-                (reply_type, _) => {
-                    return Err(ClientError::InvalidField { field: "reply_type", value: reply_type.into() });
-                }
-            }
-        }
-    }
-    size_bytes.ok_or(ClientError::InvalidField { field: "reply_type", value: REPLY_ACK.into() })
-}
-
-/// Returns the reply's type and payload.
-fn read_option_reply(reader: &mut impl Read, option: u32) -> Result<(u32, Vec<u8>), ClientError> {
-    check_field("option_reply_magic", read_u64(reader)?, OPTION_REPLY_MAGIC)?;
-    check_field("option", read_u32(reader)?.into(), option.into())?;
-    let (reply_type, length) = (read_u32(reader)?, read_u32(reader)?);
-    if length > MAX_OPTION_REPLY_LENGTH {
-        return Err(ClientError::InvalidField { field: "option_reply_length", value: length.into() });
-    }
-    let mut payload = vec![0; length as usize];
-    reader.read_exact(&mut payload)?;
-    Ok((reply_type, payload))
-}
-
-fn encode_string(text: &str) -> Vec<u8> {
-    [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
-}
-
 fn check_field(field: &'static str, value: u64, expected: u64) -> Result<(), ClientError> {
     if value == expected { Ok(()) } else { Err(ClientError::InvalidField { field, value }) }
 }
@@ -369,20 +218,4 @@ fn read_u32(reader: &mut impl Read) -> io::Result<u32> {
 
 fn read_u64(reader: &mut impl Read) -> io::Result<u64> {
     read_array(reader).map(u64::from_be_bytes)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parse_tcp_and_unix_uris() {
-        let create_tcp = |address: &str| Some((Endpoint::Tcp(address.into()), "db".into()));
-        assert_eq!(parse_uri("nbd://host/db"), create_tcp("host:10809"));
-        assert_eq!(parse_uri("nbd://[::1]/db"), create_tcp("[::1]:10809"));
-        assert_eq!(parse_uri("nbd://host:7/db"), create_tcp("host:7"));
-        assert_eq!(parse_uri("nbd+unix:///db?socket=/a%20b"), Some((Endpoint::Unix("/a b".into()), "db".into())));
-        assert_eq!(parse_uri("nbd+unix:///db"), None);
-        assert_eq!(parse_uri("http://host/db"), None);
-    }
 }

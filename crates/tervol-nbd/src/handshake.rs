@@ -2,55 +2,14 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
+use crate::constants::*;
 use crate::context::{ContextQuery, MAX_SELECTED_CONTEXT_COUNT, MetaContext};
 use crate::wire::{MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message};
 use crate::{Bitmap, ExportError};
 
-const SERVER_MAGIC: u64 = u64::from_be_bytes(*b"NBDMAGIC");
-const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
-const OPTION_REPLY_MAGIC: u64 = 0x3_e889_0455_65a9;
 const OPTION_HEADER_BYTES: usize = 16;
 /// A longer option is discarded as it arrives.
 const MAX_OPTION_BYTES: u32 = 64 << 10;
-
-const FLAG_FIXED_NEWSTYLE: u32 = 1 << 0;
-const FLAG_NO_ZEROES: u32 = 1 << 1;
-
-const OPT_EXPORT_NAME: u32 = 1;
-const OPT_ABORT: u32 = 2;
-const OPT_LIST: u32 = 3;
-const OPT_STARTTLS: u32 = 5;
-const OPT_INFO: u32 = 6;
-const OPT_GO: u32 = 7;
-const OPT_STRUCTURED_REPLY: u32 = 8;
-const OPT_LIST_META_CONTEXT: u32 = 9;
-const OPT_SET_META_CONTEXT: u32 = 10;
-
-const REP_ACK: u32 = 1;
-const REP_SERVER: u32 = 2;
-const REP_INFO: u32 = 3;
-const REP_META_CONTEXT: u32 = 4;
-const REP_ERR_UNSUP: u32 = (1 << 31) + 1;
-const REP_ERR_POLICY: u32 = (1 << 31) + 2;
-const REP_ERR_INVALID: u32 = (1 << 31) + 3;
-const REP_ERR_TLS_REQD: u32 = (1 << 31) + 5;
-const REP_ERR_UNKNOWN: u32 = (1 << 31) + 6;
-const REP_ERR_SHUTDOWN: u32 = (1 << 31) + 7;
-const REP_ERR_TOO_BIG: u32 = (1 << 31) + 9;
-
-const INFO_EXPORT: u16 = 0;
-const INFO_NAME: u16 = 1;
-const INFO_BLOCK_SIZE: u16 = 3;
-
-const FLAG_HAS_FLAGS: u16 = 1 << 0;
-const FLAG_READ_ONLY: u16 = 1 << 1;
-const FLAG_SEND_FLUSH: u16 = 1 << 2;
-const FLAG_SEND_FUA: u16 = 1 << 3;
-const FLAG_SEND_TRIM: u16 = 1 << 5;
-const FLAG_SEND_WRITE_ZEROES: u16 = 1 << 6;
-const FLAG_SEND_DF: u16 = 1 << 7;
-const FLAG_CAN_MULTI_CONN: u16 = 1 << 8;
-const FLAG_SEND_FAST_ZERO: u16 = 1 << 11;
 
 /// Minimum, preferred and maximum.
 const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];

@@ -5,6 +5,7 @@
 mod backend;
 pub mod client;
 mod connection;
+mod constants;
 mod context;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz_target;

@@ -5,20 +5,13 @@ use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use crate::constants::*;
 use crate::context::MetaContext;
 use crate::request::Header;
 use crate::wire::truncate_message;
 use crate::{CommandOutput, CommandResult, Extent};
 
-const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
-const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
-const FLAG_DONE: u16 = 1 << 0;
-
-const TYPE_OFFSET_DATA: u16 = 1;
-const TYPE_BLOCK_STATUS: u16 = 5;
-const TYPE_ERROR: u16 = (1 << 15) + 1;
-
-/// Spare capacity for headers, so that most replies need no allocation.
+/// Unused capacity for headers, so that most replies need no allocation.
 const HEADER_BUFFER_BYTES: usize = 4096;
 
 struct UnsentReply {

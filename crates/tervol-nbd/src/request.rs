@@ -2,28 +2,14 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
+use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
 use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode};
 
-const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REQUEST_HEADER_BYTES: usize = 28;
 /// The most that one read from the socket adds to the input buffer.
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
-
-const CMD_READ: u16 = 0;
-const CMD_WRITE: u16 = 1;
-const CMD_DISC: u16 = 2;
-const CMD_FLUSH: u16 = 3;
-const CMD_TRIM: u16 = 4;
-const CMD_WRITE_ZEROES: u16 = 6;
-const CMD_BLOCK_STATUS: u16 = 7;
-
-const FLAG_FUA: u16 = 1 << 0;
-const FLAG_NO_HOLE: u16 = 1 << 1;
-const FLAG_DF: u16 = 1 << 2;
-const FLAG_REQ_ONE: u16 = 1 << 3;
-const FLAG_FAST_ZERO: u16 = 1 << 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {

@@ -1,11 +1,11 @@
-//! Classifies messages, so that rules and faults can aim at one protocol step.
+//! Classifies messages, so that rules and faults can target one protocol step.
 
 use tervol_protocol::{
     ControlCommand, ControlRequest, DigestScope, FollowerMessage, GuestReplyBody, GuestRequestBody, Message, Operation,
     OperationOutput, PrimaryMessage, RecordBody,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum MessageKind {
     GuestOpen,
     GuestRead,
@@ -37,9 +37,10 @@ pub enum MessageKind {
     SnapshotReport,
     /// A request or its reply.
     SnapshotRead,
-    Attach,
     /// A config of one volume, or all configs of a server.
     Config,
+    // Random faults do not target the last two.
+    Attach,
     Other,
 }
 

@@ -93,7 +93,7 @@ impl<'a> FaultInjector<'a> {
             let action = if index < fault_count {
                 Action::InjectFault
             } else {
-                Action::AimFault(choose(&mut self.random, &STEPS))
+                Action::AimFault(choose(&mut self.random, STEPS))
             };
             // A fault should find requests in flight.
             let lead_time = self.simulation.get_config().workload.burst_interval * self.random.random_range(1..16);

@@ -3,18 +3,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tervol_protocol::{Lane, NodeId};
-
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use crate::CertificateInfo;
 use crate::handshake::{Endpoint, Established, HandshakeError, Hello, identify_peer};
 use crate::tls_stream::TlsStream;
+use crate::{CertificateInfo, serve_tcp_connections};
 
 /// A controller that is not the leader holds one handshake per node of the cluster.
 const MAX_PENDING_HANDSHAKES: usize = 65_536;
@@ -22,8 +19,6 @@ const MAX_PENDING_HANDSHAKES: usize = 65_536;
 const OVERLOAD_FACTOR: u32 = 8;
 /// The kernel caps the value at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
-/// `accept` fails repeatedly while the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -39,25 +34,17 @@ pub(crate) async fn accept_connections(
     leader_term: watch::Receiver<Option<u64>>,
     connections: mpsc::Sender<Established>,
 ) {
-    let mut handshakes = JoinSet::new();
-    loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept(), if handshakes.len() < MAX_PENDING_HANDSHAKES => accepted,
-            Some(_) = handshakes.join_next() => continue,
-        };
-        let Ok((socket, address)) = accepted.inspect_err(|error| tracing::warn!(%error, "accept failed")) else {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
+    let run_handshake = |socket, address| {
         let (endpoint, leader_term, connections) = (endpoint.clone(), leader_term.clone(), connections.clone());
-        handshakes.spawn(async move {
+        async move {
             match accept_peer(socket, &endpoint, leader_term).await {
                 Ok(established) => drop(connections.send(established).await),
                 Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {}
                 Err(error) => tracing::warn!(%address, %error, "refused a connection"),
             }
-        });
-    }
+        }
+    };
+    match serve_tcp_connections(listener, MAX_PENDING_HANDSHAKES, run_handshake).await {}
 }
 
 async fn accept_peer(
@@ -70,12 +57,12 @@ async fn accept_peer(
     let (mut stream, peer, certificate, hello) = handshake.await.map_err(io::Error::from)??;
     // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
     let leader_term = tokio::select! {
-            biased;
-            _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
-            result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
-    // The node dials again now, and not during a change of leader.
-    error = endpoint.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
-            () = endpoint.credentials.wait_for_rotation(own_serial) => return Err(io::Error::other("rotated").into()),
+        biased;
+        _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
+        // The node dials again now, and not during a change of leader.
+        error = endpoint.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
+        () = endpoint.credentials.wait_for_rotation(own_serial) => return Err(io::Error::other("rotated").into()),
     };
     Hello { lane: hello.lane, incarnation: endpoint.incarnation, leader_term }.write_to(&mut stream).await?;
 

@@ -19,7 +19,11 @@ pub(super) async fn serve_connections(listener: TcpListener, credentials: Creden
     let acceptor = TlsAcceptor::from(std::sync::Arc::new(credentials.build_server_config()));
     let serve_socket = |stream, address| {
         let connection = serve_connection(stream, acceptor.clone(), credentials.clone(), router.clone());
-        async move { connection.await.unwrap_or_else(|error| tracing::debug!(%address, error, "API connection failed")) }
+        async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%address, error, "API connection failed");
+            }
+        }
     };
     match serve_tcp_connections(listener, MAX_CONNECTION_COUNT, serve_socket).await {}
 }

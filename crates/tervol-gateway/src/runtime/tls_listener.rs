@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
 use tervol_nbd::{Backend, Bitmap, ExportError, await_starttls, serve_secured_connection};
 use tervol_protocol::{GatewayId, SNAPSHOT_SEPARATOR, matches_volume_pattern};
 use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
@@ -23,9 +22,6 @@ const MAX_CONNECTION_COUNT: usize = 1024;
 /// Bounds how long a peer without credentials occupies a connection.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A client whose machine has died releases its attachment after about 30 s.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(5)).with_retries(4);
 
 #[derive(Clone, Debug)]
 pub struct TlsConfig {
@@ -87,7 +83,6 @@ async fn serve_socket(
     counter: ConnectionCounter,
 ) -> ConnectionResult<()> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     let authentication = async {
         let Some(handshake) = await_starttls(&mut socket).await? else { return ConnectionResult::Ok(None) };
         Ok(Some((handshake, acceptor.accept(socket).await?)))

@@ -18,10 +18,15 @@ pub struct Arguments {
     /// Spread evenly over the volume, in extents of 256 KiB
     #[arg(long, default_value = "1GiB")]
     pub data_size: ByteSize,
+    /// A timeout restarts the rebuild session, which then receives some data twice
+    #[arg(long, default_value = "1s")]
+    pub failure_timeout: humantime::Duration,
 }
 
 pub fn measure_operations(arguments: &Arguments) -> Result<Figures> {
-    let cluster = LocalCluster::start(ClusterOptions { server_count: 5, ..ClusterOptions::default() })?;
+    let extra_arguments = vec![format!("--failure-timeout={}", arguments.failure_timeout)];
+    let cluster =
+        LocalCluster::start(ClusterOptions { server_count: 5, extra_arguments, ..ClusterOptions::default() })?;
     let (mut figures, extent_count) = (Figures::default(), arguments.data_size.0 / EXTENT_BYTES);
     let create_volume =
         || ScatteredVolume::create(&cluster, VOLUME, arguments.volume_size.0, EXTENT_BYTES, extent_count);

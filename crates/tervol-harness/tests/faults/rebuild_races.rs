@@ -15,12 +15,13 @@ use crate::scenario::*;
 
 const CHANGES: [Operation; 3] = [Operation::Write, Operation::Trim, Operation::WriteZeroes];
 
-/// The learner must be right without a second attempt, and then serves the final read-back.
-fn finish_on_learner(scenario: Scenario, learner: &str) -> Result<()> {
+/// The learner must be right without a second attempt, and then serves the final read-back. `start_sequence` is
+/// the last event before the fault: on a slow machine, the initial fill can already cost a replica.
+fn finish_on_learner(scenario: Scenario, learner: &str, start_sequence: u64) -> Result<()> {
     scenario.limit_rebuild_rate(None)?;
     assert!(scenario.wait_for_replacement(&scenario.backups[1])?.is_in_sync_on(learner));
     assert_eq!(scenario.sum_counter("digest_mismatches")?, 0);
-    assert_eq!(scenario.find_events(0, EventKind::LearnerPlaced, None)?.len(), 1);
+    assert_eq!(scenario.find_events(start_sequence, EventKind::LearnerPlaced, None)?.len(), 1);
     scenario.set_primary(learner)?;
     scenario.finish()
 }
@@ -31,6 +32,7 @@ fn write_partial_blocks_before_they_are_copied() -> Result<()> {
     let size_bytes = scenario.volume.size_bytes;
     let mut expected = generate_data(0, MIB);
     scenario.write_extent(size_bytes, expected.clone())?;
+    let start_sequence = scenario.mark_events()?;
     let learner = scenario.start_rebuild(STALLED_REBUILD_RATE)?;
 
     let sector_offsets = (size_bytes - MIB..size_bytes).step_by(3 * 512);
@@ -53,7 +55,7 @@ fn write_partial_blocks_before_they_are_copied() -> Result<()> {
     drop(client);
     scenario.expect_extent(size_bytes, expected);
     assert!(scenario.get_counter(&learner, "base_lane_bytes_received")? < size_bytes / 2);
-    finish_on_learner(scenario, &learner)
+    finish_on_learner(scenario, &learner, start_sequence)
 }
 
 #[test]
@@ -68,6 +70,7 @@ fn write_trim_and_zero_around_the_base_lane_cursor() -> Result<()> {
         }
         false
     });
+    let start_sequence = scenario.mark_events()?;
     let learner = scenario.start_rebuild(4 * MIB)?;
 
     // The range covers chunks in flight, regions that are read but not sent, and regions that are being proven.
@@ -85,12 +88,13 @@ fn write_trim_and_zero_around_the_base_lane_cursor() -> Result<()> {
     });
     scenario.volume.execute_requests(requests)?;
     assert!(request_count > 100, "request_count={request_count}");
-    finish_on_learner(scenario, &learner)
+    finish_on_learner(scenario, &learner, start_sequence)
 }
 
 #[test]
 fn deliver_base_chunks_after_their_blocks_changed() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
+    let start_sequence = scenario.mark_events()?;
     let learner = scenario.start_rebuild(MIB)?;
     let proxy = scenario.get_proxy();
     for operation in CHANGES {
@@ -103,5 +107,5 @@ fn deliver_base_chunks_after_their_blocks_changed() -> Result<()> {
         scenario.wait_for_progress()?;
         proxy.deliver_messages(&rule.take_matches(), TIMEOUT)?;
     }
-    finish_on_learner(scenario, &learner)
+    finish_on_learner(scenario, &learner, start_sequence)
 }

@@ -65,10 +65,13 @@ fn follow_a_rebuild_in_chromium() -> Result<()> {
         ensure!(paths.len() >= 2 && paths.iter().all(|path| path.matches(',').count() > 2), "paths={paths:?}");
         Ok(())
     })?;
-    let status = cluster.run_tervol(&["status"])?;
-    for expected in ["1 volume has 2 of 3 replicas", "1 running, 0 queued", &format!("{victim} is offline")] {
-        assert!(status.contains(expected), "{status}");
-    }
+    // All in one output. A session can restart, so a single reading could fall between two.
+    let expected_parts = ["1 volume has 2 of 3 replicas", "1 running, 0 queued", &format!("{victim} is offline")];
+    wait_until(STEP_TIMEOUT, || {
+        let status = cluster.run_tervol(&["status"])?;
+        ensure!(expected_parts.iter().all(|expected| status.contains(expected)), "{status}");
+        Ok(())
+    })?;
 
     cluster.run_tervol(&["rebuild", "limits", "--max-rate", "unlimited"])?;
     browser.wait_for_text("#verdict h2", "Safe: every volume has 3 in-sync replicas")?;

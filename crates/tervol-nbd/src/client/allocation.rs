@@ -1,18 +1,12 @@
 //! NBD_CMD_BLOCK_STATUS, which needs a connection with structured replies.
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::ops::Range;
 
-use super::{ClientError, NbdClient, REQUEST_MAGIC, check_field, encode_string, read_array, read_u32, read_u64};
+use super::handshake::encode_string;
+use super::{ClientError, NbdClient, check_field, read_array, read_u32, read_u64};
+use crate::constants::*;
 use crate::context::{STATE_DIRTY, STATE_ZERO, format_bitmap_context};
-
-const OPTION_STRUCTURED_REPLY: u32 = 8;
-const OPTION_SET_META_CONTEXT: u32 = 10;
-const COMMAND_BLOCK_STATUS: u32 = 7;
-const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
-const FLAG_DONE: u16 = 1;
-const TYPE_BLOCK_STATUS: u16 = 5;
-const TYPE_ERROR_BIT: u16 = 1 << 15;
 
 const MAX_QUERY_BYTES: u64 = 1 << 30;
 const MAX_CHUNK_LENGTH: u32 = 32 << 20;
@@ -33,7 +27,7 @@ impl AllocationClient {
     fn select_context(uri: &str, context: &str, has_data: fn(u32) -> bool) -> Result<Self, ClientError> {
         let build_options = |export: &str| {
             let selection = [encode_string(export), 1u32.to_be_bytes().into(), encode_string(context)];
-            vec![(OPTION_STRUCTURED_REPLY, Vec::new()), (OPTION_SET_META_CONTEXT, selection.concat())]
+            vec![(OPT_STRUCTURED_REPLY, Vec::new()), (OPT_SET_META_CONTEXT, selection.concat())]
         };
         Ok(Self(NbdClient::connect_with_options(uri, build_options)?, has_data))
     }
@@ -65,17 +59,9 @@ impl AllocationClient {
 
     /// Returns the payload of the reply's block status chunk.
     fn query_block_status(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
-        let (writer, reader) = (&mut self.0.sender.writer, &mut self.0.receiver.reader);
-        let cookie = offset;
-        let fields: [&[u8]; 5] = [
-            &REQUEST_MAGIC.to_be_bytes(),
-            &COMMAND_BLOCK_STATUS.to_be_bytes(),
-            &cookie.to_be_bytes(),
-            &offset.to_be_bytes(),
-            &length.to_be_bytes(),
-        ];
-        writer.write_all(&fields.concat())?;
-        writer.flush()?;
+        let (sender, reader, cookie) = (&mut self.0.sender, &mut self.0.receiver.reader, offset);
+        sender.write_header(CMD_BLOCK_STATUS, cookie, offset, length)?;
+        sender.flush_requests()?;
         let mut status = Vec::new();
         loop {
             check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
@@ -88,7 +74,7 @@ impl AllocationClient {
             }
             let mut payload = vec![0; chunk_length as usize];
             reader.read_exact(&mut payload)?;
-            if chunk_type & TYPE_ERROR_BIT != 0 {
+            if chunk_type & TYPE_FLAG_ERROR != 0 {
                 return Err(ClientError::RequestFailed { error_code: read_u32(&mut &payload[..])? });
             }
             if chunk_type == TYPE_BLOCK_STATUS {

@@ -80,38 +80,9 @@ pub(super) const FAULTS: [(Fault, u32); 34] = [
     (Fault::SnapshotUse, 30),
 ];
 
-/// The steps at which faults are aimed, and whose messages are delayed.
-pub(super) const STEPS: [MessageKind; 26] = {
-    use MessageKind::*;
-    [
-        GuestOpen,
-        GuestRead,
-        GuestWrite,
-        GuestSaved,
-        MatchLog,
-        Append,
-        Barrier,
-        EmptyAppend,
-        Acknowledgment,
-        StartRebuild,
-        RebuildStarted,
-        BaseChunk,
-        BaseChunkWritten,
-        Digest,
-        Verified,
-        CompleteRebuild,
-        RebuildCompleted,
-        Repair,
-        Register,
-        SealReport,
-        PromotionProposal,
-        EvictionProposal,
-        HandoverReady,
-        SnapshotReport,
-        SnapshotRead,
-        Config,
-    ]
-};
+/// The steps that faults target, and whose messages are delayed.
+pub(super) const STEPS: &[MessageKind] =
+    <MessageKind as strum::VariantArray>::VARIANTS.split_at(MessageKind::Attach as usize).0;
 
 pub(super) const STALL_PREDICATES: [fn(&DiskOperation) -> bool; 5] = [
     |_| true,

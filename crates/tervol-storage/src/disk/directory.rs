@@ -1,8 +1,8 @@
 //! Blocking execution of disk operations on a real directory.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -30,7 +30,7 @@ impl Directory {
     pub(crate) fn open(path: &Path, is_writable: bool) -> Result<Self, StoreError> {
         let wrap_error = |source| StoreError::Directory { path: path.to_owned(), source };
         if is_writable {
-            create_durable_directory(&std::path::absolute(path).map_err(wrap_error)?).map_err(wrap_error)?;
+            create_durable_directory(path).map_err(wrap_error)?;
         }
         let handle = File::open(path).map_err(wrap_error)?;
         handle.try_lock().map_err(|error| match error {
@@ -162,11 +162,12 @@ pub(super) fn get_write_flags(is_durable: bool) -> ReadWriteFlags {
     if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() }
 }
 
-/// Like `create_dir_all` for an absolute `path`, but each new directory survives a power loss.
-fn create_durable_directory(path: &Path) -> io::Result<()> {
+/// Like `create_dir_all`, but each new directory has mode 0700 and survives a power loss.
+pub fn create_durable_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durable_directory(parent)?;
-    std::fs::create_dir_all(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     File::open(parent)?.sync_all()
 }
 

@@ -74,18 +74,6 @@ impl MemoryDisk {
         true
     }
 
-    /// Inverts one bit in a random allocated page of the files that `filter` accepts, and returns file and offset.
-    pub fn flip_random_bit(&mut self, seed: u64, filter: impl Fn(FileName) -> bool) -> Option<(FileName, u64)> {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let files = self.list_files().into_iter().filter(|file| filter(*file));
-        let pages: Vec<_> =
-            files.flat_map(|file| self.list_pages(file).into_iter().map(move |offset| (file, offset))).collect();
-        let (file, page_offset) = *pages.get(rng.random_range(0..pages.len().max(1)))?;
-        let offset = page_offset + rng.random_range(0..PAGE_BYTES);
-        self.flip_bit(file, offset, rng.random());
-        Some((file, offset))
-    }
-
     /// Models a power loss: each unflushed sector independently keeps any version that it had since the last flush,
     /// and each unsynced creation or removal may be undone. Pass the requests in flight to [`Self::interrupt`] first.
     pub fn crash(&mut self, seed: u64) {

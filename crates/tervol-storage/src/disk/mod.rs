@@ -19,6 +19,7 @@ use bytes::Bytes;
 pub(crate) use buffer::{allocate_buffer, allocate_zeroed_buffer};
 pub(crate) use buffer_pool::PooledBuffer;
 pub(crate) use directory::Directory;
+pub use directory::create_durable_directory;
 pub use file_disk::FileDisk;
 pub use file_name::FileName;
 pub use memory_disk::MemoryDisk;

@@ -3,12 +3,12 @@
 //! A server deletes the replicas that the controllers do not assign to it. On another server's disk, as after two
 //! mounts were swapped, it would delete all of them.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use tervol_storage::create_durable_directory;
 use tervol_transport::Identity;
 
 /// The owner is the name of an empty file, which a power loss cannot tear.
@@ -18,7 +18,7 @@ const OWNER_PREFIX: &str = "owner.";
 pub fn claim_data_directory(directory: &Path, identity: &Identity) -> Result<()> {
     let expected_name = format!("{OWNER_PREFIX}{}.{}", identity.name, identity.role);
     let describe_failure = || format!("cannot use data_directory={}", directory.display());
-    create_durable_directory(&std::path::absolute(directory)?).with_context(describe_failure)?;
+    create_durable_directory(directory).with_context(describe_failure)?;
     match find_owner_file(directory).with_context(describe_failure)? {
         Some(name) if name == expected_name => Ok(()),
         Some(name) => bail!(
@@ -41,12 +41,4 @@ fn find_owner_file(directory: &Path) -> io::Result<Option<String>> {
         }
     }
     Ok(None)
-}
-
-/// Like `create_dir_all` for an absolute `path`, but each new directory survives a power loss.
-fn create_durable_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durable_directory(parent)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
 }

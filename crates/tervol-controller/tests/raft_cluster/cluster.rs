@@ -1,0 +1,151 @@
+//! Starts, stops and reaches the controllers.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tervol_controller::ControllerOptions;
+use tervol_controller::api::{ApiError, ControllerStatus, RebuildLimits};
+use tervol_controller::client::{ApiClient, ClientError};
+use tervol_controller::runtime::{self, RuntimeConfig};
+use tervol_transport::{CertificateAuthority, Credentials, Identity, Network, NetworkOptions, Role};
+use tokio::sync::oneshot;
+
+use crate::mock_server::run_mock_server;
+
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const NAMES: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
+
+pub struct Cluster {
+    pub authority: CertificateAuthority,
+    pub configs: BTreeMap<String, RuntimeConfig>,
+    pub running: BTreeMap<String, (oneshot::Sender<()>, JoinHandle<()>)>,
+    _directory: TempDir,
+}
+
+/// Each listener gets a loopback IP of its own, so no other socket takes its port while it is stopped.
+pub fn allocate_address() -> SocketAddr {
+    static LAST_OCTET: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let ip = Ipv4Addr::new(127, high | 0x80, low, LAST_OCTET.fetch_add(1, Ordering::Relaxed));
+    TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap()
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let (directory, authority) = (TempDir::new().unwrap(), CertificateAuthority::generate().unwrap());
+        let addresses = BTreeMap::from(NAMES.map(|name| (name.to_owned(), allocate_address())));
+        let build_config = |name: &str| RuntimeConfig {
+            options: ControllerOptions { failure_timeout: FAILURE_TIMEOUT, ..ControllerOptions::default() },
+            credentials: authority.issue_credentials(&Identity::new(name, Role::Controller), &[]).unwrap(),
+            data_directory: directory.path().join(name),
+            listen_address: allocate_address(),
+            api_listen_address: addresses[name],
+            metrics_address: None,
+            members: addresses.iter().map(|(name, address)| (name.clone(), address.to_string())).collect(),
+        };
+        let configs = NAMES.map(|name| (name.to_owned(), build_config(name))).into();
+        let mut cluster = Self { authority, configs, running: BTreeMap::new(), _directory: directory };
+        NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+        cluster
+    }
+
+    pub fn start_controller(&mut self, name: &str) {
+        let config = self.configs[name].clone();
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(runtime::run(config, async { stop_receiver.await.unwrap_or_default() })).unwrap();
+        });
+        self.running.insert(name.to_owned(), (stop_sender, thread));
+    }
+
+    pub fn stop_controller(&mut self, name: &str) {
+        let (stop_sender, thread) = self.running.remove(name).unwrap();
+        drop(stop_sender);
+        thread.join().unwrap();
+    }
+
+    pub fn get_directory(&self, name: &str) -> &PathBuf {
+        &self.configs[name].data_directory
+    }
+
+    /// The controller must be stopped.
+    pub fn read_database(&self, name: &str) -> Vec<u8> {
+        std::fs::read(self.get_directory(name).join("controller.redb")).unwrap()
+    }
+
+    pub fn restore_database(&self, name: &str, content: &[u8]) {
+        std::fs::write(self.get_directory(name).join("controller.redb"), content).unwrap();
+    }
+
+    pub fn issue_credentials(&self, name: &str, role: Role) -> Credentials {
+        self.authority.issue_credentials(&Identity::new(name, role), &[]).unwrap()
+    }
+
+    pub fn build_client(&self, credentials: &Credentials) -> ApiClient {
+        let addresses = self.configs.values().map(|config| config.api_listen_address.to_string()).collect();
+        ApiClient::new(credentials, addresses).unwrap().with_leader_timeout(TEST_TIMEOUT)
+    }
+
+    pub fn build_admin_client(&self) -> ApiClient {
+        self.build_client(&self.issue_credentials("admin", Role::Admin))
+    }
+
+    pub async fn start_servers(&self, client: &ApiClient) {
+        for name in ["server-1", "server-2", "server-3"] {
+            let options = NetworkOptions {
+                credentials: self.issue_credentials(name, Role::Server),
+                listen_address: None,
+                source_ip: None,
+                controller_addresses: self.configs.values().map(|config| config.listen_address.to_string()).collect(),
+                failure_timeout: FAILURE_TIMEOUT,
+            };
+            tokio::spawn(run_mock_server(name, Network::start(options).await.unwrap()));
+        }
+        wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (stop_sender, thread) in std::mem::take(&mut self.running).into_values() {
+            drop(stop_sender);
+            assert!(thread.join().is_ok() || std::thread::panicking(), "a controller failed");
+        }
+    }
+}
+
+pub async fn wait_until(condition: impl AsyncFn() -> bool) {
+    let started_at = Instant::now();
+    while !condition().await {
+        assert!(started_at.elapsed() < TEST_TIMEOUT, "the condition is false after timeout={TEST_TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub async fn wait_for_all_members(client: &ApiClient) {
+    let is_ready = |member: &ControllerStatus| member.is_reachable && member.is_caught_up;
+    wait_until(async || client.get_status().await.unwrap().controllers.iter().all(is_ready)).await;
+}
+
+pub async fn check_no_leader(client: &ApiClient, duration: Duration) {
+    let result = client.clone().with_leader_timeout(duration).get_rebuild_limits().await;
+    assert!(matches!(result, Err(ClientError::NoLeader { .. })), "result={result:?}");
+}
+
+pub fn build_limits(source_slots: u32) -> RebuildLimits {
+    RebuildLimits { source_slots: Some(source_slots), target_slots: None, ..RebuildLimits::default() }
+}
+
+pub fn unwrap_api_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> ApiError {
+    match result {
+        Err(ClientError::Api(error)) => error,
+        other => panic!("expected an API error, got {other:?}"),
+    }
+}

@@ -1,0 +1,64 @@
+//! The least that the controllers need from a server.
+
+use tervol_protocol::{
+    BootId, ControlCommand, ControlRequest, DiskId, Heartbeat, Lane, Message, NodeId, Position, Registration,
+    SealReport, ServerId,
+};
+use tervol_transport::{Network, NetworkEvent};
+
+use crate::cluster::FAILURE_TIMEOUT;
+
+/// Registers, sends heartbeats and answers seals. Its fingerprint never matches, so each heartbeat fetches the configs.
+pub async fn run_mock_server(name: &'static str, mut network: Network) {
+    let (boot_id, capacity_bytes, free_bytes) = (BootId(1), 1 << 40, 1 << 40);
+    let mut heartbeats = tokio::time::interval(FAILURE_TIMEOUT / 10);
+    loop {
+        let (mut events, mut requests) = (Vec::new(), Vec::new());
+        tokio::select! {
+            () = network.receive_events(&mut events) => {}
+            _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
+                boot_id, has_assignments: false, config_fingerprint: 0, wal_position: 0, capacity_bytes, free_bytes,
+                is_disk_full: false, is_disk_stalled: false, used_bytes: Vec::new(), volumes: Vec::new(), telemetry: None,
+            })),
+        }
+        for event in events {
+            let NetworkEvent::Message { message: Message::ControlCommand(command), .. } = event else { continue };
+            match *command {
+                ControlCommand::RegistrationRequired { nonce, .. } => {
+                    requests.push(ControlRequest::Register(Registration {
+                        nonce,
+                        boot_id,
+                        name: name.into(),
+                        address: format!("{name}:1"),
+                        host: name.into(),
+                        rack: name.into(),
+                        disk_id: DiskId(1),
+                        boot_generation: 1,
+                        recent_boot_ids: Vec::new(),
+                        wal_position: 0,
+                        capacity_bytes,
+                        free_bytes,
+                    }))
+                }
+                ControlCommand::Assignments { configs, .. } => {
+                    for config in configs.iter().filter(|config| config.primary.is_none()) {
+                        let location =
+                            config.iter_locations().find(|location| location.server_id == ServerId::from_name(name));
+                        requests.push(ControlRequest::SealReport(SealReport {
+                            volume_id: config.volume_id,
+                            replica_id: location.unwrap().replica_id,
+                            boot_id,
+                            epoch: config.epoch,
+                            position: Position::default(),
+                            is_confirmed: true,
+                        }));
+                    }
+                }
+                _ => {}
+            }
+        }
+        for request in requests {
+            network.send(NodeId::Controller, Lane::Foreground, Message::ControlRequest(Box::new(request)));
+        }
+    }
+}

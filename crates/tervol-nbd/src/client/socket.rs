@@ -1,0 +1,111 @@
+//! URIs, and the sockets that they name.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+const DEFAULT_PORT: u16 = 10809;
+
+/// A connected socket. Clones refer to the same socket.
+#[derive(Clone)]
+pub enum Socket {
+    Tcp(Arc<TcpStream>),
+    Unix(Arc<UnixStream>),
+}
+
+impl Socket {
+    /// Closes both directions, which also wakes any thread that is blocked on this socket.
+    pub fn close(&self) {
+        // The only possible failure is that the peer has closed the socket already.
+        let _ = match self {
+            Self::Tcp(stream) => stream.shutdown(Shutdown::Both),
+            Self::Unix(stream) => stream.shutdown(Shutdown::Both),
+        };
+    }
+
+    /// Sets the timeout of each blocking read and write. The connection is unusable after a timeout.
+    pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
+        match self {
+            Self::Tcp(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
+            Self::Unix(stream) => stream.set_read_timeout(timeout).and(stream.set_write_timeout(timeout)),
+        }
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(stream) => (&**stream).read(buffer),
+            Self::Unix(stream) => (&**stream).read(buffer),
+        }
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(stream) => (&**stream).write(buffer),
+            Self::Unix(stream) => (&**stream).write(buffer),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Endpoint {
+    Tcp(String),
+    Unix(String),
+}
+
+pub(super) fn parse_uri(uri: &str) -> Option<(Endpoint, String)> {
+    let (scheme, remainder) = uri.split_once("://")?;
+    let (location, query) = remainder.split_once('?').unwrap_or((remainder, ""));
+    let (authority, export) = location.split_once('/').unwrap_or((location, ""));
+    let endpoint = match scheme {
+        "nbd" if authority.ends_with(']') || !authority.contains(':') => {
+            Endpoint::Tcp(format!("{authority}:{DEFAULT_PORT}"))
+        }
+        "nbd" => Endpoint::Tcp(authority.to_owned()),
+        "nbd+unix" => {
+            Endpoint::Unix(decode_component(query.split('&').find_map(|pair| pair.strip_prefix("socket="))?)?)
+        }
+        _ => return None,
+    };
+    Some((endpoint, decode_component(export)?))
+}
+
+fn decode_component(component: &str) -> Option<String> {
+    percent_encoding::percent_decode_str(component).decode_utf8().ok().map(String::from)
+}
+
+pub(super) fn open_socket(endpoint: &Endpoint) -> io::Result<Socket> {
+    match endpoint {
+        Endpoint::Tcp(address) => {
+            let stream = TcpStream::connect(address)?;
+            stream.set_nodelay(true)?;
+            Ok(Socket::Tcp(Arc::new(stream)))
+        }
+        Endpoint::Unix(path) => Ok(Socket::Unix(Arc::new(UnixStream::connect(path)?))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_tcp_and_unix_uris() {
+        let create_tcp = |address: &str| Some((Endpoint::Tcp(address.into()), "db".into()));
+        assert_eq!(parse_uri("nbd://host/db"), create_tcp("host:10809"));
+        assert_eq!(parse_uri("nbd://[::1]/db"), create_tcp("[::1]:10809"));
+        assert_eq!(parse_uri("nbd://host:7/db"), create_tcp("host:7"));
+        assert_eq!(parse_uri("nbd+unix:///db?socket=/a%20b"), Some((Endpoint::Unix("/a b".into()), "db".into())));
+        assert_eq!(parse_uri("nbd+unix:///db"), None);
+        assert_eq!(parse_uri("http://host/db"), None);
+    }
+}
