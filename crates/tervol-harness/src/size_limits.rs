@@ -3,6 +3,7 @@
 pub mod full_server;
 pub mod idle_replicas;
 pub mod rebuild_size;
+pub mod rebuild_snapshots;
 mod scattered;
 pub mod sparse_volume;
 
@@ -27,6 +28,8 @@ pub enum SizeExperiment {
     IdleReplicas(idle_replicas::Arguments),
     /// Rebuild one full volume, and measure the time per GiB and the servers' memory
     RebuildSize(rebuild_size::Arguments),
+    /// Rebuild a small volume that was overwritten before each of many snapshots
+    RebuildSnapshots(rebuild_snapshots::Arguments),
 }
 
 pub fn run_experiment(experiment: &SizeExperiment) -> Result<()> {
@@ -35,6 +38,7 @@ pub fn run_experiment(experiment: &SizeExperiment) -> Result<()> {
         SizeExperiment::FullServer(arguments) => full_server::measure_server(arguments),
         SizeExperiment::IdleReplicas(arguments) => idle_replicas::measure_idle_cost(arguments),
         SizeExperiment::RebuildSize(arguments) => rebuild_size::measure_rebuild(arguments),
+        SizeExperiment::RebuildSnapshots(arguments) => rebuild_snapshots::measure_rebuild(arguments),
     };
     print!("{}", figures?);
     Ok(())

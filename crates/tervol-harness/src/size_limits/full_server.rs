@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 
 use super::scattered::ScatteredVolume;
@@ -14,6 +14,8 @@ use crate::volume::BLOCK_SIZE;
 use crate::{ClusterOptions, LocalCluster};
 
 const RESTARTED_SERVER: &str = "server-1";
+/// Per volume.
+const MISSED_BLOCK_COUNT: u64 = 100;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -71,7 +73,22 @@ pub fn measure_server(arguments: &Arguments) -> Result<Figures> {
         crate::wait_until(TIMEOUT, || cluster.fetch_metrics(RESTARTED_SERVER))
     })?;
     figures.add_figure("restart_peak_mib", read_memory_mib(&cluster, RESTARTED_SERVER, "VmHWM")?);
-    time_step(&mut figures, "catch_up", wait_for_health)?;
+    wait_for_health()?;
+
+    // The server misses a few writes to each volume, and is evicted.
+    cluster.kill_node(RESTARTED_SERVER)?;
+    map_in_parallel(&volumes, |volume| volume.lock().unwrap().rewrite_extents(MISSED_BLOCK_COUNT))?;
+    crate::wait_until(TIMEOUT, || {
+        let statuses = cluster.list_volume_statuses()?;
+        ensure!(
+            statuses.iter().all(|status| !status.is_in_sync_on(RESTARTED_SERVER)),
+            "{RESTARTED_SERVER} is still a member"
+        );
+        Ok(())
+    })?;
+    time_step(&mut figures, "restart_and_catch_up", || {
+        cluster.start_node(RESTARTED_SERVER).and_then(|()| wait_for_health())
+    })?;
     time_step(&mut figures, "read", check_volumes)?;
     figures.add_figure("peak_mib", read_peak_mib()?);
     cluster.close();

@@ -65,11 +65,16 @@ impl ScatteredVolume {
 
     pub fn write_extents(&mut self) -> Result<()> {
         self.is_written = true;
+        self.rewrite_extents(self.extent_count)
+    }
+
+    /// Writes up to `extent_count` scattered extents, with the data that they already have.
+    pub fn rewrite_extents(&self, extent_count: u64) -> Result<()> {
         let send_write = |sender: &mut RequestSender, sequence| {
             let offset = self.get_offset(sequence);
             sender.send_request(sequence, Command::Write { offset, data: &self.generate_extent(offset) })
         };
-        self.pipeline_requests(self.extent_count, send_write, |_, _| Ok(()))
+        self.pipeline_requests(extent_count.min(self.extent_count), send_write, |_, _| Ok(()))
     }
 
     pub fn trim_all(&mut self) -> Result<()> {
