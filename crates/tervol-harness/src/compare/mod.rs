@@ -25,6 +25,7 @@ use crate::process::{locate_binary, map_in_parallel};
 
 /// Lets the deferred work of one workload end before the next starts. Its CPU time counts for the first.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
+const WARMUP_DIVISOR: u32 = 3;
 const PARALLEL_CREATION_COUNT: usize = 16;
 /// RocksDB and the first writes to the sparse volume.
 const OSD_OVERHEAD_BYTES: u64 = 2 << 30;
@@ -55,7 +56,7 @@ pub struct CompareArguments {
     /// Duration of each workload. Pure reads and `write-latency` run for a third of it
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// A write workload is repeated for longer until it has filled Tervol's WAL this many times
+    /// A write workload is extended until it has filled Tervol's WAL this many times, after a warmup that fills it once
     #[arg(long, default_value_t = 3)]
     wal_turns: u32,
     /// A line for the configuration of Tervol's servers, such as 'send_threads = 0'; repeatable
@@ -127,10 +128,15 @@ fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System
         }
         let pids = system.list_pids()?;
         let wal_bytes = system.get_wal_bytes()?.filter(|_| workload.is_sustained());
+        let run_fio = |duration| workload.run_fio(system.create_fio_command(), targets, size_bytes, duration);
         let mut duration = arguments.duration;
+        if workload.is_sustained() {
+            let turn_duration = warm_up(run_fio, duration / WARMUP_DIVISOR, wal_bytes.unwrap_or(0))?;
+            duration = duration.max(turn_duration.mul_f64(1.1 * f64::from(arguments.wal_turns)));
+        }
         let (summary, initial_usage, wal_turns) = loop {
             let initial_usage = Usage::read(&pids)?;
-            let summary = workload.run_fio(system.create_fio_command(), targets, size_bytes, duration)?;
+            let summary = run_fio(duration)?;
             std::thread::sleep(SETTLING_TIME);
             let wal_turns = wal_bytes.map(|wal_bytes| summary.written_block_bytes / wal_bytes as f64);
             match wal_turns.map(|turns| f64::from(arguments.wal_turns) / turns) {
@@ -153,6 +159,21 @@ fn measure_system(arguments: &CompareArguments, label: &str, system: &dyn System
         }
     }
     Ok(())
+}
+
+/// Runs in steps of `step_duration` until `wal_bytes` are written, and returns the time of one such turn of the WAL. The
+/// measurement then starts with as much deferred work as it leaves behind, and with none of the previous workload.
+fn warm_up(
+    run_fio: impl Fn(Duration) -> Result<FioSummary>,
+    step_duration: Duration,
+    wal_bytes: u64,
+) -> Result<Duration> {
+    let (mut duration, mut written_bytes) = (Duration::ZERO, 0.0);
+    while written_bytes < wal_bytes.max(1) as f64 {
+        written_bytes += run_fio(step_duration)?.written_block_bytes;
+        duration += step_duration;
+    }
+    Ok(duration.mul_f64(wal_bytes as f64 / written_bytes))
 }
 
 fn select_metrics(workload: Workload, summary: &FioSummary) -> Vec<(&'static str, f64)> {
