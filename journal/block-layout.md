@@ -54,7 +54,8 @@ contiguous. In the steady state they are as scattered as the blocks that freed t
 anyway, and the table merges come on top. `redirect_threshold` remains a setting.
 
 A write that covers no whole aligned region still goes through the WAL, so an unaligned sequential stream gains
-nothing. Collecting its pieces in one chunk would need a chunk that is partly applied and partly reserved. Not built.
+nothing. Collecting its pieces in one chunk would need a chunk that is partly applied and partly reserved.
+[write-path.md](write-path.md) built that later.
 
 **The WAL entry waits for the data.** Writing both at once would save a round trip to the disk, but recovery would have
 to tell a torn chunk from a damaged one, and a full disk could no longer fall back to the WAL. An unsafe trial of it
