@@ -17,6 +17,7 @@ use crate::manifest::{Manifest, ManifestWriter};
 use crate::map_budget::MapBudget;
 use crate::pacer::{Direction, DiskPacer};
 use crate::page_cache::PageCache;
+use crate::puncher::HolePuncher;
 use crate::replica::Replica;
 use crate::scheduler::Permit;
 use crate::scheduler::{IoClass, Scheduler};
@@ -55,9 +56,7 @@ pub(crate) struct Engine {
     pub public_replicas: RefCell<BTreeMap<ReplicaId, Rc<Replica>>>,
     pub page_cache: RefCell<PageCache>,
     pub map_budget: MapBudget,
-    /// The cost of the holes that were punched since the last pause.
-    pub punched_bytes: Cell<u64>,
-    pub reclamation_lock: futures::lock::Mutex<()>,
+    pub puncher: HolePuncher,
     pub next_cache_key: Cell<u64>,
     pub open_files: RefCell<BTreeSet<FileName>>,
     /// The number of unfinished file removals per replica ID.
@@ -98,8 +97,7 @@ impl Engine {
             replicas: RefCell::default(),
             public_replicas: RefCell::default(),
             map_budget: MapBudget::default(),
-            punched_bytes: Cell::default(),
-            reclamation_lock: Default::default(),
+            puncher: HolePuncher::default(),
             next_cache_key: Cell::default(),
             open_files: RefCell::default(),
             removal_counts: RefCell::default(),

@@ -26,6 +26,7 @@ mod map_budget;
 mod options;
 mod pacer;
 mod page_cache;
+mod puncher;
 mod read;
 mod reclaim;
 mod recovery;

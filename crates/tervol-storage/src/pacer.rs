@@ -166,7 +166,7 @@ impl BulkLimiter {
         }
 
         // A throttled disk is fast below its limit.
-        let initial_rate = self.throttle.get_limit().map_or(INITIAL_RATE, |limit| INITIAL_RATE.max(limit / 2.0));
+        let initial_rate = self.throttle.get_limit().map_or(INITIAL_RATE, |limit| INITIAL_RATE.max(limit));
         self.rate = self.rate.max(if self.congested_rate > 0.0 { MIN_RATE } else { initial_rate });
     }
 }
@@ -237,9 +237,11 @@ impl DiskPacer {
 
             if limiter.throttle.classify_stall(stall, is_one_direction, limiter.has_bulk_traffic()) {
                 self.monitors[index].ignore_slow_time(now);
-                // Hardly any disk reads more slowly than it writes.
-                if let Some(limit) = limiter.throttle.get_limit().filter(|_| index == Direction::Write as usize) {
-                    self.limiters[Direction::Read as usize].throttle.suggest_limit(limit);
+                // The allowance is used up, so without a pause the next refills would end in stalls too.
+                limiter.schedule.next_start_time = now + MAX_BACKLOG;
+                // The limits of the two directions are often equal.
+                if let Some(limit) = limiter.throttle.get_limit() {
+                    self.limiters[1 - index].throttle.suggest_limit(limit);
                 }
             }
         }

@@ -9,9 +9,10 @@ use std::rc::Rc;
 use tervol_protocol::{BLOCKS_PER_REGION, ReplicaId};
 
 use crate::disk::PAGE_BYTES;
-use crate::engine::{Engine, TICK_INTERVAL};
+use crate::engine::Engine;
 use crate::file_view::FileView;
 use crate::geometry::{Address, BLOCKS_PER_SEGMENT, Extent, Region, coalesce_pages, get_blocks, locate_address};
+use crate::puncher::STEP_BYTES;
 use crate::region::ALL_INDEXES;
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
@@ -19,32 +20,11 @@ use crate::slot_pager::Section;
 use crate::view::CachePolicy;
 use crate::{DiskOperation, FileName};
 
-const STEP_BYTES: u64 = 4 << 20;
-/// A small hole costs as much as one of this size.
-const MIN_PUNCH_COST_BYTES: u64 = STEP_BYTES / 8;
 const MAX_START_STEP_COUNT: usize = 256;
 /// The size of a unit of each allocator, in pages.
 const UNIT_PAGE_COUNTS: [u64; 3] = [BLOCKS_PER_REGION, 1, 1];
 
 impl Engine {
-    /// A failure costs only space, so it is not fatal.
-    async fn punch_hole(&self, file: FileName, offset: u64, length: u64) -> bool {
-        let result = self.disk.execute(DiskOperation::PunchHole { file, offset, length }).await;
-        self.punched_bytes.update(|bytes| bytes + length.max(MIN_PUNCH_COST_BYTES));
-        result.inspect_err(|error| tracing::debug!(%error, offset, length, "cannot free space")).is_ok()
-    }
-
-    /// While a guest is active, all replicas together punch one step per tick.
-    async fn pace_reclamation(&self) {
-        if self.punched_bytes.get() >= STEP_BYTES {
-            let _lock = self.reclamation_lock.lock().await;
-            if !self.is_foreground_idle() {
-                self.sleep(TICK_INTERVAL).await;
-            }
-            self.punched_bytes.update(|bytes| bytes.saturating_sub(STEP_BYTES));
-        }
-    }
-
     async fn punch_addresses(&self, replica: &Replica, addresses: Range<Address>) {
         let (segment, offset) = locate_address(addresses.start);
         let file = FileName::Data { replica_id: replica.id, segment };
@@ -182,7 +162,7 @@ impl Engine {
             let Some(end_offset) = self.punch_next_data(file, offset).await else { break };
             offset = end_offset;
         }
-        self.punched_bytes.set(0);
+        self.puncher.reset_budget();
     }
 
     /// Punches one step at the first data after `offset`, and returns its end.
