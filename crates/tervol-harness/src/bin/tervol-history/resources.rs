@@ -24,6 +24,9 @@ pub struct SampleOptions {
     pid: u32,
     #[arg(long)]
     data_directory: Option<PathBuf>,
+    /// The used space of the server's replicas. It is subtracted, because it changes with their placement
+    #[arg(long, default_value_t = 0)]
+    used_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +47,7 @@ pub struct ProcessReport {
 }
 
 pub fn take_sample(options: SampleOptions) -> Result<Sample> {
-    let SampleOptions { name, pid, data_directory } = options;
+    let SampleOptions { name, pid, data_directory, used_bytes } = options;
     let process = PathBuf::from(format!("/proc/{pid}"));
     let status = fs::read_to_string(process.join("status")).with_context(|| format!("cannot inspect pid={pid}"))?;
     let parse_field = |field: &str| -> Result<u64> {
@@ -59,7 +62,8 @@ pub fn take_sample(options: SampleOptions) -> Result<Sample> {
     ];
     if let Some(directory) = data_directory {
         let sizes_kib = list_allocated_sizes_kib(&directory)?;
-        values.extend([("disk_kib", sizes_kib.iter().sum()), ("files", sizes_kib.len() as u64)]);
+        let disk_kib = sizes_kib.iter().sum::<u64>().saturating_sub(used_bytes / 1024);
+        values.extend([("disk_kib", disk_kib), ("files", sizes_kib.len() as u64)]);
     }
     let values = values.into_iter().map(|(resource, value)| (resource.to_owned(), value)).collect();
     Ok(Sample { name, pid, unix_seconds: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(), values })
@@ -148,7 +152,8 @@ mod tests {
         fs::File::create(directory.path().join("sparse"))?.set_len(1 << 30)?;
         let data_directory = Some(directory.path().into());
         let values =
-            take_sample(SampleOptions { name: "test".into(), pid: std::process::id(), data_directory })?.values;
+            take_sample(SampleOptions { name: "test".into(), pid: std::process::id(), data_directory, used_bytes: 0 })?
+                .values;
         assert!(TOLERATED_INCREASES.iter().all(|(resource, _)| values.contains_key(*resource)), "{values:?}");
         assert!(values["memory_kib"] > 0 && values["files"] == 1 && values["disk_kib"] < 1024, "{values:?}");
         Ok(())
