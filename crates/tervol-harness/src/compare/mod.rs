@@ -173,6 +173,7 @@ fn warm_up(
         written_bytes += run_fio(step_duration)?.written_block_bytes;
         duration += step_duration;
     }
+    std::thread::sleep(SETTLING_TIME);
     Ok(duration.mul_f64(wal_bytes as f64 / written_bytes))
 }
 
