@@ -12,6 +12,7 @@ use tervol_protocol::{
 };
 
 use crate::Counters;
+use crate::primary::deferral::PrimaryLoad;
 use crate::rebuild::pacing::{LinkPacer, RateLimiter};
 
 /// The effects of one replica. No method blocks.
@@ -152,6 +153,7 @@ pub struct ServerState {
     pub(crate) retained_bytes: u64,
     /// The followers that hold records which are not yet durable.
     pub(crate) busy_follower_count: u64,
+    pub(crate) primary_load: PrimaryLoad,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) ingress_pacer: LinkPacer,
     pub(crate) egress_pacer: LinkPacer,
@@ -175,6 +177,7 @@ impl ServerState {
             recent_volumes: Default::default(),
             retained_bytes: 0,
             busy_follower_count: 0,
+            primary_load: PrimaryLoad::default(),
             rate_limiter: RateLimiter::default(),
             ingress_pacer: LinkPacer::default(),
             egress_pacer: LinkPacer::default(),

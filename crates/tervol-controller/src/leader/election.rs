@@ -7,6 +7,7 @@ use std::time::Duration;
 use tervol_protocol::{Epoch, ReplicaId, SealReport, Timestamp};
 
 use super::failover::FailureDetector;
+use super::placement::iter_partners;
 use super::servers::{Reservation, Resource};
 use super::view::VolumeView;
 use crate::state::compute_seal_quorum;
@@ -60,6 +61,10 @@ impl Election {
             let server = view.servers.get_observation(server_id);
             let record = &view.state.get_servers()[&server_id];
             let primary_count = record.load.primary_count;
+            let is_live_member = |partner_id| {
+                view.iter_voters()
+                    .any(|voter| voter.server_id == partner_id && view.get_server(voter).lost_since.is_none())
+            };
             (
                 server.lost_since.is_none(),
                 Some(report.replica_id) == handover_target,
@@ -67,6 +72,7 @@ impl Election {
                 record.mode.allows_primaries() && view.config.retiring_member != Some(report.replica_id),
                 report.position,
                 Reverse(detector.find_deposition_time(report.replica_id)),
+                iter_partners(view.state, server_id).any(is_live_member),
                 Reverse(primary_count + server.get_reserved_count(Resource::Primary)),
             )
         });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use tervol_controller::api::{EventKind, Health};
+use tervol_controller::api::{EventKind, Health, RebuildLimits};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -77,13 +77,40 @@ fn lose_rack(server_count: usize, volume_count: usize) {
     assert_eq!(fixture.count_events(EventKind::LearnerPlaced), configs.len() as u64);
     assert!(status.rebuild_count > 0);
     for server in fixture.core.get_state().get_servers().values() {
-        assert!(server.load.source_count <= 2 && server.load.target_count <= 2);
+        let limits = RebuildLimits::default();
+        assert!(Some(server.load.source_count) <= limits.source_slots.map(u64::from));
+        assert!(Some(server.load.target_count) <= limits.target_slots.map(u64::from));
     }
 }
 
 #[test]
 fn survive_rack_loss() {
     lose_rack(240, 1000);
+}
+
+#[test]
+fn share_one_connection_per_volume_and_scatter_third_replicas() {
+    let build_server = |index| build_registration(index, format!("host-{index}"), format!("rack-{index}"));
+    let mut fixture = Fixture::with_servers((0..120).map(build_server));
+    (0..2000).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    let state = fixture.core.get_state();
+    let ring: Vec<_> = state.get_servers().keys().collect();
+    let mut paired_count = 0;
+    for (index, (server_id, server)) in state.get_servers().iter().enumerate() {
+        let partners = [ring[(index + 1) % ring.len()], ring[(index + ring.len() - 1) % ring.len()]];
+        let configs = || server.load.volumes.iter().map(|volume_id| &state.get_volumes()[volume_id].config);
+        let led_configs = configs().filter(|config| config.find_primary_location().unwrap().server_id == *server_id);
+        paired_count += led_configs
+            .filter(|config| config.iter_locations().any(|location| partners.contains(&&location.server_id)))
+            .count();
+        let peers: BTreeSet<_> =
+            configs().flat_map(VolumeConfig::iter_locations).map(|location| location.server_id).collect();
+        let (replica_count, primary_count) = (server.load.volumes.len(), server.load.primary_count);
+        assert!((47..=53).contains(&replica_count), "replica_count={replica_count}");
+        assert!((13..=20).contains(&primary_count), "primary_count={primary_count}");
+        assert!(peers.len() >= 35, "peer_count={}", peers.len());
+    }
+    assert!(paired_count >= 1950, "paired_count={paired_count}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod admission;
 pub(crate) mod authorization;
+pub(crate) mod deferral;
 mod frontend;
 pub(crate) mod link;
 mod membership;
@@ -21,6 +22,7 @@ use tervol_protocol::{
     ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
 };
 
+use self::deferral::Deferral;
 use self::frontend::Frontend;
 pub(crate) use self::frontend::validate_operation;
 use self::link::{Announcement, Link, LinkState};
@@ -61,6 +63,7 @@ pub(crate) struct Primary {
     membership: Membership,
     slow_backups: SlowBackups,
     probe_router: ProbeRouter,
+    deferral: Deferral,
     frontend: Frontend,
     standby: Frontend,
     size: size::VolumeSize,
@@ -95,6 +98,7 @@ impl Primary {
             membership: Membership::default(),
             slow_backups: SlowBackups::default(),
             probe_router: ProbeRouter::default(),
+            deferral: Deferral::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
             standby: Frontend::new(local, epoch_start_lsn),
             size: size::VolumeSize::new(local, epoch_start_lsn),
@@ -282,7 +286,7 @@ impl Primary {
         let probe_sequence = self.frontend.reads.take_probe_sequence();
         let is_probe_waiting =
             self.probe_router.advance(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
-        self.send_to_followers(local, context, is_heartbeat);
+        self.send_to_followers(local, context, probe_sequence, is_heartbeat);
         self.release_log(local);
         self.accounted_bytes = local.log.get_retained_bytes();
         is_write_waiting
@@ -359,7 +363,13 @@ impl Primary {
         is_waiting
     }
 
-    fn send_to_followers(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {
+    fn send_to_followers(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        probe_sequence: u64,
+        is_heartbeat: bool,
+    ) {
         let log = &local.log;
         // Backups keep what any member may lack, in case one of them is elected.
         let members =
@@ -367,9 +377,20 @@ impl Primary {
         let released_lsn =
             members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
         let retention_bytes = self.get_retention_bytes(context.server);
+        // A handover and a verification wait for a particular backup.
+        let is_verifying = self.verification.as_ref().is_some_and(|verification| verification.outcome.is_none());
+        let may_defer = !is_heartbeat && !is_verifying && self.handover.is_none();
+        let deferred_id = self.deferral.advance(context.server, log, &self.peers, probe_sequence).filter(|_| may_defer);
         for Peer { link, rebuild, .. } in &mut self.peers {
+            if deferred_id == Some(link.endpoint.replica_id) {
+                continue;
+            }
             let is_probed = rebuild.is_none() || self.membership.is_joining(link.endpoint.replica_id);
-            let probe_sequence = if is_probed { self.probe_router.get_sequence(link) } else { 0 };
+            let probe_sequence = match deferred_id {
+                _ if !is_probed => 0,
+                Some(_) => probe_sequence,
+                None => self.probe_router.get_sequence(link),
+            };
             link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat };
             match rebuild {
                 Some(rebuild) => {

@@ -87,7 +87,9 @@ impl Stream {
         result: Result<OperationOutput, OperationError>,
     ) {
         if let Some((kind, arrival_time)) = self.arrival_times.remove(&sequence) {
-            context.server.counters.guest_latency.record_latency(kind, context.server.now - arrival_time);
+            let latency = context.server.now - arrival_time;
+            context.server.counters.guest_latency.record_latency(kind, latency);
+            context.server.primary_load.record_latency(latency);
         }
         self.reply_count += 1;
         self.send(context, GuestReplyBody::Completed { reply_sequence: self.reply_count, sequence, result });

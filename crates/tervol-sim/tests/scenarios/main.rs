@@ -18,6 +18,7 @@ macro_rules! define_tests {
     };
 }
 
+mod deferral;
 mod elections;
 mod fencing;
 mod learner_log;
