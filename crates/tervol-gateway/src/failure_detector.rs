@@ -5,7 +5,7 @@ use tervol_protocol::Timestamp;
 use crate::timeouts::Timeouts;
 
 /// After this many ping intervals without a request, only one in `IDLE_PING_STRIDE` has a ping, as long as the primary
-/// answers. That spares its server most of the cost of an idle volume, and delays no request.
+/// answers. That saves its server most of the cost of an idle volume, and delays no request.
 const IDLE_TICK_COUNT: u64 = 15;
 const IDLE_PING_STRIDE: u64 = 20;
 

@@ -156,6 +156,12 @@ pub enum ControlCommand {
         version: u64,
         revocations: Vec<Revocation>,
     },
+    /// Refuses `Register`: another disk, at `address` on `host`, holds replicas under the server's name.
+    NameInUse {
+        boot_id: BootId,
+        address: String,
+        host: String,
+    },
 }
 
 impl ControlCommand {

@@ -36,7 +36,8 @@ pub enum RecordBody {
     CreateSnapshot { id: SnapshotId },
     /// Has no effect if `id` does not exist.
     DeleteSnapshot { id: SnapshotId },
-    /// Gives the head the content of a snapshot, and keeps its size and all snapshots. No effect if `id` does not exist.
+    /// Gives the head the content of a snapshot, and keeps its size and all snapshots. No effect if `id` does not
+    /// exist.
     Rollback { id: SnapshotId },
 }
 
@@ -49,8 +50,8 @@ pub enum DigestAudience {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DigestScope {
-    /// The data of the blocks in `regions` that are stamped after `watermark`, and index, stamp and checksum of each stamped
-    /// block in a region that has one.
+    /// The data of the blocks in `regions` that are stamped after `watermark`, and index, stamp and checksum of each
+    /// stamped block in a region that has one.
     Content { regions: Range<u64>, watermark: Lsn },
     /// The [`VolumeState`], and index, stamp and checksum of every stamped block. A replica keeps hashes of its table,
     /// and reads only the regions that have changed since they were merged into it.

@@ -46,7 +46,8 @@ impl Damage {
 pub struct ForcedRecovery {
     /// The sole member stops being suspect when it seals this epoch or a later one.
     pub epoch: Epoch,
-    /// The last record that it reported. Only with that log does a replica in the middle of a rebuild count as complete.
+    /// The last record that it reported. Only with that log does a replica in the middle of a rebuild count as
+    /// complete.
     pub position: Position,
     /// Each primary discards this first.
     pub damage: Damage,

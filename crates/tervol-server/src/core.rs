@@ -21,6 +21,11 @@ pub enum ServerError {
     Open(StoreError),
     #[error("the disk failed: {0}")]
     Disk(StoreError),
+    #[error(
+        "name={name} has replicas on another disk, at address={address} on host={host}: issue credentials with a new \
+         name. If that server is gone, run `tervol server remove {name}` or wait for the replacement delay"
+    )]
+    NameInUse { name: String, address: String, host: String },
 }
 
 /// Everything that exists once the store is open.
@@ -151,7 +156,7 @@ impl RunningServer {
         self.assignments.install_waiting_clones(&mut self.set);
         let scrub_time = self.scrubber.advance(&mut self.set);
         if is_disk_stalled {
-            // Peers and gateways must see silence, and this server must not judge them while it cannot work.
+            // Peers and gateways must see silence, and this server must not suspect them while it cannot work.
             self.set.server.responsive_since = now;
             let is_for_peer = |output: &NetworkOutput| matches!(output, NetworkOutput::Send { destination, .. } if *destination != NodeId::Controller);
             self.set.effects.outputs.retain(|output| !is_for_peer(output));
@@ -178,7 +183,12 @@ impl Node for ServerCore {
         let Some((running, options)) = self.get_running(now) else { return };
         running.set.server.record_received_message(&message);
         match (source, message) {
-            (NodeId::Controller, Message::ControlCommand(command)) => running.handle_command(options, *command),
+            (NodeId::Controller, Message::ControlCommand(command)) => match *command {
+                ControlCommand::NameInUse { boot_id, address, host } if boot_id == options.boot_id => {
+                    self.fatal_error = Some(ServerError::NameInUse { name: options.name.clone(), address, host });
+                }
+                command => running.handle_command(options, command),
+            },
             (source, message) => running.set.handle_message(source, message),
         }
     }

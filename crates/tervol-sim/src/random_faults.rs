@@ -26,7 +26,7 @@ enum Action {
     /// Injects a fault at this node.
     InjectFaultAt(Address),
     /// Waits for this step, and then injects a fault at a node that takes part in it.
-    AimFault(MessageKind),
+    TargetStep(MessageKind),
     Burst,
     Snapshot,
     Start(Address),
@@ -50,7 +50,7 @@ pub(crate) struct FaultInjector<'a> {
     random: SmallRng,
     actions: Scheduler<Action>,
     faults: Vec<(Fault, u32)>,
-    aimed_steps: Vec<MessageKind>,
+    targeted_steps: Vec<MessageKind>,
     /// Their requests are repeated, which would create them again after a deletion.
     repeated_clones: Vec<usize>,
     snapshots: Vec<(usize, DiskSnapshot)>,
@@ -74,7 +74,7 @@ impl<'a> FaultInjector<'a> {
             random,
             actions: Scheduler::new(),
             faults,
-            aimed_steps: Vec::new(),
+            targeted_steps: Vec::new(),
             repeated_clones: Vec::new(),
             snapshots: Vec::new(),
             damaged_server: None,
@@ -87,13 +87,13 @@ impl<'a> FaultInjector<'a> {
         let end_time = self.simulation.get_time() + duration;
         let intensity = choose(&mut self.random, &[1, 1, 1, 4]);
         let fault_count = self.random.random_range(2..16 * intensity);
-        let aimed_count = self.random.random_range(0..24 * intensity);
-        for index in 0..fault_count + aimed_count {
+        let targeted_count = self.random.random_range(0..24 * intensity);
+        for index in 0..fault_count + targeted_count {
             let delay = self.failure_timeout / 2 + duration * self.random.random_range(0..900) / 1000;
             let action = if index < fault_count {
                 Action::InjectFault
             } else {
-                Action::AimFault(choose(&mut self.random, STEPS))
+                Action::TargetStep(choose(&mut self.random, STEPS))
             };
             // A fault should find requests in flight.
             let lead_time = self.simulation.get_config().workload.burst_interval * self.random.random_range(1..16);
@@ -114,11 +114,11 @@ impl<'a> FaultInjector<'a> {
         }
         while self.simulation.get_time() < end_time {
             let next_time = self.actions.get_next_time().map_or(end_time, |time| time.min(end_time));
-            let (timeout, steps) = (next_time.saturating_sub(self.simulation.get_time()), self.aimed_steps.clone());
+            let (timeout, steps) = (next_time.saturating_sub(self.simulation.get_time()), self.targeted_steps.clone());
             if let Some(envelope) =
                 self.simulation.run_until_message(timeout, move |envelope| steps.contains(&envelope.get_kind()))?
             {
-                self.aim_fault(&envelope);
+                self.inject_targeted_fault(&envelope);
             }
             while let Some((_, action)) = self.actions.pop_event(self.simulation.get_time()) {
                 self.execute_action(action)?;
@@ -165,9 +165,9 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    fn aim_fault(&mut self, envelope: &Envelope) {
-        let index = self.aimed_steps.iter().position(|step| *step == envelope.get_kind());
-        self.aimed_steps.swap_remove(index.expect("the message matched a step"));
+    fn inject_targeted_fault(&mut self, envelope: &Envelope) {
+        let index = self.targeted_steps.iter().position(|step| *step == envelope.get_kind());
+        self.targeted_steps.swap_remove(index.expect("the message matched a step"));
         let other = self.sample_address();
         let target = choose(
             &mut self.random,
@@ -190,7 +190,7 @@ impl<'a> FaultInjector<'a> {
                 return self.inject_fault(target);
             }
             Action::InjectFaultAt(target) => return self.inject_fault(target),
-            Action::AimFault(step) => self.aimed_steps.push(step),
+            Action::TargetStep(step) => self.targeted_steps.push(step),
             Action::Burst => self.simulation.start_burst(self.random.random_range(4..40)),
             Action::Snapshot => {
                 for server in 0..self.simulation.get_config().server_count {

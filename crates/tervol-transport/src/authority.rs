@@ -14,7 +14,7 @@ use crate::credentials::{create_private_file, encode_certificate, parse_file};
 use crate::identity::DOMAIN_SUFFIX;
 use crate::{CertificateInfo, Credentials, CredentialsError, Identity};
 
-/// The default, P-384, makes handshakes several times dearer, and every node makes some when the controller leader changes.
+/// The default, P-384, makes handshakes several times slower, and a new controller gets one from every node.
 const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 pub const MAX_VALIDITY: Duration = Duration::from_secs(100 * 31_557_600);
 

@@ -218,7 +218,8 @@ impl Credentials {
         let _ = self.trust.changes.subscribe().wait_for(|()| self.get_certificate().serial != serial).await;
     }
 
-    /// Returns the holder and serial of each replacement that this process has seen, until its predecessors are revoked.
+    /// Returns the holder and serial of each replacement that this process has seen, until its predecessors are
+    /// revoked.
     pub fn list_replacements(&self) -> Vec<(String, u64)> {
         self.trust.list_replacements()
     }

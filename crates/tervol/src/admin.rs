@@ -49,16 +49,16 @@ pub enum AdminCommand {
 }
 
 impl AdminCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         match self {
             Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
-            Self::Volume(command) => command.execute(client).await,
-            Self::Snapshot(command) => command.execute(client).await,
-            Self::Grant(command) => command.execute(client).await,
-            Self::Events(command) => command.execute(client).await,
-            Self::Web(command) => command.execute(client).await,
+            Self::Volume(command) => command.run_command(client).await,
+            Self::Snapshot(command) => command.run_command(client).await,
+            Self::Grant(command) => command.run_command(client).await,
+            Self::Events(command) => command.run_command(client).await,
+            Self::Web(command) => command.run_command(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
-            Self::Rebuild(command) => command.execute(client).await,
+            Self::Rebuild(command) => command.run_command(client).await,
         }
     }
 }

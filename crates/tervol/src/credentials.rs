@@ -107,7 +107,7 @@ struct CredentialsDescription {
 
 impl CredentialsCommand {
     /// Only the commands that contact the cluster call `load_client`.
-    pub async fn execute(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
+    pub async fn run_command(self, load_client: impl FnOnce() -> Result<Client>) -> Result<()> {
         match self {
             Self::CreateAuthority { output } => Ok(CertificateAuthority::generate()?.save(&output)?),
             Self::Issue { name, role, issuer, hosts, replace, output } => {

@@ -16,7 +16,7 @@ pub use self::cluster::LocalCluster;
 pub use self::files::replace_file;
 pub use self::process::Lifetime;
 pub use self::state::Settings;
-use crate::output::{create_spinner, print_line};
+use crate::output::{create_spinner, print_verbatim};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -43,7 +43,7 @@ pub enum ClusterCommand {
 }
 
 impl ClusterCommand {
-    pub async fn execute(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         match self {
             Self::Up { directory, settings } => {
                 let mut cluster = LocalCluster::configure(&directory, settings)?;
@@ -51,7 +51,8 @@ impl ClusterCommand {
                 cluster.start_all_nodes(Lifetime::Detached).await?;
                 drop(spinner);
                 let config_path = cluster.state.directory.join(files::CLIENT_CONFIG_FILE);
-                print_line(format_args!("The cluster is ready. To use it:\nexport TERVOL_CONFIG={config_path:?}"))
+                let argument = shlex::try_quote(&config_path.to_string_lossy())?.into_owned();
+                print_verbatim(&format!("The cluster is ready. To use it:\nexport TERVOL_CONFIG={argument}\n"))
             }
             Self::StartNode { directory, name } => {
                 // Fails unless `directory` contains a cluster, which `configure` would create.

@@ -66,15 +66,15 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
     match command {
         Command::Completions { shell } => command_tree::print_completions(shell),
         Command::Demo => demo::run_demo().await,
-        Command::Cluster(command) => command.execute().await,
-        Command::Admin(command) => command.execute(&load_client()?).await,
-        Command::Replica(command) => command.execute().await,
-        Command::Credentials(command) => command.execute(load_client).await,
+        Command::Cluster(command) => command.run_command().await,
+        Command::Admin(command) => command.run_command(&load_client()?).await,
+        Command::Replica(command) => command.run_command().await,
+        Command::Credentials(command) => command.run_command(load_client).await,
         Command::Controller => node::run_controller(&resolve_config_path::<node::ControllerConfig>(config)?).await,
         Command::Server { command: None } => {
             node::run_server(&resolve_config_path::<node::ServerConfig>(config)?).await
         }
-        Command::Server { command: Some(command) } => command.execute(&load_client()?).await,
+        Command::Server { command: Some(command) } => command.run_command(&load_client()?).await,
         Command::Gateway => node::run_gateway(&resolve_config_path::<node::GatewayConfig>(config)?).await,
     }
 }

@@ -24,7 +24,7 @@ pub enum ReplicaCommand {
 }
 
 impl ReplicaCommand {
-    pub async fn execute(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Self::Export { data_directory, volume, output, snapshot_id } = self;
         let summary = tokio::task::spawn_blocking(move || {
             let bar = create_progress_bar(format!("Exporting {volume}"));

@@ -82,8 +82,10 @@ impl Drop for Workspace {
 
 #[test]
 fn manage_volume_in_directory_with_long_path() {
-    let workspace = Workspace::new(&"long name ".repeat(15));
-    workspace.run_command("cluster up --wal-size 16MiB");
+    let workspace = Workspace::new(&"long $name ".repeat(15));
+    let output = workspace.run_command("cluster up --wal-size 16MiB");
+    let script = format!("{}; test -f \"$TERVOL_CONFIG\"", output.lines().last().unwrap());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success(), "{script}");
     workspace.run_command("volume create db --size 8MiB");
     workspace.assert_failure("volume create db --size 8MiB", "already exists");
     workspace.assert_failure("volume create odd --size 1000", "size_bytes=1000");
@@ -172,12 +174,22 @@ fn restart_and_stop_only_own_processes() {
 }
 
 #[test]
-fn keep_data_of_swapped_directories_and_unrelated_files() {
+fn keep_data_after_mistakes_with_directories_and_credentials() {
     let workspace = Workspace::new("cluster");
     workspace.run_command("cluster up --servers 3 --wal-size 16MiB");
     workspace.run_command("volume create db --size 1MiB");
     let connect = || NbdClient::connect(&workspace.run_command("volume uri db")).unwrap();
     connect().write_at(0, &[7; 4096]).unwrap();
+    let config_directory = workspace.cluster_directory.join("config");
+    let config = fs::read_to_string(config_directory.join("server-1.toml")).unwrap();
+    let mut config: toml::Table = config.replace("data/server-1", "data/second").parse().unwrap();
+    config.remove("metrics_address");
+    config["listen_address"] = config["listen_address"].as_str().unwrap().replace(":7100", ":7110").into();
+    fs::write(config_directory.join("second.toml"), config.to_string()).unwrap();
+    workspace
+        .assert_failure("server --config cluster/config/second.toml", "name=server-1 has replicas on another disk");
+    assert_eq!(workspace.run_command("events --kind vote_lost --json"), "[]");
+
     let unrelated_path = workspace.cluster_directory.join("run/unrelated");
     fs::write(&unrelated_path, "").unwrap();
     workspace.run_command("cluster down");

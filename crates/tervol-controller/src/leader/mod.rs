@@ -16,6 +16,7 @@ mod placement;
 mod progress;
 mod rebalance;
 mod recovery;
+mod registration;
 mod repair;
 mod requests;
 mod resend_budget;

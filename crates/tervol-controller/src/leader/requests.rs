@@ -1,8 +1,8 @@
 //! Checks the sender of each request and turns it into an observation, a command or a reply.
 
 use tervol_protocol::{
-    Attachment, BootId, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings,
-    Registration, ServerId, SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
+    Attachment, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, ServerId,
+    SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
 };
 
 use super::{Leader, VolumeTracker};
@@ -104,7 +104,7 @@ impl Leader {
     }
 
     /// A server with a new connection has probably lost its updates, so the budget does not apply to it.
-    fn resend_assignments(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
+    pub(super) fn resend_assignments(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
         let config_count = state.get_servers()[&server_id].load.volumes.len();
         if !self.servers.get_observation(server_id).is_connected
             || self.assignment_budget.take_configs(now, self.options.failure_timeout, config_count)
@@ -119,37 +119,6 @@ impl Leader {
             && self.servers.record_suspicion(primary.server_id)
         {
             self.mark_server_dirty(state, primary.server_id);
-        }
-    }
-
-    fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {
-        let nonce = match self.servers.challenges.get(&server_id) {
-            Some(&(challenged_boot_id, nonce)) if challenged_boot_id == boot_id => nonce,
-            _ => self.allocate_unique_id(),
-        };
-        self.servers.challenges.insert(server_id, (boot_id, nonce));
-        let cluster_id = state.get_cluster_id();
-        self.outbox
-            .send(NodeId::Server(server_id), ControlCommand::RegistrationRequired { cluster_id, boot_id, nonce });
-    }
-
-    fn handle_registration(
-        &mut self,
-        now: Timestamp,
-        state: &ClusterState,
-        server_id: ServerId,
-        registration: Registration,
-    ) {
-        if ServerId::from_name(&registration.name) != server_id {
-            return;
-        }
-        let previous_boot_id = state.get_servers().get(&server_id).map(|server| server.registration.boot_id);
-        if previous_boot_id == Some(registration.boot_id) {
-            self.resend_assignments(now, state, server_id);
-        } else if self.servers.challenges.get(&server_id) == Some(&(registration.boot_id, registration.nonce)) {
-            let previous_wal_position =
-                self.servers.find_observation(server_id).map_or(0, |server| server.wal_position);
-            self.outbox.propose(Command::Register { registration, previous_boot_id, previous_wal_position });
         }
     }
 

@@ -20,17 +20,17 @@ fn describe_cluster(fixture: &Fixture) -> [String; 2] {
 
 #[test]
 fn describe_each_stage_of_a_repair() {
-    let (mut fixture, [primary, backup, victim]) = Fixture::with_volume(4);
+    let (mut fixture, [primary, backup, failed_node]) = Fixture::with_volume(4);
     assert_eq!(describe_cluster(&fixture), ["Safe: every volume has 3 in-sync replicas", "none running"]);
 
-    fixture.kill_server(victim);
+    fixture.kill_server(failed_node);
     fixture.propose_members(&[primary, backup]);
     fixture.run_for(TIMEOUT * 5);
     let reduced = "Safe, with reduced redundancy: 1 volume has 2 of 3 replicas";
     let waiting = "none running; 1 volume waits for a server to return (replacement_delay is 1m)";
     assert_eq!(describe_cluster(&fixture), [reduced, waiting]);
     let offline = &read_status(&fixture).get_cluster_status().offline_servers[0];
-    assert_eq!((ServerId::from_name(&offline.name), offline.offline_seconds), (victim, 5));
+    assert_eq!((ServerId::from_name(&offline.name), offline.offline_seconds), (failed_node, 5));
 
     fixture.run_for(REPLACEMENT_DELAY);
     assert_eq!(describe_cluster(&fixture), [reduced, "1 running, 0 queued, no estimate yet"]);

@@ -1,4 +1,5 @@
-use tervol_controller::api::{EventKind, Health};
+use tervol_controller::AdminRequest;
+use tervol_controller::api::{EventKind, Health, ServerMode};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -21,6 +22,35 @@ fn remove_vote_of_old_or_replaced_disk_only() {
         assert_eq!(fixture.has_vote(backup), expected_vote, "index={index}");
         assert_eq!(fixture.get_config().config_version == previous_version, expected_vote);
         assert_eq!(fixture.get_status().health, if expected_vote { Health::Healthy } else { Health::Degraded });
+    }
+}
+
+#[test]
+fn refuse_other_disk_at_other_address_until_server_is_replaceable() {
+    type EndWait = fn(&mut Fixture, String);
+    let cases: [EndWait; 2] = [
+        |fixture, _| fixture.run_for(REPLACEMENT_DELAY),
+        |fixture, name| _ = fixture.execute(AdminRequest::SetServerMode { name, mode: ServerMode::Removed }).unwrap(),
+    ];
+    for end_wait in cases {
+        let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+        let start_second_process = |fixture: &mut Fixture| {
+            fixture.restart_server(backup, |registration| {
+                (registration.disk_id, registration.address) = (DiskId(2), "other:7000".into())
+            });
+            fixture.kill_server(backup);
+        };
+        // The first process is online at the first attempt, and has just been lost at the second.
+        for _ in 0..2 {
+            fixture.sent.clear();
+            start_second_process(&mut fixture);
+            assert!(fixture.has_vote(backup));
+            assert!(fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::NameInUse { .. })));
+        }
+        let name = fixture.get_server(backup).registration.name.clone();
+        end_wait(&mut fixture, name);
+        start_second_process(&mut fixture);
+        assert_eq!(fixture.core.get_state().get_servers()[&backup].registration.disk_id, DiskId(2));
     }
 }
 

@@ -53,7 +53,8 @@ impl DiskFile {
         Ok(page)
     }
 
-    /// Gives each unflushed page, or each sector of every other one, a random version. Returns the changed pages' count.
+    /// Gives each unflushed page, or each sector of every other one, a random version. Returns the changed pages'
+    /// count.
     fn scramble_pages(&mut self, random: &mut impl Rng) -> io::Result<u64> {
         let mut changed_count = 0;
         for (page_index, mut versions) in std::mem::take(&mut self.old_versions) {

@@ -43,13 +43,14 @@ impl ClientCluster {
     pub fn replace_primary(&self, get_progress: &mut impl FnMut() -> Result<u64>) -> Result<()> {
         wait_for_progress(get_progress)?;
         self.wait_until_healthy(VOLUME, TIMEOUT)?;
-        let (victim, spare) = (self.find_server(VOLUME, Role::Primary)?, self.list_spare_servers(VOLUME)?.remove(0));
+        let (failed_node, spare) =
+            (self.find_server(VOLUME, Role::Primary)?, self.list_spare_servers(VOLUME)?.remove(0));
         self.limit_rebuild_rate(Some(SLOW_REBUILD_RATE))?;
-        self.kill_node(&victim)?;
+        self.kill_node(&failed_node)?;
         self.wait_for_status(VOLUME, TIMEOUT, |status| status.rebuilds.iter().any(|rebuild| rebuild.server == spare))?;
         wait_for_progress(get_progress)?;
         self.limit_rebuild_rate(None)?;
-        self.wait_until_replaced(VOLUME, &victim, TIMEOUT)?;
+        self.wait_until_replaced(VOLUME, &failed_node, TIMEOUT)?;
         self.run_tervol(&["volume", "set-primary", VOLUME, &spare])?;
         wait_for_progress(get_progress)
     }

@@ -62,7 +62,7 @@ fn kill_leader_at_each_step_of_failover() -> Result<()> {
 #[test]
 fn kill_leader_at_each_step_of_promotion() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
-    let (victim, mark) = (&scenario.backups[1], scenario.mark_events()?);
+    let (failed_node, mark) = (&scenario.backups[1], scenario.mark_events()?);
     // In order: the learner is placed, its session is admitted, the promotion is proposed, and it is committed.
     let steps: [Step; 4] = [
         |envelope, _| has_config(envelope, |config| config.members.len() == 2 && config.learners.len() == 2),
@@ -71,10 +71,10 @@ fn kill_leader_at_each_step_of_promotion() -> Result<()> {
         |envelope, _| has_config(envelope, |config| config.members.len() == 3),
     ];
     kill_leader_at_each_step(&scenario, &steps, || {
-        scenario.kill_node(victim)?;
-        scenario.wait_for_event(mark, EventKind::Eviction, victim).map(drop)
+        scenario.kill_node(failed_node)?;
+        scenario.wait_for_event(mark, EventKind::Eviction, failed_node).map(drop)
     })?;
-    scenario.wait_for_replacement(victim)?;
+    scenario.wait_for_replacement(failed_node)?;
     assert_eq!(scenario.find_events(mark, EventKind::Promotion, Some(&scenario.spares[0]))?.len(), 1);
     assert!(scenario.find_events(mark, EventKind::ElectionStarted, None)?.is_empty());
     scenario.finish()

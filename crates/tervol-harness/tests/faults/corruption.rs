@@ -149,12 +149,12 @@ fn return_eio_for_block_damaged_on_all_replicas() -> Result<()> {
 #[test]
 fn serve_reads_when_primary_cannot_read_its_data() -> Result<()> {
     let scenario = start_scenario(FaultOptions { has_faulty_disks: true, ..FaultOptions::default() })?;
-    let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
-    scenario.get_disk(victim).inject_fault(DiskFault::FailReads { pattern: ".data." });
+    let (failed_node, mark) = (&scenario.primary, scenario.mark_events()?);
+    scenario.get_disk(failed_node).inject_fault(DiskFault::FailReads { pattern: ".data." });
     scenario.volume.read_back()?;
-    scenario.wait_for_replacement(victim)?;
-    assert!(scenario.find_events(mark, EventKind::SessionStarted, Some(victim))?.len() <= 3);
-    scenario.get_disk(victim).clear_faults();
+    scenario.wait_for_replacement(failed_node)?;
+    assert!(scenario.find_events(mark, EventKind::SessionStarted, Some(failed_node))?.len() <= 3);
+    scenario.get_disk(failed_node).clear_faults();
     scenario.finish()
 }
 
@@ -223,14 +223,14 @@ fn check_damaged_log(scenario: Scenario, pattern: &str, offset: u64) -> Result<(
     let create_write =
         |index| Request { operation: Operation::Write, offset: 8 * MIB + index * MIB / 2, length: 512 << 10 };
     scenario.volume.execute_requests((0..48).rev().map(create_write))?;
-    let (victim, mark) = (&scenario.primary, scenario.mark_events()?);
-    scenario.kill_node(victim)?;
-    scenario.flip_bits(victim, pattern, &[offset])?;
-    scenario.start_node(victim)?;
-    scenario.wait_for_log(victim, "damaged")?;
-    scenario.wait_for_event(mark, EventKind::Promotion, victim)?;
+    let (failed_node, mark) = (&scenario.primary, scenario.mark_events()?);
+    scenario.kill_node(failed_node)?;
+    scenario.flip_bits(failed_node, pattern, &[offset])?;
+    scenario.start_node(failed_node)?;
+    scenario.wait_for_log(failed_node, "damaged")?;
+    scenario.wait_for_event(mark, EventKind::Promotion, failed_node)?;
     scenario.wait_for_health()?;
-    scenario.set_primary(victim)?;
+    scenario.set_primary(failed_node)?;
     scenario.finish()
 }
 
@@ -249,22 +249,22 @@ fn rebuild_replica_with_damaged_index() -> Result<()> {
 #[test]
 fn survive_damage_to_one_manifest_and_replace_server_with_both_damaged() -> Result<()> {
     let scenario = start_scenario(FaultOptions { replacement_delay: OBSERVATION_DURATION, ..FaultOptions::default() })?;
-    let victim = &scenario.backups[0];
+    let failed_node = &scenario.backups[0];
     // The second start succeeds only if the first has rewritten the damaged copy.
     for file_name in ["manifest.0", "manifest.1"] {
-        scenario.kill_node(victim)?;
-        scenario.flip_bits(victim, file_name, &[30])?;
-        scenario.start_node(victim)?;
+        scenario.kill_node(failed_node)?;
+        scenario.flip_bits(failed_node, file_name, &[30])?;
+        scenario.start_node(failed_node)?;
         scenario.wait_for_progress()?;
         scenario.wait_for_health()?;
     }
     assert!(scenario.find_events(0, EventKind::VoteLost, None)?.is_empty());
 
-    scenario.kill_node(victim)?;
-    scenario.flip_bits(victim, "manifest", &[30])?;
+    scenario.kill_node(failed_node)?;
+    scenario.flip_bits(failed_node, "manifest", &[30])?;
     // The server may answer the start command's probe before it exits.
-    let _ = scenario.start_node(victim);
-    scenario.wait_for_replacement(victim)?;
-    scenario.wait_for_log(victim, "no manifest copy is intact")?;
+    let _ = scenario.start_node(failed_node);
+    scenario.wait_for_replacement(failed_node)?;
+    scenario.wait_for_log(failed_node, "no manifest copy is intact")?;
     scenario.finish()
 }

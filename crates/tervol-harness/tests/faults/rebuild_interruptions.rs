@@ -46,7 +46,7 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
             for block in run.first_block..run.first_block + u64::from(run.block_count) {
                 trace.duplicate_bytes += BLOCK_SIZE * u64::from(!trace.sent_versions.insert((block, run.stamp)));
                 if let Some((_, pid)) = trace.trigger.take_if(|trigger| block >= trigger.0) {
-                    pid.inspect(|pid| kill_process(*pid, Signal::KILL).expect("the victim is running"));
+                    pid.inspect(|pid| kill_process(*pid, Signal::KILL).expect("the failed node is running"));
                     trace.is_interrupted = true;
                 }
             }
@@ -59,22 +59,22 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
     let mut duplicate_totals = Vec::new();
     for percentage in [30, 60, 95] {
         let (primary, mark) = (scenario.get_primary()?, scenario.mark_events()?);
-        let victim = if interruption == Interruption::PrimaryCrash { &primary } else { learner };
-        let pid = scenario.find_running_pid(victim)?.filter(|_| interruption != Interruption::LinkCut);
+        let failed_node = if interruption == Interruption::PrimaryCrash { &primary } else { learner };
+        let pid = scenario.find_running_pid(failed_node)?.filter(|_| interruption != Interruption::LinkCut);
         trace.lock().unwrap().trigger = Some((RESUMED_VOLUME_BYTES / BLOCK_SIZE * percentage / 100, pid));
         wait_for_condition("the base lane reaches the trigger", || Ok(trace.lock().unwrap().is_interrupted))?;
         duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
         match interruption {
             Interruption::PrimaryCrash => {
                 trace.lock().unwrap().is_interrupted = false;
-                scenario.start_node(victim)?;
-                scenario.wait_for_event(mark, EventKind::ElectionStarted, victim)?;
+                scenario.start_node(failed_node)?;
+                scenario.wait_for_event(mark, EventKind::ElectionStarted, failed_node)?;
                 scenario.wait_for_progress()?;
             }
             Interruption::LearnerCrash => {
                 scenario.wait_for_event(mark, EventKind::SessionEnded, learner)?;
                 trace.lock().unwrap().is_interrupted = false;
-                scenario.start_node(victim)?;
+                scenario.start_node(failed_node)?;
             }
             Interruption::LinkCut => {
                 scenario.partition_nodes(&[&scenario.primary, &scenario.backups[0]], &[learner])?;
@@ -179,11 +179,11 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
 fn check_second_failure(is_primary_lost: bool) -> Result<()> {
     let scenario = Scenario::start(FaultOptions { server_count: 5, ..FaultOptions::default() })?;
     let learner = scenario.start_rebuild(STALLED_REBUILD_RATE)?;
-    let victim = if is_primary_lost { &scenario.primary } else { &scenario.backups[0] };
-    scenario.kill_node(victim)?;
+    let failed_node = if is_primary_lost { &scenario.primary } else { &scenario.backups[0] };
+    scenario.kill_node(failed_node)?;
     scenario.wait_for(|status| status.health == Health::Unavailable)?;
     scenario.check_guest_waits(|status| !status.is_in_sync_on(&learner))?;
-    scenario.start_node(victim)?;
+    scenario.start_node(failed_node)?;
     scenario.wait_for_progress()?;
     assert!(!scenario.get_status()?.is_in_sync_on(&learner));
 

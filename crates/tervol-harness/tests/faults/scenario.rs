@@ -136,7 +136,7 @@ impl Scenario {
         self.wait_for_progress()
     }
 
-    /// Fails on a wrong read. The caller judges the errors in the report.
+    /// Fails on a wrong read. The caller checks the errors in the report.
     pub fn stop_load(&mut self) -> Result<LoadReport> {
         let report = self.load.take().expect("the load is running").stop();
         report.check_no_wrong_blocks().map(|()| report)

@@ -151,12 +151,13 @@ fn use_snapshots_through_power_losses() -> Result<()> {
     let mut user = SnapshotUser::new(&scenario, 1)?;
     let servers = scenario.list_node_names("server")?;
     let leader = scenario.find_controller_leader()?;
-    for (seed, victims) in (0..).zip([vec![servers[0].clone()], vec![servers[1].clone(), leader], servers.clone()]) {
+    for (seed, failed_nodes) in (0..).zip([vec![servers[0].clone()], vec![servers[1].clone(), leader], servers.clone()])
+    {
         thread::scope(|scope| {
             let steps = scope.spawn(|| (0..25).try_for_each(|_| user.run_step(&scenario)));
             scenario.wait_for_progress()?;
-            scenario.cut_power(&victims, seed)?;
-            if victims.len() < servers.len() {
+            scenario.cut_power(&failed_nodes, seed)?;
+            if failed_nodes.len() < servers.len() {
                 steps.join().unwrap()?;
                 return scenario.start_all_nodes();
             }

@@ -98,8 +98,8 @@ fn record_a_failover_and_its_proof_as_json() -> Result<()> {
     };
     cluster.create_volume("db", 8 << 20)?.fill()?;
     cluster.run_tervol(&["rebuild", "limits", "--max-rate", "64KiB"])?;
-    let (victim, spare) = (cluster.find_server("db", Role::Primary)?, cluster.list_spare_servers("db")?.remove(0));
-    cluster.kill_node(&victim)?;
+    let (failed_node, spare) = (cluster.find_server("db", Role::Primary)?, cluster.list_spare_servers("db")?.remove(0));
+    cluster.kill_node(&failed_node)?;
     // Scripts depend on these names, which the harness otherwise shares with the product.
     wait_until(STEP_TIMEOUT, || {
         let volume = read_json("volume show db")?;
@@ -114,9 +114,9 @@ fn record_a_failover_and_its_proof_as_json() -> Result<()> {
         Ok(())
     })?;
     cluster.run_tervol(&["rebuild", "limits", "--max-rate", "unlimited"])?;
-    cluster.wait_until_replaced("db", &victim, STEP_TIMEOUT)?;
+    cluster.wait_until_replaced("db", &failed_node, STEP_TIMEOUT)?;
 
-    let events = read_json(&format!("events --server {victim} --kind election_started,eviction --since 1h"))?;
+    let events = read_json(&format!("events --server {failed_node} --kind election_started,eviction --since 1h"))?;
     let kinds = BTreeSet::from_iter(events.as_array().unwrap().iter().filter_map(|event| event["kind"].as_str()));
     assert_eq!(kinds, ["election_started", "eviction"].into());
     let proof = read_json(&format!("events --server {spare} --kind promotion --limit 1"))?[0]["proof"].take();
@@ -128,7 +128,7 @@ fn record_a_failover_and_its_proof_as_json() -> Result<()> {
 
     wait_until(STEP_TIMEOUT, || {
         let mut entries = Vec::<Value>::new();
-        for node in cluster.list_nodes()?.iter().filter(|node| node.name != victim) {
+        for node in cluster.list_nodes()?.iter().filter(|node| node.name != failed_node) {
             let log = fs::read_to_string(cluster.get_cluster_directory().join(format!("logs/{}.log", node.name)))?;
             entries.extend(log.lines().map(serde_json::from_str).collect::<Result<Vec<_>, _>>()?);
         }

@@ -52,11 +52,11 @@ fn follow_a_rebuild_in_chromium() -> Result<()> {
     // The rebuild takes longer than every timeout of this test, until the limit is lifted.
     cluster.run_tervol(&["rebuild", "limits", "--max-rate", "256KiB"])?;
     let load = Load::start(&volumes, LoadOptions { requests_per_second: Some(50.0), ..LoadOptions::default() })?;
-    let (victim, spare) = (cluster.find_server("db", Role::Primary)?, cluster.list_spare_servers("db")?.remove(0));
-    cluster.kill_node(&victim)?;
+    let (failed_node, spare) = (cluster.find_server("db", Role::Primary)?, cluster.list_spare_servers("db")?.remove(0));
+    cluster.kill_node(&failed_node)?;
     browser.wait_for_text("#verdict h2", "Safe, with reduced redundancy: 1 volume has 2 of 3 replicas")?;
     browser.wait_for_text("#verdict", "done in about")?;
-    browser.wait_for_text("#servers .server.offline", &victim)?;
+    browser.wait_for_text("#servers .server.offline", &failed_node)?;
     browser.wait_for_text("#volumes .rebuilding", &spare)?;
     browser.wait_for_text("#rebuild-progress .legend", "db")?;
     browser.wait_for_text("#latency .legend", "write p99")?;
@@ -66,7 +66,7 @@ fn follow_a_rebuild_in_chromium() -> Result<()> {
         Ok(())
     })?;
     // All in one output. A session can restart, so a single reading could fall between two.
-    let expected_parts = ["1 volume has 2 of 3 replicas", "1 running, 0 queued", &format!("{victim} is offline")];
+    let expected_parts = ["1 volume has 2 of 3 replicas", "1 running, 0 queued", &format!("{failed_node} is offline")];
     wait_until(STEP_TIMEOUT, || {
         let status = cluster.run_tervol(&["status"])?;
         ensure!(expected_parts.iter().all(|expected| status.contains(expected)), "{status}");

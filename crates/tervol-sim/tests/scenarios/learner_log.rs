@@ -35,7 +35,8 @@ fn check_block_on_server(mut simulation: Simulation, server: usize, expected: Wr
     simulation.finish().map(drop)
 }
 
-/// Returns the cluster at the promotion of D, which had flushed an uncommitted write to block 0, and that block's value.
+/// Returns the cluster at the promotion of D, which had flushed an uncommitted write to block 0, and that block's
+/// value.
 fn promote_learner_with_dropped_record(seed: u64) -> Outcome<(Simulation, usize, WriteId)> {
     let mut config = SimulationConfig::new(seed);
     config.store.checkpoint_interval = Duration::from_secs(3600);

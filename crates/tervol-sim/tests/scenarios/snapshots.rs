@@ -260,7 +260,8 @@ fn seed_clone_on_returning_server(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// C's copy of the image has lost the stamps of more regions than a learner may have mismatches, and C is the only target.
+/// C's copy of the image has lost the stamps of more regions than a learner may have mismatches, and C is the only
+/// target.
 fn copy_clone_whose_local_origin_is_damaged(seed: u64) -> Outcome {
     let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
     (config.store.replica_delta_limit, config.store.checkpoint_interval) = (1, SETTLE_DURATION);

@@ -37,7 +37,7 @@ pub enum AttachmentCommand {
 }
 
 impl AttachmentCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
             Self::Attach { name, gateway, force } => {

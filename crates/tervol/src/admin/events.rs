@@ -36,7 +36,7 @@ pub struct EventsCommand {
 }
 
 impl EventsCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let Self { volume, server, kind, since, after, before, limit, format } = self;
         let since_unix_milliseconds =
             UNIX_EPOCH.elapsed()?.saturating_sub(since.unwrap_or(Duration::MAX)).as_millis() as u64;

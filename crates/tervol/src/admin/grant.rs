@@ -26,7 +26,7 @@ pub struct GrantArguments {
 }
 
 impl GrantCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
             Self::Add(GrantArguments { gateway, patterns }) => {

@@ -70,7 +70,7 @@ pub struct ExportCommand {
 }
 
 impl ImportCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let (name, input, start_time) = (&self.name, self.input.display(), Instant::now());
         let uri = format_locked_uri(client, name, self.gateway.as_deref())?;
         let (file, image_bytes) =
@@ -99,7 +99,7 @@ impl ImportCommand {
 }
 
 impl ExportCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let name = &self.name;
         let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
         if name.contains(tervol_protocol::SNAPSHOT_SEPARATOR) {
@@ -154,7 +154,8 @@ fn open_image(path: &Path, is_raw: bool) -> Result<(File, u64)> {
     Ok((file, size_bytes))
 }
 
-/// Lets the next command delete the volume or use another gateway. Another client may hold it, so a timeout is no error.
+/// Lets the next command delete the volume or use another gateway. Another client may hold it, so a timeout is no
+/// error.
 pub async fn wait_until_detached(client: &Client, name: &str) {
     let poll_volume = async {
         while client.api.get_volume(name).await.is_ok_and(|volume| volume.attachment.is_some()) {

@@ -26,7 +26,7 @@ pub struct LimitsCommand {
 }
 
 impl LimitsCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let current = client.api.get_volume(&self.name).await?.limits;
         let limits = IoLimits {
             is_sharing_disabled: self.fair_sharing.map_or(current.is_sharing_disabled, |is_enabled| !is_enabled),

@@ -61,7 +61,7 @@ impl<T: Display> Display for Limit<T> {
 }
 
 impl RebuildCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let Self::Limits { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
         let current = client.api.get_rebuild_limits().await?;
         let limits = RebuildLimits {

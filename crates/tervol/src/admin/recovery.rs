@@ -25,7 +25,7 @@ pub struct RecoverCommand {
 }
 
 impl RecoverCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let name = self.name;
         if let Some(plan_id) = self.confirm {
             let volume = client.api.recover_volume(&name, plan_id).await?;

@@ -38,7 +38,7 @@ pub enum ServerCommand {
 }
 
 impl ServerCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         match self {
             Self::List(format) => format.print_value(&client.api.list_servers().await?, |servers| {
                 format_table(TABLE_HEADER, servers.iter().map(format_server))

@@ -44,7 +44,7 @@ pub enum SnapshotCommand {
 }
 
 impl SnapshotCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
             Self::Create { volume, snapshot, format } => {
@@ -70,8 +70,8 @@ impl SnapshotCommand {
                 drop(spinner);
                 print_line(format_args!("Rolled {volume} back to {snapshot}"))
             }
-            Self::Export(command) => command.execute(client).await,
-            Self::Import(command) => command.execute(client).await,
+            Self::Export(command) => command.run_command(client).await,
+            Self::Import(command) => command.run_command(client).await,
             Self::Uri { volume, snapshot, arguments } => {
                 get_snapshot(client, &volume, &snapshot).await?;
                 arguments.print_uri(client, &format_snapshot_name(&volume, &snapshot))

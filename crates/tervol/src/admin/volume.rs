@@ -79,7 +79,7 @@ pub enum VolumeCommand {
 }
 
 impl VolumeCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
             Self::Create { name, size } => {
@@ -113,17 +113,17 @@ impl VolumeCommand {
                 print_line(format_args!("{server} is the primary of {name}"))
             }
             Self::Verify { name, format } => verify_volume(client, &name, format).await,
-            Self::Import(command) => command.execute(client).await,
-            Self::Export(command) => command.execute(client).await,
+            Self::Import(command) => command.run_command(client).await,
+            Self::Export(command) => command.run_command(client).await,
             Self::Resize { name, size } => {
                 let spinner = create_spinner(format!("Resizing {name}"));
                 api.resize_volume(&name, size.0).await?;
                 drop(spinner);
                 print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))
             }
-            Self::Limits(command) => command.execute(client).await,
-            Self::Attachment(command) => command.execute(client).await,
-            Self::Recover(command) => command.execute(client).await,
+            Self::Limits(command) => command.run_command(client).await,
+            Self::Attachment(command) => command.run_command(client).await,
+            Self::Recover(command) => command.run_command(client).await,
         }
     }
 }

@@ -24,7 +24,7 @@ pub struct WebCommand {
 }
 
 impl WebCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = client.api.clone();
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port));
         let listener =

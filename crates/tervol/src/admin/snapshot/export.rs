@@ -39,7 +39,7 @@ pub struct ExportCommand {
 }
 
 impl ExportCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let (name, start_time) = (format_snapshot_name(&self.volume, &self.snapshot), Instant::now());
         let (header, uri) =
             (self.build_header(client).await?, client.format_volume_uri(&name, self.gateway.as_deref())?);

@@ -35,7 +35,7 @@ pub struct ImportCommand {
 }
 
 impl ImportCommand {
-    pub async fn execute(self, client: &Client) -> Result<()> {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
         let (volume, input, start_time) = (&self.volume, self.input.display(), Instant::now());
         let uri = format_locked_uri(client, volume, self.gateway.as_deref())?;
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
