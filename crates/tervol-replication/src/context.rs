@@ -13,7 +13,7 @@ use tervol_protocol::{
 
 use crate::Counters;
 use crate::primary::deferral::PrimaryLoad;
-use crate::rebuild::pacing::{LinkPacer, RateLimiter};
+use crate::rebuild::pacing::{NetworkPacer, RateLimiter};
 
 /// The effects of one replica. No method blocks.
 pub trait ReplicaIo {
@@ -155,8 +155,7 @@ pub struct ServerState {
     pub(crate) busy_follower_count: u64,
     pub(crate) primary_load: PrimaryLoad,
     pub(crate) rate_limiter: RateLimiter,
-    pub(crate) ingress_pacer: LinkPacer,
-    pub(crate) egress_pacer: LinkPacer,
+    pub(crate) pacer: NetworkPacer,
 }
 
 impl ServerState {
@@ -179,8 +178,7 @@ impl ServerState {
             busy_follower_count: 0,
             primary_load: PrimaryLoad::default(),
             rate_limiter: RateLimiter::default(),
-            ingress_pacer: LinkPacer::default(),
-            egress_pacer: LinkPacer::default(),
+            pacer: NetworkPacer::default(),
         }
     }
 
@@ -196,11 +194,11 @@ impl ServerState {
 
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
     pub fn record_received_message(&mut self, message: &Message) {
-        self.ingress_pacer.record_message(self.now, message);
+        self.pacer.ingress.record_message(self.now, message);
     }
 
     pub fn record_sent_message(&mut self, message: &Message) {
-        self.egress_pacer.record_message(self.now, message);
+        self.pacer.egress.record_message(self.now, message);
     }
 
     pub(crate) fn record_guest_traffic(&mut self, volume_id: VolumeId) {

@@ -135,7 +135,7 @@ impl Follower {
                 return learner.handle_base_chunk(context, server_id, sequence, versions);
             }
             PrimaryMessage::BaseLaneCongested => {
-                return context.server.ingress_pacer.handle_congestion(context.server.now, true);
+                return context.server.pacer.handle_receiver_congestion(context.server.now);
             }
             PrimaryMessage::ServeBase(assignment) => {
                 DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server.now, *assignment)

@@ -227,7 +227,7 @@ impl Link {
         }
         while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
             if self.lane == Lane::Foreground {
-                server.egress_pacer.record_round_trip(server.now, server.now - append.send_time);
+                server.pacer.record_round_trip(server.now, server.now - append.send_time);
             }
             self.in_flight_bytes -= append.byte_count;
             self.acknowledged_bytes += append.byte_count;

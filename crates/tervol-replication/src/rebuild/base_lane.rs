@@ -175,7 +175,7 @@ impl BaseLane {
             }
             let is_paced = is_pacing_enabled && !is_overdue && server.has_guest_traffic();
             if self.is_rate_limited(server)
-                || !server.egress_pacer.poll_turn(server.now, self.endpoint.volume_id, is_paced)
+                || !server.pacer.egress.poll_turn(server.now, self.endpoint.volume_id, is_paced)
             {
                 return true;
             }
@@ -248,7 +248,7 @@ impl BaseLane {
         let byte_count = versions::get_size_bytes(&versions);
         self.next_send_time =
             server.rate_limiter.reserve_time(server.now, byte_count, server.settings.max_bytes_per_second);
-        server.egress_pacer.record_chunk(server.now, byte_count);
+        server.pacer.egress.record_turn(server.now, byte_count);
         server.counters.base_lane_bytes_sent += byte_count;
         self.unreceived_bytes += byte_count;
         self.sent_bytes += byte_count;
@@ -271,8 +271,10 @@ impl BaseLane {
                 self.receipt_progress_time = server.now;
                 let is_learner_paced = receipt.has_guest_traffic;
                 receipt.has_guest_traffic |= server.has_guest_traffic();
-                if self.window.handle_receipt(server.now, send_time, byte_count, receipt) {
-                    server.egress_pacer.handle_congestion(server.now, is_learner_paced);
+                if let Some(congestion) =
+                    self.window.handle_receipt(server.now, &server.pacer, send_time, byte_count, receipt)
+                {
+                    server.pacer.handle_sender_congestion(server.now, congestion, is_learner_paced);
                     self.is_congestion_unreported = true;
                 }
             }

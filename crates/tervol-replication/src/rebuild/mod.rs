@@ -1,6 +1,7 @@
 //! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
 
 mod base_lane;
+mod capacity;
 pub(crate) mod delegation;
 mod known_versions;
 pub(crate) mod learner;
@@ -8,6 +9,7 @@ pub(crate) mod log_lane;
 pub(crate) mod pacing;
 pub(crate) mod proof;
 mod receiver;
+mod round_trips;
 pub(crate) mod source;
 pub(crate) mod versions;
 mod watermarks;

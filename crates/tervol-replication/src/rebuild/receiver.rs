@@ -85,10 +85,10 @@ impl BaseReceiver {
         let (now, has_guest_traffic) = (context.server.now, context.server.has_guest_traffic());
         let is_paced = has_guest_traffic && context.server.settings.is_pacing_enabled;
         while let Some(held) = self.receipts.pop_front_if(|held| {
-            context.server.ingress_pacer.poll_turn(now, local.header.volume_id, is_paced)
+            context.server.pacer.ingress.poll_turn(now, local.header.volume_id, is_paced)
                 || now - held.arrival_time >= MAX_HOLD_TIME
         }) {
-            context.server.ingress_pacer.record_chunk(now, held.byte_count);
+            context.server.pacer.ingress.record_turn(now, held.byte_count);
             let receipt = ChunkReceipt {
                 sequence: held.sequence,
                 arrival_microseconds: held.arrival_time.0.as_micros() as u64,

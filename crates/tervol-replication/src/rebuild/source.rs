@@ -319,14 +319,14 @@ impl Rebuild {
         let server = &*context.server;
         let step_limit_bytes = match server.settings.is_pacing_enabled && server.has_guest_traffic() {
             false => u64::MAX,
-            true if server.egress_pacer.is_queue_empty(server.now) => {
+            true if server.pacer.egress.is_queue_empty(server.now) => {
                 link.get_in_flight_bytes() + 2 * BACKLOG_STEP_BYTES
             }
             true => BACKLOG_STEP_BYTES,
         };
         let backlog_window_bytes = match &self.phase {
             Phase::Copying(copy) if !self.is_guest_limited => {
-                copy.progress.window_bytes.max(MIN_BACKLOG_WINDOW_BYTES).min(step_limit_bytes)
+                (copy.progress.window_bytes / 2).max(MIN_BACKLOG_WINDOW_BYTES).min(step_limit_bytes)
             }
             _ => u64::MAX,
         };
