@@ -27,6 +27,7 @@ fn restart_server_with_many_large_replicas() -> Result<()> {
         stride,
         wal_size,
         memory_limit: ByteSize::gib(1),
+        idle_duration: Duration::ZERO,
     })?;
     assert!(figures.get_figure("peak_mib").is_some_and(|mib| mib < 1024.0), "{figures}");
     Ok(())

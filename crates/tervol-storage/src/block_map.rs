@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BLOCK_BYTES, LayerId, Lsn, REGION_BYTES, SnapshotCatalog};
+use tervol_protocol::{BLOCK_BYTES, LayerId, Lsn, REGION_BYTES, SnapshotCatalog, Timestamp};
 
 use crate::allocator::Allocator;
 use crate::geometry::{Extent, Region};
@@ -71,10 +71,13 @@ pub(crate) struct BlockMap {
     /// Since the start of the last checkpoint.
     pub unlogged_changes: Vec<(Region, MapChange)>,
     unlogged_groups: Vec<GroupIndex>,
+    /// The index log ends with a summary that names regions with dead versions.
+    pub has_logged_garbage: bool,
     /// The changes that the groups' frames lack. They stay in memory, and a start reads them.
     pub tail_change_count: usize,
     /// The number of groups whose frame was replaced by a salvaged content.
     pub loss_count: u64,
+    pub period_start_time: Timestamp,
 }
 
 impl BlockMap {
@@ -183,6 +186,12 @@ impl BlockMap {
         for (region_index, change) in content.list_changes() {
             self.log_change(regions.start + Region::from(region_index), change, catalog);
         }
+    }
+
+    /// Ages all groups.
+    pub fn start_period(&mut self, now: Timestamp) {
+        self.period_start_time = now;
+        self.groups.values_mut().for_each(|group| group.idle_period_count = group.idle_period_count.saturating_add(1));
     }
 
     /// Returns the regions whose table pages may have dead versions.

@@ -144,7 +144,7 @@ impl Engine {
         if self.has_foreground_request.take() {
             self.last_foreground_time.set(now);
         }
-        self.scheduler.update_capacities(self.is_foreground_idle(), self.wal.borrow().is_filling());
+        self.scheduler.update_capacities(self.is_foreground_idle(), self.is_writeback_urgent());
         self.pacer.borrow_mut().advance(now, self.disk.get_transfer_counts());
         if self.pacer_deadline.get().is_some_and(|deadline| deadline <= now) {
             self.pacer_deadline.set(None);
@@ -154,6 +154,11 @@ impl Engine {
             self.last_tick_time.set(now);
             self.tick.notify_all();
         }
+    }
+
+    /// Returns whether writes would soon have to wait for checkpoints.
+    fn is_writeback_urgent(&self) -> bool {
+        self.wal.borrow().is_filling() || self.map_budget.is_rewrite_late.get()
     }
 
     pub fn is_foreground_idle(&self) -> bool {
@@ -243,7 +248,7 @@ impl Engine {
 
     /// Writeback waits for earlier bulk transfers of its blocks, so pacing them would let the WAL fill up.
     fn is_paced(&self) -> bool {
-        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.wal.borrow().is_filling()
+        self.is_pacing_enabled.get() && !self.is_foreground_idle() && !self.is_writeback_urgent()
     }
 
     /// `try_start` receives the time, and fails with the time of its next attempt.

@@ -339,12 +339,15 @@ pub(crate) struct Group {
     pub is_referenced: Cell<bool>,
     /// `summary` has changed since the start of the last checkpoint.
     pub is_unlogged: bool,
+    /// The number of periods that have started since the last new version.
+    pub idle_period_count: u8,
 }
 
 impl Group {
     pub fn push_change(&mut self, index: u8, change: MapChange) {
         self.history.push_change(index, change);
         self.summary.max_stamp = self.summary.max_stamp.max(change.get_stamp().unwrap_or_default());
+        self.idle_period_count *= u8::from(change.get_stamp().is_none());
         let counts = &mut self.summary.counts;
         match (&mut self.content, change) {
             (Some(content), _) => {

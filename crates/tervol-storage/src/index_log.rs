@@ -133,6 +133,8 @@ pub(crate) struct IndexUpdate {
     changes: Vec<(Region, MapChange)>,
     group_summaries: Vec<(GroupIndex, GroupSummary)>,
     summary: Box<MapSummary>,
+    /// The log already says the same.
+    is_summary_redundant: bool,
     /// Replaces `changes` and `group_summaries`, unless it fails.
     rewrite: Option<IndexRewrite>,
     records: VecDeque<PendingRecord>,
@@ -174,9 +176,12 @@ impl IndexUpdate {
             table_version_count: map.table_version_count,
             relocation_count: map.relocation_count,
         });
+        let (group_summaries, has_garbage) = (map.take_unlogged_summaries(), !summary.garbage_regions.is_empty());
+        let had_garbage = std::mem::replace(&mut map.has_logged_garbage, has_garbage);
         Self {
             changes: take(&mut map.unlogged_changes),
-            group_summaries: map.take_unlogged_summaries(),
+            is_summary_redundant: group_summaries.is_empty() && !has_garbage && !had_garbage,
+            group_summaries,
             summary,
             rewrite: state.is_rewrite_requested.then(|| IndexRewrite::capture(map)),
             records: state.unapplied.clone(),
@@ -286,7 +291,7 @@ impl Engine {
 
     /// Makes `update` durable. The manifest must then name the extent of the result.
     pub async fn write_index_update(&self, replica: &Replica, update: IndexUpdate) -> WrittenIndex {
-        let IndexUpdate { changes, group_summaries, summary, mut rewrite, records } = update;
+        let IndexUpdate { changes, group_summaries, summary, is_summary_redundant, mut rewrite, records } = update;
         let old_extent = replica.state.borrow().index_extent;
         let extent = IndexExtent { checkpoint_offset: old_extent.length, ..old_extent };
         let mut writer = FrameWriter { engine: self, replica, extent, items: Vec::new(), item_bytes: 0 };
@@ -296,7 +301,7 @@ impl Engine {
         };
         if let (Some(rewrite), Some(frames)) = (&mut rewrite, &frames) {
             writer.push_root(rewrite, frames, summary).await;
-        } else if !group_summaries.is_empty() || !summary.garbage_regions.is_empty() {
+        } else if !is_summary_redundant {
             writer.push_elements(changes, IndexItem::Changes).await;
             writer.push_elements(group_summaries, IndexItem::GroupSummaries).await;
             writer.push_item(IndexItem::Summary(summary), 0).await;
@@ -404,6 +409,7 @@ fn load_item(state: &mut ReplicaState, item: IndexItem, is_last_checkpoint: bool
             map.record_slot_changes(&slots);
             map.pages.replay_changes(pages);
             (map.slots.end, map.slots.unlisted_count) = (summary.end_slot, summary.used_slot_count.into());
+            map.has_logged_garbage = !summary.garbage_regions.is_empty();
             (map.garbage_regions, map.punch_regions) = (summary.garbage_regions, summary.punch_regions);
             (map.table_version_count, map.relocation_count) = (summary.table_version_count, summary.relocation_count);
         }

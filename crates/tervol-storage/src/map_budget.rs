@@ -23,6 +23,8 @@ pub(crate) struct MapBudget {
     pub clock_hand: Cell<(ReplicaId, GroupIndex)>,
     /// A replica has changed since the limits were checked.
     pub is_check_due: Cell<bool>,
+    /// The changes are halfway from the start of rewrites to their limit.
+    pub is_rewrite_late: Cell<bool>,
     summary_bytes: Cell<usize>,
     /// Nothing may be added until rewrites or table merges have caught up.
     is_exhausted: Cell<bool>,
@@ -55,10 +57,6 @@ impl Engine {
     /// Returns whether what cannot be evicted exceeds its limit. The server then refuses writes, as with a full disk.
     pub fn is_map_full(&self) -> bool {
         self.map_budget.summary_bytes.get() > self.get_summary_limit_bytes()
-    }
-
-    fn is_tail_full(&self) -> bool {
-        self.sum_replicas(|state| state.map.tail_change_count) > self.options.tail_change_limit.saturating_mul(2)
     }
 
     /// Returns an estimate of the memory of all block maps.
@@ -112,7 +110,10 @@ impl Engine {
             self.options.total_delta_limit.saturating_add(self.options.tail_change_limit).saturating_mul(2);
         let has_delta_excess =
             self.get_total_delta_cost() > delta_limit && self.sum_replicas(|state| state.is_merging_table.into()) > 0;
-        let is_exhausted = (has_delta_excess || self.is_tail_full()) && !self.is_disk_full();
+        let excess_count =
+            self.sum_replicas(|state| state.map.tail_change_count).saturating_sub(self.options.tail_change_limit);
+        budget.is_rewrite_late.set(excess_count > self.options.tail_change_limit / 2);
+        let is_exhausted = (has_delta_excess || excess_count > self.options.tail_change_limit) && !self.is_disk_full();
         if budget.is_exhausted.replace(is_exhausted) && !is_exhausted {
             budget.signal.notify_all();
             self.submit_wal_batches();

@@ -147,13 +147,26 @@ impl View {
         let Some(region) = get_regions(&blocks).next() else { return Ok((BlockVersions::default(), blocks.end)) };
         let (first_block, mut indexes) = (get_blocks(region).start, get_indexes(&intersect_region(&blocks, region)));
         let content = self.load_region(region, IoClass::Bulk, CachePolicy::Refresh).await;
-        let live = content.list_live_versions(&self.catalog, &indexes);
+        let is_sent = |version: &BlockEntry| version.has_data() && stamps.contains(&version.stamp);
+        // With 250 snapshots, one block may fill the prefix, and listing all 64,000 versions each time would be quadratic.
+        let layer_count = 1 + self.catalog.iter_snapshots().count();
+        let (end_index, mut index_count) =
+            (indexes.end, (max_data_block_count / layer_count).min(REGION_BLOCK_COUNT) + 1);
+        let live = loop {
+            indexes.end = end_index.min(indexes.start + index_count);
+            let live = content.list_live_versions(&self.catalog, &indexes);
+            if indexes.end == end_index
+                || live.versions.iter().filter(|(_, version)| is_sent(version)).count() > max_data_block_count
+            {
+                break live;
+            }
+            index_count *= 4;
+        };
         check_lost_blocks(region, &live)?;
 
         let (mut data_counts, mut is_written) = ([0; REGION_BLOCK_COUNT], [false; REGION_BLOCK_COUNT]);
         for (_, version) in &live.versions {
-            data_counts[usize::from(version.index)] +=
-                usize::from(version.has_data() && stamps.contains(&version.stamp));
+            data_counts[usize::from(version.index)] += usize::from(is_sent(version));
             is_written[usize::from(version.index)] = true;
         }
         let mut data_count = 0;

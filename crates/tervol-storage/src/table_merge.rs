@@ -31,6 +31,21 @@ const MIN_RELOCATIONS_PER_REGION: u64 = 4;
 /// Regions that were written whole are merged once there are this many.
 const MIN_FILLED_REGION_COUNT: u64 = REGIONS_PER_GROUP as u64;
 
+/// The deltas of a group are cold if it has not changed since this many starts of a checkpoint interval.
+const MIN_COLD_PERIOD_COUNT: u8 = 2;
+/// Cold deltas stay unless a replica has deltas in this many times more regions than a barrier would scan anyway.
+const COLD_MERGE_FACTOR: u64 = 16;
+
+/// Each includes the previous one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MergeScope {
+    /// The regions that are known to have dead versions.
+    Garbage,
+    /// Keeping them would save no page write, but the proof of a catch-up has to read each region with deltas.
+    ColdDeltas,
+    AllDeltas,
+}
+
 struct MergedRegion {
     region: Region,
     old: StoredRegion,
@@ -148,14 +163,18 @@ impl ReplicaState {
         self.has_unflushed_pages = true;
     }
 
-    fn iter_delta_groups(&self, first_region: Region) -> impl Iterator<Item = (GroupIndex, &Group)> {
-        self.map.iter_groups(get_group(first_region)..END_GROUP).filter(|(_, group)| group.has_deltas())
+    /// Yields the groups with deltas that a merge of `scope` covers.
+    fn iter_delta_groups(&self, first_region: Region, scope: MergeScope) -> impl Iterator<Item = (GroupIndex, &Group)> {
+        let first_index = if scope == MergeScope::Garbage { END_GROUP } else { get_group(first_region) };
+        let is_covered =
+            move |group: &Group| scope == MergeScope::AllDeltas || group.idle_period_count >= MIN_COLD_PERIOD_COUNT;
+        self.map.iter_groups(first_index..END_GROUP).filter(move |(_, group)| group.has_deltas() && is_covered(group))
     }
 
     /// Of a group that is not resident, yields all allocated regions. Omits those that a stream is filling, because a
     /// merge would close its chunk.
-    fn iter_delta_regions(&self, first_region: Region) -> impl Iterator<Item = Region> {
-        self.iter_delta_groups(first_region).flat_map(move |(index, group)| {
+    fn iter_delta_regions(&self, first_region: Region, scope: MergeScope) -> impl Iterator<Item = Region> {
+        self.iter_delta_groups(first_region, scope).flat_map(move |(index, group)| {
             let regions = intersect_group(&(first_region..END_REGION as Region), index);
             let has_deltas =
                 |region: &Region| group.content.as_ref().is_none_or(|content| content.get_deltas(*region).is_some());
@@ -178,6 +197,8 @@ impl Engine {
         let has_excess =
             idle_replicas.iter().map(|replica| get_cost(replica)).sum::<usize>() > self.options.total_delta_limit;
         let largest_id = idle_replicas.iter().max_by_key(|replica| get_cost(replica)).map(|replica| replica.id);
+        // One at a time, because they share their I/O class with rebuilds.
+        let mut can_merge_cold_deltas = idle_replicas.len() == replicas.len() && !self.is_disk_full();
         for replica in idle_replicas {
             let mut state = replica.state.borrow_mut();
             let is_complete = state.map.totals.delta_cost > self.options.replica_delta_limit
@@ -187,28 +208,42 @@ impl Engine {
                 let filled_regions = std::mem::take(&mut state.map.filled_regions);
                 state.map.garbage_regions |= filled_regions;
             }
-            if is_complete || !state.map.garbage_regions.is_empty() {
+            let scope = match is_complete {
+                true => MergeScope::AllDeltas,
+                false if can_merge_cold_deltas && self.poll_cold_deltas(&mut state) => MergeScope::ColdDeltas,
+                false => MergeScope::Garbage,
+            };
+            can_merge_cold_deltas &= scope == MergeScope::Garbage;
+            if scope != MergeScope::Garbage || !state.map.garbage_regions.is_empty() {
                 state.is_merging_table = true;
                 state.map.relocation_count *= u64::from(!is_complete);
                 drop(state);
-                self.spawn_replica_task(replica, self.clone().merge_table(replica.clone(), is_complete));
+                self.spawn_replica_task(replica, self.clone().merge_table(replica.clone(), scope));
             }
         }
     }
 
-    /// Merges the regions with known garbage, and with `is_complete` also all regions with deltas.
-    async fn merge_table(self: Rc<Self>, replica: Rc<Replica>, mut is_complete: bool) {
+    /// Starts the replica's next period if that is due, and returns whether cold deltas are to be merged.
+    fn poll_cold_deltas(&self, state: &mut ReplicaState) -> bool {
+        let min_region_count = self.options.max_scanned_region_count.saturating_mul(COLD_MERGE_FACTOR);
+        if state.map.totals.delta_region_count as u64 <= min_region_count
+            || self.get_time() - state.map.period_start_time < self.options.checkpoint_interval
+        {
+            return false;
+        }
+        state.map.start_period(self.get_time());
+        state.iter_delta_groups(0, MergeScope::ColdDeltas).next().is_some()
+    }
+
+    async fn merge_table(self: Rc<Self>, replica: Rc<Replica>, mut scope: MergeScope) {
         let mut next_region = 0;
         while !replica.is_deleted() {
             let is_urgent = self.get_total_delta_cost()
                 > self.options.total_delta_limit.saturating_add(self.options.total_delta_limit / 4);
-            is_complete |= is_urgent;
-            let _pins = if is_complete { self.load_delta_groups(&replica, next_region).await } else { Vec::new() };
+            scope = if is_urgent { MergeScope::AllDeltas } else { scope };
+            let _pins = self.load_delta_groups(&replica, next_region, scope).await;
             let regions = replica.update_state(|state| {
-                let mut regions = BTreeSet::new();
-                if is_complete {
-                    regions.extend(state.limit_step(state.iter_delta_regions(next_region)));
-                }
+                let mut regions = BTreeSet::from_iter(state.limit_step(state.iter_delta_regions(next_region, scope)));
                 regions.extend(state.limit_step(state.map.garbage_regions.range(next_region..)));
                 let regions = state.limit_step(regions.into_iter());
                 state.map.garbage_regions -= roaring::RoaringBitmap::from_iter(&regions);
@@ -222,12 +257,17 @@ impl Engine {
         replica.state.borrow_mut().is_merging_table = false;
     }
 
-    /// Loads the groups that the next step of a complete merge may reach.
-    async fn load_delta_groups(&self, replica: &Rc<Replica>, first_region: Region) -> Vec<Option<GroupPin>> {
+    /// Loads the groups that the next step of a merge may reach.
+    async fn load_delta_groups(
+        &self,
+        replica: &Rc<Replica>,
+        first_region: Region,
+        scope: MergeScope,
+    ) -> Vec<Option<GroupPin>> {
         let indexes: Vec<_> = replica
             .state
             .borrow()
-            .iter_delta_groups(first_region)
+            .iter_delta_groups(first_region, scope)
             .map(|(index, _)| index)
             .take(MAX_STEP_GROUP_COUNT)
             .collect();

@@ -48,10 +48,10 @@ impl Engine {
             let mut addresses = Vec::new();
             for (region, versions) in group_by_region(&versions) {
                 let _pin = engine.load_group(&replica, get_group(region), true).await;
-                let (_view, content) = engine.load_current_region(&replica, region).await;
+                let content = engine.load_current_region(&replica, region).await;
                 if !replica.is_gone() {
                     addresses.extend(engine.change_replica(&replica, |state| {
-                        state.merge_region(region, &content, versions, replaces_lost)
+                        state.merge_region(region, content, versions, replaces_lost)
                     }));
                 }
             }
@@ -67,7 +67,7 @@ impl Engine {
 
     /// Returns the content as of the return, not the call, so that the merge rule can be tested without a suspension. The
     /// group of `region` must be pinned.
-    async fn load_current_region(self: &Rc<Self>, replica: &Rc<Replica>, region: Region) -> (View, RegionContent) {
+    async fn load_current_region(self: &Rc<Self>, replica: &Rc<Replica>, region: Region) -> RegionContent {
         loop {
             let view = View::capture(self, replica, get_blocks(region), false);
             let mut content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
@@ -80,7 +80,7 @@ impl Engine {
                 (map.find_region(region).unwrap_or_default(), view.own.get_region(region));
             if entry.get_pages() == old_entry.get_pages() || replica.is_deleted() {
                 content.own.deltas = deltas.cloned();
-                return (view, content);
+                return content;
             }
         }
     }
@@ -91,7 +91,7 @@ impl ReplicaState {
     fn merge_region(
         &mut self,
         region: Region,
-        content: &RegionContent,
+        content: RegionContent,
         mut versions: Vec<IncomingVersion>,
         replaces_lost: bool,
     ) -> Vec<Address> {
@@ -100,6 +100,8 @@ impl ReplicaState {
         let indexes = versions.iter().map(|version| version.index);
         let index_range = indexes.clone().min().unwrap_or(0)..indexes.max().map_or(0, |index| index + 1);
         let stored = content.list_live_versions(&catalog, &index_range);
+        // While it shares the deltas, an insertion would copy them all.
+        drop(content);
 
         if replaces_lost {
             let lost_indexes = versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]);

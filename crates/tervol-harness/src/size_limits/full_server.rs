@@ -31,6 +31,9 @@ pub struct Arguments {
     pub wal_size: ByteSize,
     #[arg(long, default_value = "1GiB")]
     pub memory_limit: ByteSize,
+    /// Time without requests before the outage, in which the servers merge the deltas of the writes
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub idle_duration: Duration,
 }
 
 pub fn measure_server(arguments: &Arguments) -> Result<Figures> {
@@ -74,6 +77,8 @@ pub fn measure_server(arguments: &Arguments) -> Result<Figures> {
     })?;
     figures.add_figure("restart_peak_mib", read_memory_mib(&cluster, RESTARTED_SERVER, "VmHWM")?);
     wait_for_health()?;
+
+    std::thread::sleep(arguments.idle_duration);
 
     // The server misses a few writes to each volume, and is evicted.
     cluster.kill_node(RESTARTED_SERVER)?;

@@ -293,11 +293,15 @@ impl Link {
             self.sent_appends.push_back(SentAppend { last_lsn: self.sent_lsn, byte_count, send_time: now });
         }
         // Backups can apply later, so the commit LSN normally waits for the next append. A digest cannot wait,
-        // nor can a clone or a reader of a new snapshot.
+        // nor can a clone, a reader of a new snapshot, or a backup that serves a base lane right after an election.
         let commit_lsn = log.get_commit_lsn().min(self.sent_lsn);
         let mut unannounced = log.iter_records(self.sent_commit_lsn.max(log.get_floor_lsn()), commit_lsn);
-        let is_commit_urgent = unannounced
-            .any(|record| matches!(record.body, RecordBody::Digest { .. } | RecordBody::CreateSnapshot { .. }));
+        let is_commit_urgent = unannounced.any(|record| {
+            matches!(
+                record.body,
+                RecordBody::Digest { .. } | RecordBody::CreateSnapshot { .. } | RecordBody::EpochStart
+            )
+        });
         if self.announcement.is_heartbeat
             || self.announcement.probe_sequence > self.sent_probe_sequence
             || is_commit_urgent

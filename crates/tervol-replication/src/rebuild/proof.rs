@@ -97,10 +97,12 @@ impl Prover {
         {
             let watermark = find_watermark(&self.watermarks, self.next_region);
             let (mut group_end, mut changed_count, mut region_count) = (self.next_region, 0, 0);
-            while changed_count < group_size && group_end < watermark.end_region {
-                let (region, unchanged_count) =
-                    context.io.find_changed_region(group_end..watermark.end_region, watermark.lsn);
-                group_end = region.map_or(watermark.end_region, |region| region + 1);
+            // The base lane may wait for the proof of regions that it took for changed, so an idle prover covers what is copied.
+            let is_idle_catch_up = watermark.lsn > Lsn(0) && self.comparisons.is_empty();
+            let max_end = if is_idle_catch_up { watermark.end_region.min(end_region) } else { watermark.end_region };
+            while changed_count < group_size && group_end < max_end {
+                let (region, unchanged_count) = context.io.find_changed_region(group_end..max_end, watermark.lsn);
+                group_end = region.map_or(max_end, |region| region + 1);
                 changed_count += u64::from(region.is_some());
                 region_count += unchanged_count + u64::from(region.is_some());
             }

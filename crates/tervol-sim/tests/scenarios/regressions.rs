@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tervol_controller::AdminRequest;
 use tervol_controller::api::CreateVolumeRequest;
-use tervol_protocol::{ControlRequest, Message};
+use tervol_protocol::{BLOCKS_PER_REGION, ControlRequest, Message, REGION_BYTES};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -25,6 +25,7 @@ define_tests!(
     repeated_mismatch_report_counts_once,
     recovered_log_stays_within_its_bound,
     slow_server_limits_what_all_its_backups_receive,
+    catch_up_from_sources_that_have_just_restarted,
 );
 
 /// Every change is merged into the table, and no ack is audited while the injected damage exists.
@@ -205,5 +206,25 @@ fn slow_server_limits_what_all_its_backups_receive(seed: u64) -> Outcome {
     let tolerance_bytes = volumes.len() as u64 * WRITE_BYTES;
     assert!(pending_bytes.abs_diff(1 << 20) <= tolerance_bytes, "seed={seed} pending_bytes={pending_bytes}");
     simulation.resume_disk(SLOW_SERVER);
+    simulation.finish().map(drop)
+}
+
+/// The base lane reads unchanged regions until their group is loaded, and waits for their proof. By then the proof knows
+/// that they are unchanged.
+fn catch_up_from_sources_that_have_just_restarted(seed: u64) -> Outcome {
+    let mut config =
+        SimulationConfig { server_count: 3, volume_bytes: 288 * REGION_BYTES, ..SimulationConfig::new(seed) };
+    // Only a group with a frame has to be read from the disk.
+    (config.store.map_bytes, config.store.tail_change_limit) = (1 << 20, 8);
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    (256..288).try_for_each(|region| simulation.write_block(client, region * BLOCKS_PER_REGION).map(drop))?;
+    simulation.run_for(WRITEBACK_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_blocks(client, [0, 287 * BLOCKS_PER_REGION])?;
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| !simulation.list_members(0).contains(&c))?;
+    simulation.run_for(WRITEBACK_DURATION)?;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    [a, b, c].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.wait_until(TIMEOUT, "C is promoted", |simulation| simulation.list_members(0).contains(&c))?;
     simulation.finish().map(drop)
 }

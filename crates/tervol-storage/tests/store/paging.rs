@@ -98,7 +98,11 @@ fn read_only_changed_table_pages_for_the_proof_of_a_catch_up() {
     let mut records = create_scattered_writes(8, 40);
     let (watermark, changed_region) = (Lsn(records.len() as u64), 3 * 256 + 7);
     records.push(create_write(watermark.0 + 1, changed_region * 256 + 1..changed_region * 256 + 2));
-    let (mut disk, queue) = (start_driver(options, &records).cut_power(), DiskQueue::new());
+    let mut driver = start_driver(options, &records);
+    driver.wait_until(|driver| driver.disk.list_pages(crate::scenarios::TABLE_FILE).len() >= 8 * 40);
+    driver.run_for(SECOND);
+    write_checkpoint(&mut driver);
+    let (mut disk, queue) = (driver.cut_power(), DiskQueue::new());
     let (store, _) =
         disk.run_until(&queue, Store::open(queue.clone(), StoreOptions::default(), DiskId(0), BootId(0))).unwrap();
     let mut compute_digest = |scope| {
@@ -198,4 +202,19 @@ fn report_a_full_disk_while_the_summaries_exceed_their_limit() {
     driver.wait_until(|driver| driver.store.get_status().is_disk_full);
     driver.store.delete_replica(REPLICA);
     driver.wait_until(|driver| !driver.store.get_status().is_disk_full);
+}
+
+#[test]
+fn merge_the_deltas_only_of_groups_that_are_no_longer_written() {
+    let options = StoreOptions { replica_delta_limit: 1000, total_delta_limit: 1000, ..create_options() };
+    let mut driver = start_driver(options, &[]);
+    let records = create_scattered_writes(2, 5);
+    records.iter().for_each(|record| commit_record(&mut driver, record));
+    for lsn in 11..21 {
+        commit_record(&mut driver, &create_write(lsn, 0..1));
+        driver.run_for(SECOND);
+    }
+    assert_eq!(driver.disk.list_pages(crate::scenarios::TABLE_FILE).len(), 5);
+    driver.run_for(5 * SECOND);
+    assert_eq!(driver.disk.list_pages(crate::scenarios::TABLE_FILE).len(), 10);
 }
