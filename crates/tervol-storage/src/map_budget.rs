@@ -16,6 +16,8 @@ use crate::signal::Signal;
 const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
 /// The part of `map_bytes` for the available slots.
 const SLOT_SHARE_DIVISOR: usize = 32;
+/// All index logs together may grow by this many times `index_rewrite_bytes`.
+const TOTAL_LOG_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct MapBudget {
@@ -103,7 +105,12 @@ impl Engine {
             return;
         }
         self.evict_groups();
-        self.start_index_rewrites();
+        self.start_index_rewrites(self.options.tail_change_limit, |state| state.map.tail_change_count);
+        // A start reads the logs, in which even a checkpoint with one change takes a page.
+        let log_limit_bytes = self.options.index_rewrite_bytes.saturating_mul(TOTAL_LOG_FACTOR) as usize;
+        self.start_index_rewrites(log_limit_bytes, |state| {
+            state.index_extent.checkpoint_offset.saturating_sub(state.index_extent.base_length) as usize
+        });
         // A merge ends even if lost pages keep it from freeing anything. On a full disk only trims are accepted, and
         // the merges and rewrites wait for them.
         let delta_limit =
@@ -128,11 +135,11 @@ impl Engine {
         self.map_budget.signal.wait_until(|| !self.is_map_exhausted()).await;
     }
 
-    /// Rewrites the index files with the longest tails, until those of the others are within the limit.
-    fn start_index_rewrites(self: &Rc<Self>) {
-        let get_count = |state: &ReplicaState| if state.is_rewrite_requested { 0 } else { state.map.tail_change_count };
-        while self.sum_replicas(get_count) > self.options.tail_change_limit && !self.is_disk_full() {
-            let get_key = |replica: &&Rc<Replica>| get_count(&replica.state.borrow());
+    /// Rewrites the index files with the largest sizes, until those of the others sum to at most `limit`.
+    fn start_index_rewrites(self: &Rc<Self>, limit: usize, get_size: fn(&ReplicaState) -> usize) {
+        let get_size = |state: &ReplicaState| if state.is_rewrite_requested { 0 } else { get_size(state) };
+        while self.sum_replicas(get_size) > limit && !self.is_disk_full() {
+            let get_key = |replica: &&Rc<Replica>| get_size(&replica.state.borrow());
             let Some(replica) = self.replicas.borrow().values().max_by_key(get_key).cloned() else { return };
             replica.state.borrow_mut().is_rewrite_requested = true;
             drop(self.request_checkpoint(&replica));
