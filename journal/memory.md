@@ -52,8 +52,6 @@ With 320,000 blocks and one server stopped and resumed every 10 ms:
 The bound is not strict. A primary learns a smaller window with the next acknowledgment, at the latest that of a
 heartbeat, and may always have one append in flight.
 
-## What still grows
+## What still grew
 
-[The manual](../docs/disk-format.md#memory) lists the directory, the allocation bitmaps and the deltas. Paging the slot
-bitmap, or making writes wait for table merges, was not built. The latter needs an exception for regions that cannot
-merge because their page is lost.
+The directory, the allocation bitmaps and the deltas. `paged-block-map.md` records how they were bounded.
