@@ -60,8 +60,8 @@ pub enum BaseSource {
 impl Default for RebuildLimits {
     fn default() -> Self {
         Self {
-            source_slots: Some(2),
-            target_slots: Some(2),
+            source_slots: Some(4),
+            target_slots: Some(4),
             max_bytes_per_second: None,
             is_pacing_enabled: true,
             is_coalescing_enabled: true,

@@ -46,6 +46,9 @@ pub(super) async fn drive_core(
         let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
         // Whatever ended the wait, a sweep for silent servers must follow the heartbeats that have arrived.
         event_batches.extend(std::iter::from_fn(|| network.events.try_recv().ok()).take(EVENT_BATCH_CAPACITY));
+        let mut events = Vec::from_iter(event_batches.drain(..).flatten());
+        duplicates.filter_events(&mut events);
+        let (start_time, event_count) = (std::time::Instant::now(), events.len());
 
         let (mut outputs, mut commands, mut new_events) = (Vec::new(), Vec::new(), Vec::new());
         let (deadline, is_leading) = {
@@ -75,7 +78,7 @@ pub(super) async fn drive_core(
             }
             super::revocation::publish_revocations(&context.credentials, core.get_state());
 
-            event_batches.drain(..).flatten().for_each(|event| event.deliver_to(core, now));
+            events.into_iter().for_each(|event| event.deliver_to(core, now));
             let deadline = core.advance(now);
             outputs.extend(std::iter::from_fn(|| core.poll_network_output()));
             while let Some((request_id, reply)) = core.poll_admin_reply() {
@@ -91,16 +94,22 @@ pub(super) async fn drive_core(
             (shared.origin + deadline.0, core.is_leading())
         };
 
+        let duration = start_time.elapsed();
+        if duration > context.failure_timeout / 2 {
+            let (output_count, command_count) = (outputs.len(), commands.len());
+            tracing::info!(?duration, event_count, output_count, command_count, "the core is overloaded");
+        }
         let hashes = duplicates.filter_commands(&mut commands);
         let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
         for (commands, hashes) in chunks {
             writes.push(write_batch(build_batch(commands), hashes.to_vec()));
         }
         let leader_term = is_leading.then_some(first_index);
-        if std::mem::replace(&mut published_term, leader_term) != leader_term || !outputs.is_empty() {
+        let is_new_term = std::mem::replace(&mut published_term, leader_term) != leader_term;
+        if is_new_term || !outputs.is_empty() {
             network
                 .outputs
-                .send(OutputBatch { leader_term, outputs })
+                .send(OutputBatch { leader_term, is_new_term, outputs })
                 .await
                 .expect("the network's task outlives its handle");
         }

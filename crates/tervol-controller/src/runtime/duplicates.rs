@@ -3,9 +3,9 @@
 //! Nodes repeat a request until they see its effect, and the core repeats a command that is not applied in time. The
 //! further a leader falls behind, the more of both it would get. Dropping one is loss, which both tolerate.
 
-use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 use tervol_protocol::{ControlRequest, Message};
 use tervol_transport::NetworkEvent;
@@ -16,7 +16,31 @@ use crate::Command;
 pub(super) struct DuplicateFilter {
     buffer: Vec<u8>,
     /// The hashes of the commands that were passed to Raft and are not yet applied.
-    uncommitted: HashSet<u64>,
+    uncommitted: FxHashSet<u64>,
+}
+
+/// A leader keeps a seal report until its election ends, and in a cold start most elections wait long for a server.
+#[derive(Default)]
+pub(super) struct SealReportFilter {
+    /// The hashes of the reports that passed in this period and in the previous one.
+    hashes: [FxHashSet<u64>; 2],
+}
+
+impl SealReportFilter {
+    pub fn start_period(&mut self) {
+        self.hashes = [FxHashSet::default(), std::mem::take(&mut self.hashes[0])];
+    }
+
+    pub fn filter_events(&mut self, events: &mut Vec<NetworkEvent>) {
+        events.retain(|event| {
+            let NetworkEvent::Message { source, message: Message::ControlRequest(request) } = event else {
+                return true;
+            };
+            let ControlRequest::SealReport(report) = &**request else { return true };
+            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((source, report));
+            !self.hashes[1].contains(&hash) && self.hashes[0].insert(hash)
+        });
+    }
 }
 
 impl DuplicateFilter {
@@ -28,7 +52,7 @@ impl DuplicateFilter {
 
     /// Keeps the last of each node's equal requests, and its last heartbeat.
     pub fn filter_events(&mut self, events: &mut Vec<NetworkEvent>) {
-        let mut hashes = HashSet::new();
+        let mut hashes = FxHashSet::default();
         events.reverse();
         events.retain(|event| match event {
             NetworkEvent::Message { source, message: Message::ControlRequest(request) } => {
@@ -60,7 +84,7 @@ impl DuplicateFilter {
 
 #[cfg(test)]
 mod tests {
-    use tervol_protocol::{NodeId, ServerId, VolumeId};
+    use tervol_protocol::{BootId, Epoch, NodeId, Position, ReplicaId, SealReport, ServerId, VolumeId};
 
     use super::*;
 
@@ -73,6 +97,29 @@ mod tests {
         let mut events = [(1, 1), (2, 1), (1, 2), (1, 1)].map(build_event).to_vec();
         DuplicateFilter::default().filter_events(&mut events);
         assert_eq!(events, [(2, 1), (1, 2), (1, 1)].map(build_event));
+    }
+
+    #[test]
+    fn pass_repeated_seal_report_after_two_periods() {
+        let report = SealReport {
+            volume_id: VolumeId(1),
+            replica_id: ReplicaId(2),
+            boot_id: BootId(3),
+            epoch: Epoch(4),
+            position: Position::default(),
+            is_confirmed: false,
+        };
+        let build_event = |report| NetworkEvent::Message {
+            source: NodeId::Server(ServerId(1)),
+            message: Message::ControlRequest(Box::new(ControlRequest::SealReport(report))),
+        };
+        let mut filter = SealReportFilter::default();
+        for expected_count in [2, 0, 2] {
+            let mut events = [report, report, SealReport { epoch: Epoch(5), ..report }].map(build_event).to_vec();
+            filter.filter_events(&mut events);
+            assert_eq!(events.len(), expected_count);
+            filter.start_period();
+        }
     }
 
     #[test]

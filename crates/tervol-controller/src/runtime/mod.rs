@@ -187,7 +187,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
             failure_timeout,
         }))
         .await?;
-    let network = NodeNetwork::start(&network_pool, network);
+    let network = NodeNetwork::start(&network_pool, network, failure_timeout);
     let context = Arc::new(Context {
         name,
         credentials: config.credentials.clone(),

@@ -5,9 +5,9 @@ use std::time::Duration;
 use tervol_protocol::{ControlRequest, Message, NetworkOutput};
 use tervol_transport::{Network, NetworkEvent};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, interval, sleep_until};
 
-use super::duplicates::DuplicateFilter;
+use super::duplicates::SealReportFilter;
 use super::thread_pool::ThreadPool;
 
 const OUTPUT_BATCH_CAPACITY: usize = 64;
@@ -19,10 +19,14 @@ const MAX_WAITING_EVENT_COUNT: usize = 1 << 16;
 /// After a batch of only heartbeats the next is read this much later. Otherwise each heartbeat wakes three threads.
 const IDLE_READ_DELAY: Duration = Duration::from_millis(1);
 
+/// A repeated seal report reaches the core after one or two of these periods. Heartbeats show a lost config sooner.
+const SEAL_REPORT_TIMEOUTS: u32 = 10;
+
 /// The result of one turn of the core.
 pub(super) struct OutputBatch {
     /// For [`Network::set_leader_term`].
     pub leader_term: Option<u64>,
+    pub is_new_term: bool,
     pub outputs: Vec<NetworkOutput>,
 }
 
@@ -33,10 +37,10 @@ pub(super) struct NodeNetwork {
 
 impl NodeNetwork {
     /// The task ends when the result is dropped.
-    pub fn start(pool: &ThreadPool, network: Network) -> Self {
+    pub fn start(pool: &ThreadPool, network: Network, failure_timeout: Duration) -> Self {
         let (event_sender, events) = mpsc::channel(EVENT_BATCH_CAPACITY);
         let (outputs, output_receiver) = mpsc::channel(OUTPUT_BATCH_CAPACITY);
-        pool.spawn_task(serve_network(network, event_sender, output_receiver));
+        pool.spawn_task(serve_network(network, event_sender, output_receiver, failure_timeout));
         Self { events, outputs }
     }
 }
@@ -45,8 +49,10 @@ async fn serve_network(
     mut network: Network,
     event_sender: mpsc::Sender<Vec<NetworkEvent>>,
     mut output_receiver: mpsc::Receiver<OutputBatch>,
+    failure_timeout: Duration,
 ) {
-    let (mut events, mut batches, mut duplicates) = (Vec::new(), Vec::new(), DuplicateFilter::default());
+    let (mut events, mut batches, mut seal_reports) = (Vec::new(), Vec::new(), SealReportFilter::default());
+    let mut filter_periods = interval(failure_timeout * SEAL_REPORT_TIMEOUTS);
     let mut read_time = None;
     loop {
         let may_read = read_time.is_none() && events.len() < MAX_WAITING_EVENT_COUNT;
@@ -55,14 +61,18 @@ async fn serve_network(
                 if batch_count == 0 {
                     return;
                 }
+                if batches.iter().any(|batch| batch.is_new_term) {
+                    seal_reports = SealReportFilter::default();
+                }
                 batches.drain(..).for_each(|batch| queue_outputs(&mut network, batch));
                 network.flush();
             }
             Ok(permit) = event_sender.reserve(), if !events.is_empty() => {
-                duplicates.filter_events(&mut events);
+                seal_reports.filter_events(&mut events);
                 read_time = events.iter().all(is_heartbeat).then(|| Instant::now() + IDLE_READ_DELAY);
                 permit.send(std::mem::take(&mut events));
             }
+            _ = filter_periods.tick() => seal_reports.start_period(),
             () = sleep_until(read_time.unwrap_or_else(Instant::now)), if read_time.is_some() => read_time = None,
             () = network.receive_events(&mut events), if may_read => {}
         }

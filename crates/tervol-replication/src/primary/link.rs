@@ -59,6 +59,8 @@ pub(crate) struct Announcement {
     pub released_lsn: Lsn,
     pub probe_sequence: u64,
     pub is_heartbeat: bool,
+    /// A backup that serves a base lane waits for the commit LSN, so no heartbeat is skipped for recent traffic.
+    pub is_rebuilding: bool,
 }
 
 pub(crate) struct Link {
@@ -265,8 +267,8 @@ impl Link {
         if !is_idle {
             self.liveness.end_quiescence(context.server);
         }
-        self.announcement.is_heartbeat &=
-            now >= self.heartbeat_needed_at && !self.liveness.is_heartbeat_skipped(context.server);
+        self.announcement.is_heartbeat &= (self.announcement.is_rebuilding || now >= self.heartbeat_needed_at)
+            && !self.liveness.is_heartbeat_skipped(context.server);
         let window_bytes = context.server.limits.window_bytes / if self.lane == Lane::Log { 4 } else { 1 };
         let window_bytes = window_bytes.min(self.receive_window_bytes);
         let arrived_bytes = log.count_bytes_after(std::mem::replace(&mut self.seen_lsn, log.get_last_lsn()));

@@ -377,6 +377,7 @@ impl Primary {
         let released_lsn =
             members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
         let retention_bytes = self.get_retention_bytes(context.server);
+        let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
         // A handover and a verification wait for a particular backup.
         let is_verifying = self.verification.as_ref().is_some_and(|verification| verification.outcome.is_none());
         let may_defer = !is_heartbeat && !is_verifying && self.handover.is_none();
@@ -391,7 +392,7 @@ impl Primary {
                 Some(_) => probe_sequence,
                 None => self.probe_router.get_sequence(link),
             };
-            link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat };
+            link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat, is_rebuilding };
             match rebuild {
                 Some(rebuild) => {
                     if is_heartbeat {
