@@ -229,9 +229,10 @@ pub struct VolumeReport {
     pub rebuilds: Vec<RebuildReport>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RebuildPhase {
+    #[default]
     Starting,
     Copying,
     Proving,
@@ -242,6 +243,12 @@ pub enum RebuildPhase {
 pub struct RebuildReport {
     pub replica_id: ReplicaId,
     pub session: Session,
+    pub state: RebuildState,
+}
+
+/// The phase and the counters of one session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct RebuildState {
     pub phase: RebuildPhase,
     pub base_lsn: Lsn,
     /// Bytes that the learner acknowledged on the base lane.

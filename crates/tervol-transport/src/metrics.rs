@@ -1,7 +1,8 @@
 //! The Prometheus `/metrics` endpoint. It is plain HTTP, so it exposes only numbers.
 
+mod families;
+
 use std::convert::Infallible;
-use std::fmt::{self, Write};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
@@ -10,13 +11,13 @@ use std::time::{Duration, SystemTime};
 use axum::http::{StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use serde::{Deserialize, Serialize};
-use serde_json::Value;
-use tervol_protocol::{LATENCY_BOUNDS_MICROSECONDS, LatencyHistogram};
+use prometheus::TextEncoder;
+use serde::Serialize;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use self::families::{build_families, build_process_families};
 use crate::{Credentials, NetworkError, serve_tcp_connections};
 
 const SCRAPE_QUEUE_CAPACITY: usize = 16;
@@ -53,7 +54,7 @@ impl MetricsEndpoint {
                     .try_send(Scrape { prefix, credentials_expiry: None, response })
                     .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
                 let text = text.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
-                Ok::<_, StatusCode>(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
+                Ok::<_, StatusCode>(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
             };
             let router = axum::Router::new().route("/metrics", axum::routing::get(handler));
             server_task.spawn(serve_tcp_connections(listener, MAX_CONNECTION_COUNT, move |socket, _| {
@@ -86,18 +87,12 @@ impl MetricsEndpoint {
 }
 
 impl Scrape {
-    /// Exports each field of two structs: a number or Boolean as one sample, a [`LatencyHistogram`] as a histogram, and
-    /// a map of numbers with its keys in the label `kind`. A counter whose name starts with `peak_` is a gauge.
+    /// Exports each field of the two structs as one metric.
     pub fn send_metrics(self, counters: &impl Serialize, gauges: &impl Serialize) {
-        let mut text = String::new();
-        let groups = [(serde_json::to_value(gauges), false), (serde_json::to_value(counters), true)];
-        write_process_metrics(&mut text, self.credentials_expiry).expect("a String accepts all writes");
-        for (fields, is_counter) in groups {
-            for (field, value) in fields.iter().filter_map(Value::as_object).flatten() {
-                let is_counter = is_counter && !field.starts_with("peak_");
-                write_metric(&mut text, self.prefix, field, value, is_counter).expect("a String accepts all writes");
-            }
-        }
+        let mut families = build_process_families(self.credentials_expiry);
+        families.extend(build_families(self.prefix, gauges, false));
+        families.extend(build_families(self.prefix, counters, true));
+        let text = TextEncoder::new().encode_to_string(&families).expect("every family has a name and a sample");
         // The client may have disconnected.
         let _ = self.response.send(text);
     }
@@ -113,48 +108,6 @@ async fn serve_request(socket: TcpStream, router: axum::Router) {
     if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router)).await {
         tracing::debug!(%error, "metrics connection failed");
     }
-}
-
-fn write_header(text: &mut String, name: &str, description: &str, metric_type: &str) -> fmt::Result {
-    writeln!(text, "# HELP {name} {}\n# TYPE {name} {metric_type}", description.replace('_', " "))
-}
-
-fn write_process_metrics(text: &mut String, credentials_expiry: Option<SystemTime>) -> fmt::Result {
-    if let Some(expiry) = credentials_expiry.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()) {
-        write_metric(text, "tervol", "credentials_expiry_timestamp_seconds", &expiry.as_secs().into(), false)?;
-    }
-    write_header(text, "tervol_build_info", "the version of this node", "gauge")?;
-    writeln!(text, "tervol_build_info{{version=\"{}\"}} 1", env!("CARGO_PKG_VERSION"))
-}
-
-fn write_metric(text: &mut String, prefix: &str, field: &str, value: &Value, is_counter: bool) -> fmt::Result {
-    if let Ok(histogram) = LatencyHistogram::deserialize(value) {
-        let name = format!("{prefix}_{field}_seconds");
-        write_header(text, &name, field, "histogram")?;
-        return write_histogram(text, &name, &histogram);
-    }
-    let samples = match value {
-        Value::Number(_) => vec![(String::new(), value.clone())],
-        Value::Bool(flag) => vec![(String::new(), u8::from(*flag).into())],
-        Value::Object(counts) => {
-            counts.iter().map(|(kind, count)| (format!("{{kind={kind:?}}}"), count.clone())).collect()
-        }
-        _ => return Ok(()),
-    };
-    let (suffix, metric_type) = if is_counter { ("_total", "counter") } else { ("", "gauge") };
-    let name = format!("{prefix}_{field}{suffix}");
-    write_header(text, &name, field, metric_type)?;
-    samples.iter().try_for_each(|(labels, number)| writeln!(text, "{name}{labels} {number}"))
-}
-
-fn write_histogram(text: &mut String, name: &str, histogram: &LatencyHistogram) -> fmt::Result {
-    let mut cumulative_count = 0_u64;
-    for (count, bound) in histogram.bucket_counts.iter().zip(LATENCY_BOUNDS_MICROSECONDS) {
-        cumulative_count = cumulative_count.saturating_add(*count);
-        writeln!(text, "{name}_bucket{{le=\"{}\"}} {cumulative_count}", bound as f64 / 1e6)?;
-    }
-    let (count, sum_seconds) = (histogram.count_samples(), histogram.sum_microseconds as f64 / 1e6);
-    writeln!(text, "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum_seconds}\n{name}_count {count}")
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Rebuild progress and limits.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{Lsn, RebuildPhase, ReplicaId};
+use tervol_protocol::{RebuildState, ReplicaId};
 use utoipa::ToSchema;
 
 /// An admitted rebuild. The counters cover the current session, and are zero until the primary reports them.
@@ -13,19 +13,11 @@ pub struct RebuildStatus {
     pub replica_id: ReplicaId,
     /// Hexadecimal.
     pub session_id: String,
-    pub phase: RebuildPhase,
-    pub base_lsn: Lsn,
-    /// Bytes acknowledged on the base lane.
-    pub transferred_bytes: u64,
-    pub log_lane_bytes: u64,
-    pub completed_bytes: u64,
-    pub total_bytes: u64,
-    pub retained_log_bytes: u64,
-    pub peak_retained_log_bytes: u64,
+    #[serde(flatten)]
+    pub state: RebuildState,
     /// Moving average of the base lane's rate.
     pub bytes_per_second: u64,
     pub remaining_seconds: Option<u64>,
-    pub is_guest_paced: bool,
 }
 
 /// Rebuild limits. `None`, or `null` in JSON, means unlimited.

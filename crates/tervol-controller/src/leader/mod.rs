@@ -305,7 +305,7 @@ impl Leader {
             };
             let repair = &mut self.trackers.entry(config.volume_id).or_default().repair;
             let progress = repair.find_progress(Session { epoch: config.epoch, id });
-            let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+            let has_progressed = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
             let reason = SessionEndReason::Interrupted;
             repair.record_session_end(now, self.options.failure_timeout, replica_id, &reason, has_progressed);
         }

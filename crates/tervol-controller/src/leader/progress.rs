@@ -38,16 +38,16 @@ impl SessionProgress {
             let update = |rate: &mut f64, current_bytes: u64, previous_bytes: u64| {
                 *rate += weight * (current_bytes.saturating_sub(previous_bytes) as f64 / interval - *rate);
             };
-            update(&mut self.transfer_rate, report.transferred_bytes, self.report.transferred_bytes);
-            update(&mut self.completion_rate, report.completed_bytes, self.report.completed_bytes);
-            update(&mut self.log_rate, report.log_lane_bytes, self.report.log_lane_bytes);
+            update(&mut self.transfer_rate, report.state.transferred_bytes, self.report.state.transferred_bytes);
+            update(&mut self.completion_rate, report.state.completed_bytes, self.report.state.completed_bytes);
+            update(&mut self.log_rate, report.state.log_lane_bytes, self.report.state.log_lane_bytes);
         }
         self.reported_at = now;
         self.report = report;
     }
 
     fn get_remaining_bytes(&self) -> u64 {
-        self.report.total_bytes.saturating_sub(self.report.completed_bytes)
+        self.report.state.total_bytes.saturating_sub(self.report.state.completed_bytes)
     }
 
     pub fn estimate_remaining_seconds(&self) -> Option<u64> {
@@ -56,7 +56,7 @@ impl SessionProgress {
 
     /// Whether a new replica that copies at `typical_rate` would finish long before this session.
     pub fn is_much_slower_than(&self, typical_rate: u64, min_duration: Duration) -> bool {
-        let typical_seconds = self.report.total_bytes as f64 / typical_rate as f64;
+        let typical_seconds = self.report.state.total_bytes as f64 / typical_rate as f64;
         let min_remaining_seconds = (typical_seconds * SLOWNESS_FACTOR).max(min_duration.as_secs_f64());
         self.reported_at - self.first_reported_at >= min_duration
             && self.transfer_rate * SLOWNESS_FACTOR < typical_rate as f64

@@ -68,10 +68,10 @@ impl Leader {
                 if record.is_session_current(rebuild.replica_id, rebuild.session) {
                     let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
                     let rate = repair.record_report(now, rebuild).transfer_rate;
-                    if rebuild.phase != RebuildPhase::Starting {
+                    if rebuild.state.phase != RebuildPhase::Starting {
                         detector.record_rebuild_state(rebuild.session.epoch, false);
                     }
-                    let is_measured = rebuild.phase == RebuildPhase::Copying && rate >= 1.0;
+                    let is_measured = rebuild.state.phase == RebuildPhase::Copying && rate >= 1.0;
                     if let Some(target_id) = record.find_server(rebuild.replica_id).filter(|_| is_measured) {
                         self.servers.record_rebuild_rate(target_id, rate as u64);
                     }
@@ -171,7 +171,7 @@ impl Leader {
                 if is_primary && record.is_session_current(replica_id, session) =>
             {
                 let progress = self.trackers.get(&volume_id).and_then(|tracker| tracker.repair.find_progress(session));
-                let has_progressed = progress.is_some_and(|progress| progress.report.transferred_bytes > 0);
+                let has_progressed = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
                 self.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
                 if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
                     self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?, session);

@@ -1,6 +1,6 @@
 //! Read-only answers of the API.
 
-use tervol_protocol::{Learner, RebuildPhase, ReplicaLocation, ServerId, Session, Timestamp};
+use tervol_protocol::{Learner, ReplicaLocation, ServerId, Session, Timestamp};
 
 use super::Leader;
 use super::conditions::RepairStage;
@@ -180,23 +180,14 @@ impl<'a> StatusReader<'a> {
         let session = Session { epoch: record.config.epoch, id: learner.session_id? };
         let tracker = self.leader.trackers.get(&record.config.volume_id);
         let progress = tracker.and_then(|tracker| tracker.repair.find_progress(session));
-        let report = progress.map(|progress| &progress.report);
         Some(RebuildStatus {
             server: self.state.get_server_name(learner.location.server_id).to_owned(),
             source: self.state.get_server_name(record.config.find_source_location(learner)?.server_id).to_owned(),
             replica_id: learner.location.replica_id,
             session_id: format!("{:x}", session.id.0),
-            phase: report.map_or(RebuildPhase::Starting, |report| report.phase),
-            base_lsn: report.map(|report| report.base_lsn).unwrap_or_default(),
-            transferred_bytes: report.map_or(0, |report| report.transferred_bytes),
-            log_lane_bytes: report.map_or(0, |report| report.log_lane_bytes),
-            completed_bytes: report.map_or(0, |report| report.completed_bytes),
-            total_bytes: report.map_or(0, |report| report.total_bytes),
-            retained_log_bytes: report.map_or(0, |report| report.retained_log_bytes),
-            peak_retained_log_bytes: report.map_or(0, |report| report.peak_retained_log_bytes),
+            state: progress.map(|progress| progress.report.state).unwrap_or_default(),
             bytes_per_second: progress.map_or(0, |progress| progress.transfer_rate as u64),
             remaining_seconds: progress.and_then(|progress| progress.estimate_remaining_seconds()),
-            is_guest_paced: report.is_some_and(|report| report.is_guest_paced),
         })
     }
 }

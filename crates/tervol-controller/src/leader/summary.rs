@@ -36,13 +36,15 @@ impl<'a> StatusReader<'a> {
         let (mut completion_rate, mut longest_seconds) = (0.0, 0);
         for volume_id in iter_groups(RepairStage::Rebuilding).flat_map(|group| &group.volume_ids) {
             let record = &self.state.get_volumes()[volume_id];
-            let Some(progress) = self.find_progress(record).filter(|progress| progress.report.total_bytes > 0) else {
+            let Some(progress) = self.find_progress(record).filter(|progress| progress.report.state.total_bytes > 0)
+            else {
                 unmeasured_size += record.config.size_bytes as f64;
                 continue;
             };
             measured_size += record.config.size_bytes as f64;
-            measured_bytes += progress.report.total_bytes as f64;
-            summary.remaining_bytes += progress.report.total_bytes.saturating_sub(progress.report.completed_bytes);
+            measured_bytes += progress.report.state.total_bytes as f64;
+            summary.remaining_bytes +=
+                progress.report.state.total_bytes.saturating_sub(progress.report.state.completed_bytes);
             summary.bytes_per_second += progress.transfer_rate as u64;
             completion_rate += progress.completion_rate;
             longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds().unwrap_or(0));
@@ -71,7 +73,7 @@ impl<'a> StatusReader<'a> {
             Some(RebuildProgress {
                 volume: &record.config.name,
                 session_id: report.session.id.0,
-                completed_fraction: report.completed_bytes as f64 / report.total_bytes.max(1) as f64,
+                completed_fraction: report.state.completed_bytes as f64 / report.state.total_bytes.max(1) as f64,
                 bytes_per_second: *transfer_rate,
             })
         })

@@ -143,7 +143,7 @@ impl Page {
                 td {
                     @for rebuild in &volume.rebuilds {
                         span.unbroken {
-                            progress max=(rebuild.total_bytes.max(1)) value=(rebuild.completed_bytes) {}
+                            progress max=(rebuild.state.total_bytes.max(1)) value=(rebuild.state.completed_bytes) {}
                             @if let Some(seconds) = rebuild.remaining_seconds { " " (format_seconds(seconds)) " left" }
                         }
                     }

@@ -161,15 +161,14 @@ fn copy_at_rate(fixture: &mut Fixture, bytes_per_second: u64, second_count: u64)
         let report = RebuildReport {
             replica_id,
             session,
-            phase: RebuildPhase::Copying,
-            base_lsn: Lsn(1),
-            transferred_bytes: bytes_per_second * second,
-            log_lane_bytes: 0,
-            completed_bytes: bytes_per_second * second,
-            total_bytes: VOLUME_BYTES,
-            retained_log_bytes: 0,
-            peak_retained_log_bytes: 0,
-            is_guest_paced: false,
+            state: RebuildState {
+                phase: RebuildPhase::Copying,
+                base_lsn: Lsn(1),
+                transferred_bytes: bytes_per_second * second,
+                completed_bytes: bytes_per_second * second,
+                total_bytes: VOLUME_BYTES,
+                ..RebuildState::default()
+            },
         };
         fixture.set_report(&[], vec![report]);
         fixture.run_for(TIMEOUT);

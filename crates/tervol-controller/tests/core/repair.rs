@@ -17,15 +17,15 @@ pub fn report_progress(fixture: &mut Fixture, completed_bytes: u64, log_lane_byt
     let report = RebuildReport {
         replica_id: fixture.get_replica(server_id),
         session,
-        phase: RebuildPhase::Copying,
-        base_lsn: Lsn(5),
-        transferred_bytes: completed_bytes,
-        log_lane_bytes,
-        completed_bytes,
-        total_bytes: VOLUME_BYTES,
-        retained_log_bytes: 0,
-        peak_retained_log_bytes: 0,
-        is_guest_paced: false,
+        state: RebuildState {
+            phase: RebuildPhase::Copying,
+            base_lsn: Lsn(5),
+            transferred_bytes: completed_bytes,
+            log_lane_bytes,
+            completed_bytes,
+            total_bytes: VOLUME_BYTES,
+            ..RebuildState::default()
+        },
     };
     fixture.set_report(&[], vec![report]);
     fixture.run_for(TIMEOUT / 2);
@@ -120,7 +120,10 @@ fn report_rate_and_remaining_time() {
     fixture.propose_members(&[primary, backup]);
     (0..=8).for_each(|step| report_progress(&mut fixture, step * (32 << 20), 0));
     let rebuild = &fixture.get_status().rebuilds[0];
-    assert_eq!((rebuild.bytes_per_second, rebuild.remaining_seconds, rebuild.base_lsn), (64 << 20, Some(12), Lsn(5)));
+    assert_eq!(
+        (rebuild.bytes_per_second, rebuild.remaining_seconds, rebuild.state.base_lsn),
+        (64 << 20, Some(12), Lsn(5))
+    );
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub fn check_failover(options: &FailoverOptions) -> Result<Figures> {
     cluster.kill_node(&victim)?;
     let mut peak_retained_log_bytes = 0;
     let status = cluster.wait_for_status(VOLUME_NAME, REBUILD_TIMEOUT, |status| {
-        let peaks = status.rebuilds.iter().map(|rebuild| rebuild.peak_retained_log_bytes);
+        let peaks = status.rebuilds.iter().map(|rebuild| rebuild.state.peak_retained_log_bytes);
         peak_retained_log_bytes = peaks.fold(peak_retained_log_bytes, u64::max);
         status.is_healthy_without(&victim) || writes.check_running().is_err()
     })?;

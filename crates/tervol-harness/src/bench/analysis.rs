@@ -74,7 +74,8 @@ impl Incident {
         figures.add_figure("affected_volumes", self.affected_volumes.len() as f64);
         let session_ids: BTreeSet<_> = timeline.iter_rebuilds().map(|rebuild| &rebuild.session_id).collect();
         figures.add_figure("observed_sessions", session_ids.len() as f64);
-        let paced = timeline.observations.iter().filter(|status| status.iter_rebuilds().any(|it| it.is_guest_paced));
+        let paced =
+            timeline.observations.iter().filter(|status| status.iter_rebuilds().any(|it| it.state.is_guest_paced));
         let rebuilding = timeline.observations.iter().filter(|status| status.iter_rebuilds().next().is_some());
         figures.add_figure("guest_paced_fraction", paced.count() as f64 / rebuilding.count().max(1) as f64);
         figures.add_figure("control_p99_ratio", self.compute_control_ratio(report));

@@ -36,7 +36,7 @@ pub fn write_plot(path: &Path, report: &LoadReport, timeline: &Timeline, markers
     axis.draw_panel(&areas[1], "rebuild traffic (MiB)", 0.0..find_maximum(&lanes) * 1.1, lanes)?;
 
     let retained = timeline.observations.iter().map(|observation| {
-        let bytes: u64 = observation.iter_rebuilds().map(|rebuild| rebuild.retained_log_bytes).sum();
+        let bytes: u64 = observation.iter_rebuilds().map(|rebuild| rebuild.state.retained_log_bytes).sum();
         (observation.time.as_secs_f64(), bytes as f64 / MIB)
     });
     let retained = vec![("all rebuilds", retained.collect())];

@@ -65,8 +65,9 @@ pub(super) fn start_throttled_rebuild(cluster: &LocalCluster, volume: &CheckedVo
     spares.iter().try_for_each(|spare| cluster.throttle_node(spare, LINK_BYTES_PER_SECOND))?;
     let victim = cluster.find_server(&volume.name, Role::Backup)?;
     cluster.kill_node(&victim)?;
-    let status = cluster
-        .wait_for_status(&volume.name, TIMEOUT, |status| status.rebuilds.iter().any(|it| it.transferred_bytes > 0))?;
+    let status = cluster.wait_for_status(&volume.name, TIMEOUT, |status| {
+        status.rebuilds.iter().any(|it| it.state.transferred_bytes > 0)
+    })?;
     let target = status.rebuilds[0].server.clone();
     spares.iter().filter(|spare| **spare != target).try_for_each(|spare| cluster.unthrottle_node(spare))?;
     Ok((target, victim))
@@ -140,7 +141,8 @@ pub fn measure_busy_neighbor(size_bytes: u64) -> Result<Figures> {
         Load::start(&volumes[1..], LoadOptions { max_in_flight: 8, ..create_write_options(1 << 20, None) })?;
     let mut peak_bytes = 0;
     cluster.wait_for_status("rebuilt", TIMEOUT, |status| {
-        peak_bytes = status.rebuilds.iter().map(|rebuild| rebuild.peak_retained_log_bytes).fold(peak_bytes, u64::max);
+        peak_bytes =
+            status.rebuilds.iter().map(|rebuild| rebuild.state.peak_retained_log_bytes).fold(peak_bytes, u64::max);
         status.is_healthy_without(&victim)
     })?;
     let rebuild_seconds = load.get_start_time().elapsed().as_secs_f64();

@@ -67,7 +67,7 @@ impl Timeline {
             for volume in &observation.volumes {
                 for rebuild in &volume.rebuilds {
                     let bytes = sessions.entry((&volume.name, &rebuild.session_id)).or_insert((0, 0));
-                    *bytes = (rebuild.transferred_bytes.max(bytes.0), rebuild.log_lane_bytes.max(bytes.1));
+                    *bytes = (rebuild.state.transferred_bytes.max(bytes.0), rebuild.state.log_lane_bytes.max(bytes.1));
                 }
             }
             (
@@ -85,7 +85,9 @@ impl Timeline {
 
     /// Returns the largest log that was retained for one rebuild.
     pub fn compute_peak_retained_log_bytes(&self) -> u64 {
-        let sizes = self.iter_rebuilds().map(|rebuild| rebuild.peak_retained_log_bytes.max(rebuild.retained_log_bytes));
+        let sizes = self
+            .iter_rebuilds()
+            .map(|rebuild| rebuild.state.peak_retained_log_bytes.max(rebuild.state.retained_log_bytes));
         sizes.max().unwrap_or(0)
     }
 }

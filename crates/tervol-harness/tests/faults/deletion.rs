@@ -49,7 +49,7 @@ fn delete_volume_during_rebuild() -> Result<()> {
     scenario.wipe_node(learner)?;
     scenario.start_node(learner)?;
     scenario.wait_for_status(DELETED_VOLUME, TIMEOUT, |status| {
-        status.rebuilds.iter().any(|rebuild| rebuild.transferred_bytes > 0)
+        status.rebuilds.iter().any(|rebuild| rebuild.state.transferred_bytes > 0)
     })?;
     delete_volume(&scenario)?;
 

@@ -95,7 +95,7 @@ fn finish_with_new_session(scenario: Scenario, old: &OldSession) -> Result<()> {
         status.health != Health::Healthy && !status.is_in_sync_on(&old.learner)
     })?;
     let rebuild = scenario.wait_for_rebuild()?;
-    assert!(rebuild.completed_bytes < rebuild.total_bytes / 2, "{rebuild:?}");
+    assert!(rebuild.state.completed_bytes < rebuild.state.total_bytes / 2, "{rebuild:?}");
     assert!(scenario.find_events(0, EventKind::Promotion, Some(&old.learner))?.is_empty());
 
     scenario.limit_rebuild_rate(None)?;

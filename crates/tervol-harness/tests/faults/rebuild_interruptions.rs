@@ -140,7 +140,7 @@ fn leak_nothing_over_hundreds_of_aborted_rebuilds() -> Result<()> {
     for round in 1..=ROUND_COUNT {
         let new_ids = wait_until(TIMEOUT, || {
             let rebuilds = scenario.list_volume_statuses()?.into_iter().flat_map(|status| status.rebuilds);
-            let ids = rebuilds.filter(|rebuild| rebuild.transferred_bytes > 0).map(|rebuild| rebuild.session_id);
+            let ids = rebuilds.filter(|rebuild| rebuild.state.transferred_bytes > 0).map(|rebuild| rebuild.session_id);
             let new_ids: Vec<_> = ids.filter(|id| !session_ids.contains(id)).collect();
             ensure!(new_ids.len() == VOLUME_COUNT, "round={round} has only the sessions {new_ids:?}");
             Ok(new_ids)

@@ -208,7 +208,8 @@ impl Scenario {
 
     /// Waits until a base lane has delivered data.
     pub fn wait_for_rebuild(&self) -> Result<RebuildStatus> {
-        let mut status = self.wait_for(|status| status.rebuilds.iter().any(|rebuild| rebuild.transferred_bytes > 0))?;
+        let mut status =
+            self.wait_for(|status| status.rebuilds.iter().any(|rebuild| rebuild.state.transferred_bytes > 0))?;
         Ok(status.rebuilds.remove(0))
     }
 

@@ -2,8 +2,8 @@
 
 use tervol_protocol::{
     BaseImage, BaseLimits, BaseProgress, BlockVersions, ControlRequest, DigestAudience, DigestScope, END_REGION,
-    FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport, Session,
-    SessionEndReason, StartRebuild,
+    FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport,
+    RebuildState, Session, SessionEndReason, StartRebuild,
 };
 
 use super::delegation::BaseCopy;
@@ -346,15 +346,17 @@ impl Rebuild {
         Some(RebuildReport {
             replica_id: link.endpoint.replica_id,
             session: link.endpoint.session,
-            phase,
-            base_lsn: self.base_lsn,
-            transferred_bytes: self.base_progress.written_bytes,
-            log_lane_bytes: link.acknowledged_bytes,
-            completed_bytes: self.base_progress.sent_region_count * REGION_BYTES,
-            total_bytes: self.prover.total_region_count.max(self.base_progress.sent_region_count) * REGION_BYTES,
-            retained_log_bytes: local.log.get_retained_bytes(),
-            peak_retained_log_bytes: self.peak_retained_bytes,
-            is_guest_paced,
+            state: RebuildState {
+                phase,
+                base_lsn: self.base_lsn,
+                transferred_bytes: self.base_progress.written_bytes,
+                log_lane_bytes: link.acknowledged_bytes,
+                completed_bytes: self.base_progress.sent_region_count * REGION_BYTES,
+                total_bytes: self.prover.total_region_count.max(self.base_progress.sent_region_count) * REGION_BYTES,
+                retained_log_bytes: local.log.get_retained_bytes(),
+                peak_retained_log_bytes: self.peak_retained_bytes,
+                is_guest_paced,
+            },
         })
     }
 }

@@ -108,13 +108,13 @@ fn format_replicas(volume: &VolumeStatus) -> String {
 
 pub fn format_rebuild(rebuild: &RebuildStatus) -> String {
     let mut parts = vec![
-        format!("{} on {}", format!("{:?}", rebuild.phase).to_lowercase(), rebuild.server),
-        format!("{} of {}", format_bytes(rebuild.completed_bytes), format_bytes(rebuild.total_bytes)),
+        format!("{} on {}", format!("{:?}", rebuild.state.phase).to_lowercase(), rebuild.server),
+        format!("{} of {}", format_bytes(rebuild.state.completed_bytes), format_bytes(rebuild.state.total_bytes)),
         format!("{}/s", format_bytes(rebuild.bytes_per_second)),
-        format!("{} of log retained", format_bytes(rebuild.retained_log_bytes)),
+        format!("{} of log retained", format_bytes(rebuild.state.retained_log_bytes)),
     ];
     let remaining_time = rebuild.remaining_seconds.map(format_seconds);
     parts.extend(remaining_time.map(|time| format!("{time} remaining")));
-    parts.extend(rebuild.is_guest_paced.then(|| "guest writes are paced".into()));
+    parts.extend(rebuild.state.is_guest_paced.then(|| "guest writes are paced".into()));
     parts.join(", ")
 }
