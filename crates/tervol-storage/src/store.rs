@@ -70,7 +70,7 @@ pub struct StoreStatus {
     pub is_read_throttled: bool,
     /// Size of the entries that are not yet durable.
     pub backlog_bytes: u64,
-    /// The longest of: the age of the oldest WAL write, the time without a completion while I/O is in flight, and the
+    /// The longest of: the time since the oldest WAL write became the oldest write, the time without a completion while I/O is in flight, and the
     /// age of any other request beyond 8 s.
     pub stall_duration: Duration,
 }

@@ -1,7 +1,7 @@
 //! Turns requests and completions into futures.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +25,10 @@ struct QueueState {
     requests: VecDeque<DiskRequest>,
     pending_requests: BTreeMap<u64, PendingRequest>,
     last_completion_time: Option<Timestamp>,
+    /// The pending requests that a guest write waits for.
+    foreground_ids: BTreeSet<u64>,
+    /// When a write that preceded all of them last completed.
+    foreground_progress_time: Option<Timestamp>,
     /// By `Direction`.
     transfer_counts: [TransferCounts; 2],
 }
@@ -39,8 +43,7 @@ pub(crate) struct TransferCounts {
 struct PendingRequest {
     sender: oneshot::Sender<io::Result<DiskOutput>>,
     file: Option<FileName>,
-    /// A guest write waits for it.
-    is_foreground: bool,
+
     direction: Direction,
     transfer_bytes: u64,
     start_time: Option<Timestamp>,
@@ -81,6 +84,10 @@ impl DiskQueue {
         if request.file.is_some() {
             state.last_completion_time = None;
         }
+        state.foreground_ids.remove(&completion.id);
+        if request.direction == Direction::Write && state.foreground_ids.first().is_some_and(|id| completion.id < *id) {
+            state.foreground_progress_time = None;
+        }
         state.transfer_counts[request.direction as usize].completed_bytes += request.transfer_bytes;
         drop(state);
         let _ = request.sender.send(completion.result);
@@ -95,12 +102,14 @@ impl DiskQueue {
         let file = operation.get_file();
         let is_redirected =
             matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, is_durable: true, .. });
-        let is_foreground = is_redirected || file == Some(FileName::Wal);
+        if is_redirected || file == Some(FileName::Wal) {
+            state.foreground_ids.insert(id);
+        }
         let direction =
             if matches!(operation, DiskOperation::Write { .. }) { Direction::Write } else { Direction::Read };
         let transfer_bytes = operation.get_transfer_bytes() as u64;
         state.transfer_counts[direction as usize].submitted_bytes += transfer_bytes;
-        let request = PendingRequest { sender, file, is_foreground, direction, transfer_bytes, start_time: None };
+        let request = PendingRequest { sender, file, direction, transfer_bytes, start_time: None };
         state.pending_requests.insert(id, request);
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }
@@ -110,6 +119,7 @@ impl DiskQueue {
     pub(crate) fn record_time(&self, now: Timestamp) {
         let mut state = self.0.borrow_mut();
         state.last_completion_time.get_or_insert(now);
+        state.foreground_progress_time.get_or_insert(now);
         for request in state.pending_requests.values_mut().rev().take_while(|request| request.start_time.is_none()) {
             request.start_time = Some(now);
         }
@@ -123,11 +133,45 @@ impl DiskQueue {
     pub(crate) fn get_stall_duration(&self, now: Timestamp) -> Duration {
         let state = self.0.borrow();
         let get_age = |time: Option<Timestamp>| time.map_or(Duration::ZERO, |time| now - time);
-        let mut requests = state.pending_requests.values().filter(|request| request.file.is_some());
-        let oldest_age = get_age(requests.clone().next().and_then(|request| request.start_time));
-        let wal_request = requests.find(|request| request.is_foreground);
-        let wal_age = get_age(wal_request.and_then(|request| request.start_time));
+        let oldest_request = state.pending_requests.values().find(|request| request.file.is_some());
+        let oldest_age = get_age(oldest_request.and_then(|request| request.start_time));
+        // A slow disk that works through a long queue in order is not stalled.
+        let wal_request = state.foreground_ids.first().map(|id| &state.pending_requests[id]);
+        let wal_age =
+            get_age(wal_request.and_then(|request| request.start_time)).min(get_age(state.foreground_progress_time));
         let silence = oldest_age.min(get_age(state.last_completion_time));
         wal_age.max(silence).max(oldest_age.saturating_sub(SLOW_REQUEST_GRACE))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
+
+    /// Submits 20 WAL writes, completes `ids` at intervals of 100 ms, and returns the stall duration after the last one.
+    fn measure_stall(ids: std::ops::Range<u64>) -> Duration {
+        let (queue, mut now) = (DiskQueue::new(), Timestamp::default());
+        for _ in 0..20 {
+            let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
+            drop(queue.submit(DiskOperation::Write { file: FileName::Wal, offset: 0, data, is_durable: true }));
+        }
+        for id in ids {
+            queue.record_time(now);
+            now = now + Duration::from_millis(100);
+            queue.complete(DiskCompletion { id, result: Ok(DiskOutput::Done) });
+        }
+        queue.record_time(now);
+        queue.get_stall_duration(now + Duration::from_millis(50))
+    }
+
+    #[test]
+    fn count_no_stall_while_a_long_queue_advances() {
+        assert_eq!(measure_stall(0..15), Duration::from_millis(50));
+    }
+
+    #[test]
+    fn count_a_stall_of_a_write_that_later_ones_overtake() {
+        assert_eq!(measure_stall(1..16), Duration::from_millis(1550));
     }
 }
