@@ -145,3 +145,36 @@ the timeout.
 The store's property tests did not combine rebuilds with clones. One now does; 2,800 seeds of it passed. Other suspected
 races were already excluded by the code: reuse of a redirected chunk before its marker is durable, a punch or a table
 merge against a write in place, and a clone's checkpoint ahead of its source's.
+
+## Long runs, and the paged block map
+
+A third model that wrote no product code prepared the check for runs of hours. It repeated it while the store, the
+transport, the pacing and the controller were being changed, and read those changes.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A forced recovery gives the volume as after a power loss, and nothing of the lost history returns | volumes.md | The recovered content is a snapshot in the register check; the history restarts from it |
+| A handoff's first write fences the source | volumes.md | Random handoffs of the volumes that change gateways; generations in the event log |
+| Limits delay and never fail | volumes.md | Random limits during the load |
+| On a full disk only writes fail, and none is lost | guarantees.md | A file that takes the free space of a real ext4, down to 200 MiB or to nothing |
+| Corruption of one replica is never returned or copied | guarantees.md | Changed bytes in the data, table, index, WAL and one manifest of a stopped server |
+| P1 to P5 for sequential streams, which bypass the WAL | disk-format.md | Pipelined, unaligned writes of 128 KiB to 1 MiB |
+| Drains, rebalancing and gateway reloads are invisible | operations.md | Random commands during the faults |
+| Memory and queues are bounded | disk-format.md | Samples of processes that are never restarted |
+
+**Bounding the history.** A history is checked as a whole and in memory, and two hours are about ten million requests.
+Dropping old operations while the load runs needs a point at which every sector's value is known, and with trims and
+unanswered writes there may be none. A round therefore stops the load and reads the volume back, as the lifecycle check
+already did. The new content is one entry that replaces all earlier ones, so no rename is needed: a torn entry is ignored,
+and the old history continues. A volume that is to be recovered by force has no rounds, because it may fall back to
+before a round's start.
+
+**The growth check** first flagged a server's disk, which had only received more replicas. It now subtracts their data.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A table merge freed the chunk of a stream's unapplied part after a repair from a peer that was ahead; the acknowledged part then read as damaged on that replica | Reading, then a store test. The crash property has no repairs | Fixed in 38d471e |
+| The controller's API port had no TCP keepalive: 46 descriptors became 72 in 36 minutes, and at 4,096 it would have stopped accepting | The growth check | Fixed in 620667c |
+| A catch-up stalled forever when the base lane took unchanged regions for changed and the prover did not | 3 of 38,000 seeds (4016159 at 05cea1c) | Fixed in 24ba3b4 |
+| Two corruption tests no longer damaged anything that is read, because their writes had begun to bypass the WAL | The fault suite | Their writes now descend |
+| A fault test reserved 16 GiB for a model that it did not use, which aborted the suite on a machine with 8 GiB | The suite on two cores | Removed |
