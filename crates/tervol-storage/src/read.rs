@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    AllocationRun, BLOCK_SIZE, BlockVersions, HEAD_LAYER, Lsn, Payload, StampSet, VersionRun, compute_checksum,
+    AllocationRun, BlockVersions, HEAD_LAYER, Lsn, Payload, StampSet, VersionRun, compute_block_checksums,
 };
 
 use crate::ReadError;
@@ -35,7 +35,7 @@ fn check_lost_entries(blocks: Range<u64>, entries: &[BlockEntry]) -> Result<(), 
 impl LoadedBlocks {
     /// Verifies the data of `entries`, for which it was loaded. `get_block` maps a position to its block.
     pub fn verify(self, entries: &[BlockEntry], get_block: impl Fn(usize) -> u64) -> Result<Payload, ReadError> {
-        let checksums: Vec<_> = self.data.chunks(BLOCK_SIZE).map(compute_checksum).collect();
+        let checksums: Vec<_> = compute_block_checksums(&self.data).collect();
         let is_damaged = |position: &usize| match entries[*position].kind {
             BlockKind::Zero => false,
             BlockKind::Data => entries[*position].checksum != checksums[*position],

@@ -277,13 +277,14 @@ impl Network {
         self.flush();
         for _ in 0..self.foreground.readers.len() {
             let index = self.foreground.readers.pop_front().expect("the loop is bounded by the length");
-            let limit_bytes = self.links[index]
-                .get_missing_frame_bytes()
-                .clamp(FOREGROUND_READ_BYTES >> 10 << 10, FOREGROUND_BATCH_BYTES);
+            let limit_bytes =
+                self.links[index].get_missing_frame_bytes().clamp(FOREGROUND_READ_BYTES, FOREGROUND_BATCH_BYTES);
             self.foreground_bytes += self.read_link(index, limit_bytes, events);
         }
         if let Some(poller) = self.poller.as_ref().filter(|_| self.foreground_bytes > 0) {
-            poller.record_transfer(self.foreground_bytes, std::mem::take(&mut self.guest_read_bytes));
+            let is_streaming =
+                poller.record_transfer(self.foreground_bytes, std::mem::take(&mut self.guest_read_bytes));
+            self.transfer_threads.set_streaming(is_streaming);
         }
         let is_contended = events.len() > initial_event_count;
         let min_bulk_bytes = if is_contended { CONTENDED_BULK_BATCH_BYTES } else { BULK_BATCH_BYTES };

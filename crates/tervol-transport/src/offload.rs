@@ -3,7 +3,8 @@
 //! A handover costs a wake-up, so small batches stay on the node's thread. See `journal/data-path.md`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -18,6 +19,24 @@ const MAX_THREAD_COUNT: usize = 16;
 /// With fewer cores, the threads would only compete with the node's own.
 const MIN_CORE_COUNT: usize = 4;
 const MIN_BATCH_BYTES: usize = 256 << 10;
+/// In a stream the threads never sleep, so a handover costs no wake-up.
+const MIN_STREAM_BATCH_BYTES: usize = 16 << 10;
+/// With fewer cores, threads that poll for such small batches take more from the guests than they give.
+const MIN_STREAM_CORE_COUNT: usize = 16;
+
+/// Lets the other tasks of this thread and the other threads of this core run.
+pub(crate) async fn yield_thread() {
+    tokio::task::yield_now().await;
+    std::thread::yield_now();
+}
+
+/// Returns once `is_ready`, or when the caller should sleep instead.
+pub(crate) async fn poll_briefly(mut is_ready: impl FnMut() -> bool) {
+    let end_time = Instant::now() + THREAD_POLL_DURATION;
+    while !is_ready() && Instant::now() < end_time {
+        yield_thread().await;
+    }
+}
 
 struct TransferThread {
     runtime: Handle,
@@ -39,10 +58,12 @@ impl TransferThread {
     }
 }
 
-/// The default has no threads.
+/// The default has no threads. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct TransferThreads {
     threads: Arc<[TransferThread]>,
+    is_streaming: Arc<AtomicBool>,
+    core_count: usize,
 }
 
 impl TransferThreads {
@@ -53,12 +74,31 @@ impl TransferThreads {
             .min(MAX_THREAD_COUNT);
         let threads = (0..thread_count).map(|_| TransferThread::start()).collect::<Result<_, _>>();
         let threads = threads.inspect_err(|error| tracing::warn!(%error, "cannot start the transfer threads"));
-        Self { threads: threads.unwrap_or_default() }
+        Self { threads: threads.unwrap_or_default(), is_streaming: Arc::default(), core_count }
+    }
+
+    /// While the node polls under a high rate of reads, the threads take batches without waiting for a backlog.
+    pub fn set_streaming(&self, is_streaming: bool) {
+        if self.is_streaming() != is_streaming {
+            self.is_streaming.store(is_streaming, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_streaming(&self) -> bool {
+        self.is_streaming.load(Ordering::Relaxed)
+    }
+
+    pub fn get_min_batch_bytes(&self) -> usize {
+        if self.is_streaming() && self.core_count >= MIN_STREAM_CORE_COUNT {
+            MIN_STREAM_BATCH_BYTES
+        } else {
+            MIN_BATCH_BYTES
+        }
     }
 
     /// Returns the least busy thread, or `None` if the caller should transfer a batch of `batch_bytes` itself.
     pub fn select_thread(&self, batch_bytes: usize) -> Option<&Handle> {
-        if batch_bytes < MIN_BATCH_BYTES {
+        if batch_bytes < self.get_min_batch_bytes() {
             return None;
         }
         self.threads.iter().map(|thread| &thread.runtime).min_by_key(|runtime| runtime.metrics().num_alive_tasks())

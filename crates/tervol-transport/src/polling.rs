@@ -15,6 +15,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Above this rate, writes queue anyway, and sleeping makes larger batches. The data of reads does not count: they share
 /// no flush, and the disk is idle while a thread wakes (`journal/read-path.md`).
 const MAX_BYTES_PER_SECOND: f64 = 80e6;
+/// From this rate of read data, encryption and the socket take a third of the node's thread.
+const MIN_STREAM_BYTES_PER_SECOND: f64 = 160e6;
 /// With fewer cores, the polling nodes of one machine take them from their guests and from the kernel's I/O workers.
 const MIN_CORE_COUNT: usize = 8;
 
@@ -29,11 +31,13 @@ struct PollingPolicy {
     /// The sum of the gaps between transfers that polling would have bridged.
     bridged_duration: Duration,
     is_enabled: bool,
+    /// Implies `is_enabled`.
+    is_streaming: bool,
 }
 
 impl PollingPolicy {
     fn new(poll_duration: Duration, now: Instant) -> Self {
-        let (sample_bytes, guest_read_bytes, bridged_duration, is_enabled) = Default::default();
+        let (sample_bytes, guest_read_bytes, bridged_duration, is_enabled, is_streaming) = Default::default();
         Self {
             poll_duration,
             sample_start: now,
@@ -42,6 +46,7 @@ impl PollingPolicy {
             guest_read_bytes,
             bridged_duration,
             is_enabled,
+            is_streaming,
         }
     }
 
@@ -53,10 +58,13 @@ impl PollingPolicy {
         self.sample_bytes += byte_count;
         let sample_duration = now - self.sample_start;
         if sample_duration >= SAMPLE_INTERVAL {
-            let counted_bytes = self.sample_bytes.saturating_sub(std::mem::take(&mut self.guest_read_bytes));
+            let guest_read_bytes = std::mem::take(&mut self.guest_read_bytes);
+            let counted_bytes = self.sample_bytes.saturating_sub(guest_read_bytes);
             self.is_enabled = self.bridged_duration >= sample_duration / 4
                 && counted_bytes as f64 <= MAX_BYTES_PER_SECOND * sample_duration.as_secs_f64()
                 && has_spare_cores();
+            self.is_streaming = self.is_enabled
+                && guest_read_bytes as f64 >= MIN_STREAM_BYTES_PER_SECOND * sample_duration.as_secs_f64();
             (self.sample_start, self.sample_bytes, self.bridged_duration) = (now, 0, Duration::ZERO);
         }
     }
@@ -98,7 +106,8 @@ impl Poller {
         Some(Self { shared, core_count, _task: task })
     }
 
-    pub fn record_transfer(&self, byte_count: usize, guest_read_bytes: usize) {
+    /// Returns whether the node polls under a high rate of reads.
+    pub fn record_transfer(&self, byte_count: usize, guest_read_bytes: usize) -> bool {
         let mut policy = self.shared.lock_policy();
         policy.guest_read_bytes += guest_read_bytes;
         let has_spare_cores = || count_runnable_threads().is_some_and(|count| count <= self.core_count * 3 / 4);
@@ -106,6 +115,7 @@ impl Poller {
         if policy.is_enabled {
             self.shared.start_signal.notify_one();
         }
+        policy.is_streaming
     }
 }
 
@@ -188,7 +198,7 @@ mod tests {
             policy.guest_read_bytes += 65536;
             policy.record_transfer(start + index * POLL_DURATION / 5, 65536 + 500, || true);
         }
-        assert!(policy.is_enabled);
+        assert!(policy.is_enabled && policy.is_streaming);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::frame::{Frame, HEADER_BYTES};
-use crate::offload::{THREAD_BATCH_BYTES, THREAD_POLL_DURATION, TransferThreads};
+use crate::offload::{THREAD_BATCH_BYTES, THREAD_POLL_DURATION, TransferThreads, poll_briefly, yield_thread};
 use crate::record::RecordSealer;
 use crate::send_queue::SendQueue;
 use crate::sender::FrameWriter;
@@ -65,11 +65,7 @@ impl Piece {
         }
         self.sealer.seal_staged_bytes();
         // The socket is the slowest stage, so it must not wait for this thread to wake.
-        let end_time = Instant::now() + THREAD_POLL_DURATION;
-        while self.socket_receiver.is_empty() && Instant::now() < end_time {
-            tokio::task::yield_now().await;
-            std::thread::yield_now();
-        }
+        poll_briefly(|| !self.socket_receiver.is_empty()).await;
         let mut socket = self.socket_receiver.await.or(Err(ErrorKind::BrokenPipe))?;
         socket.write_all(&self.sealer.output).await?;
         self.socket_sender.send(socket).or(Err(ErrorKind::BrokenPipe))?;
@@ -79,6 +75,7 @@ impl Piece {
 
 struct Pipeline {
     queue: SendQueue,
+    threads: TransferThreads,
     /// Of the frame that the last piece cut.
     remainder: Option<FramePart>,
     sealer: RecordSealer,
@@ -112,7 +109,7 @@ impl Pipeline {
         if parts.is_empty() {
             return None;
         }
-        if free_bytes == 0 {
+        if piece_bytes >= self.threads.get_min_batch_bytes() {
             self.end_time = Instant::now() + THREAD_POLL_DURATION;
         }
         let (socket_sender, next_receiver) = oneshot::channel();
@@ -120,26 +117,31 @@ impl Pipeline {
         let sealer = self.sealer.reserve_records(piece_bytes, std::mem::take(buffer));
         Some(Piece { parts, sealer, socket_receiver, socket_sender })
     }
-
-    fn count_unsent_bytes(&self) -> usize {
-        self.queue.get_size_bytes() + self.remainder.as_ref().map_or(0, |part| part.range.len())
-    }
 }
 
 fn lock_pipeline(pipeline: &Mutex<Pipeline>) -> std::sync::MutexGuard<'_, Pipeline> {
     pipeline.lock().expect("no holder of the lock panics")
 }
 
-async fn assist_until_drained(pipeline: Arc<Mutex<Pipeline>>) -> io::Result<()> {
+/// Polls between frames, because the scheduler keeps a thread that often sleeps on the core of the one that wakes it.
+async fn assist_with_large_frames(pipeline: Arc<Mutex<Pipeline>>) -> io::Result<()> {
     let mut buffer = Vec::new();
     loop {
-        let Some(piece) = lock_pipeline(&pipeline).take_piece(&mut buffer) else { return Ok(()) };
+        let mut piece = None;
+        poll_briefly(|| {
+            piece = Some(lock_pipeline(&pipeline))
+                .filter(|pipeline| pipeline.remainder.is_some())
+                .and_then(|mut pipeline| pipeline.take_piece(&mut buffer));
+            piece.is_some()
+        })
+        .await;
+        let Some(piece) = piece else { return Ok(()) };
         buffer = piece.send_records().await?;
         tokio::task::yield_now().await;
     }
 }
 
-/// Returns `writer` once `queue` has stayed empty for a moment. A second thread assists while there is a backlog.
+/// Returns `writer` once `queue` has stayed empty for a moment. A second thread assists with large frames.
 pub(crate) async fn drain_queue(
     writer: Box<FrameWriter>,
     queue: SendQueue,
@@ -150,34 +152,40 @@ pub(crate) async fn drain_queue(
     socket.write_all(&buffer[sent_bytes..]).await?;
     let (socket_sender, socket_receiver) = oneshot::channel();
     socket_sender.send(socket).expect("the receiver exists");
-    let pipeline = Pipeline { queue, remainder: None, sealer, socket_receiver, end_time: Instant::now() };
+    let pipeline = Pipeline {
+        queue,
+        threads: threads.clone(),
+        remainder: None,
+        sealer,
+        socket_receiver,
+        end_time: Instant::now(),
+    };
     let (pipeline, mut assistants) = (Arc::new(Mutex::new(pipeline)), JoinSet::new());
     loop {
         if let Some(result) = assistants.try_join_next() {
             result??;
         }
-        let (piece, unsent_bytes, end_time) = {
+        let (piece, is_frame_cut, end_time) = {
             let mut pipeline = lock_pipeline(&pipeline);
-            (pipeline.take_piece(&mut buffer), pipeline.count_unsent_bytes(), pipeline.end_time)
+            (pipeline.take_piece(&mut buffer), pipeline.remainder.is_some(), pipeline.end_time)
         };
         if assistants.is_empty()
-            && unsent_bytes >= THREAD_BATCH_BYTES
+            && is_frame_cut
             && let Some(thread) = threads.find_idle_thread()
         {
-            assistants.spawn_on(assist_until_drained(pipeline.clone()), thread);
+            assistants.spawn_on(assist_with_large_frames(pipeline.clone()), thread);
         }
         match piece {
             Some(piece) => buffer = piece.send_records().await?,
-            None if Instant::now() < end_time => std::thread::yield_now(),
-            None => break,
+            None if Instant::now() < end_time => yield_thread().await,
+            None if assistants.is_empty() => break,
+            // The assistant is about to end, or waits for the socket.
+            None if Instant::now() < end_time + 2 * THREAD_POLL_DURATION => yield_thread().await,
+            None => assistants.join_next().await.expect("an assistant exists")??,
         }
         tokio::task::yield_now().await;
     }
-    // An assistant may have started on a new frame, which it then finishes.
-    while let Some(result) = assistants.join_next().await {
-        result??;
-    }
-    let pipeline = Arc::into_inner(pipeline).expect("the assistants have ended").into_inner();
+    let pipeline = Arc::into_inner(pipeline).expect("the assistant has ended").into_inner();
     let Pipeline { mut sealer, socket_receiver, .. } = pipeline.expect("no holder of the lock panics");
     buffer.clear();
     sealer.output = buffer;

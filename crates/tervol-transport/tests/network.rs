@@ -258,3 +258,19 @@ async fn preserve_order_between_the_node_and_its_send_threads() {
     }
     assert!(second.events == expected, "the messages differ from those sent");
 }
+
+#[tokio::test]
+async fn deliver_a_prefix_and_a_disconnect_when_the_sender_closes_during_large_frames() {
+    let (_, mut first, mut second) = start_servers().await;
+    first.network.enable_send_threads(Some(4));
+    second.network.enable_send_threads(Some(4));
+    let (source, messages) = (first.id, Vec::from_iter((0..40).map(|sequence| build_chunk(sequence, 2 << 20))));
+    messages.iter().for_each(|message| first.send_to(&second, Lane::Foreground, message.clone()));
+    run_until([&mut first, &mut second], |[_, second]| second.events.len() >= 3).await;
+    drop(first);
+    let disconnect = NetworkEvent::Disconnect { peer: source };
+    run_until([&mut second], |[second]| second.events.last() == Some(&disconnect)).await;
+    second.events.pop();
+    let expected = messages.into_iter().map(|message| NetworkEvent::Message { source, message });
+    assert!(expected.take(second.events.len()).eq(second.events), "the messages are no prefix of those sent");
+}
