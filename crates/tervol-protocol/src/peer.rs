@@ -132,6 +132,8 @@ pub struct ChunkReceipt {
     /// On the learner's monotonic clock. Only pacing uses it.
     pub arrival_microseconds: u64,
     pub hold_microseconds: u64,
+    /// Bytes per second, if the learner has recently found the limit of its link.
+    pub link_capacity: Option<u64>,
     pub has_guest_traffic: bool,
 }
 

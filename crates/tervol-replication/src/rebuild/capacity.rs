@@ -95,6 +95,8 @@ pub(super) struct CapacityEstimator {
     hold_duration: Duration,
     /// When the rate last fell, if it has not grown since.
     hold_start_time: Option<Timestamp>,
+    /// Until when `capacity` is a measured limit instead of a guess.
+    expiry_time: Timestamp,
     interval_start_time: Timestamp,
     /// In this interval, a chunk waited for the virtual queue, or one ignored it.
     pub has_delayed_chunk: bool,
@@ -112,6 +114,7 @@ impl Default for CapacityEstimator {
             growth: MAX_GROWTH,
             hold_duration: MIN_HOLD_DURATION,
             hold_start_time: None,
+            expiry_time: Timestamp::default(),
             interval_start_time: Timestamp::default(),
             has_delayed_chunk: false,
             has_unpaced_chunk: false,
@@ -129,8 +132,17 @@ impl CapacityEstimator {
         if previous.capacity > 0.0 {
             self.capacity = previous.capacity;
             self.drain_rate = previous.drain_rate.min((1.0 - MIN_MARGIN) * previous.capacity);
-            (self.growth, self.hold_start_time) = (MIN_GROWTH, Some(now));
+            self.start_hold(now);
         }
+    }
+
+    fn start_hold(&mut self, now: Timestamp) {
+        (self.growth, self.hold_start_time) = (MIN_GROWTH, Some(now));
+        self.expiry_time = now + self.hold_duration + 2 * SUSTAINED_DURATION;
+    }
+
+    pub fn find_capacity(&self, now: Timestamp) -> Option<u64> {
+        (now < self.expiry_time).then_some(self.capacity as u64)
     }
 
     pub fn record_bytes(&mut self, now: Timestamp, byte_count: f64, is_bulk: bool) {
@@ -209,6 +221,6 @@ impl CapacityEstimator {
             (true, true, None) => (self.hold_duration * HOLD_GROWTH).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION),
         };
         (self.capacity, self.drain_rate) = (capacity, (capacity - margin).max(MIN_DRAIN_RATE));
-        (self.growth, self.hold_start_time) = (MIN_GROWTH, Some(now));
+        self.start_hold(now);
     }
 }

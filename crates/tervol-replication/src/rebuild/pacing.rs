@@ -85,6 +85,11 @@ impl LinkPacer {
         !self.is_active(now) || self.estimator.compute_mean_rate(now).bulk < MAX_UNLOADED_RATE
     }
 
+    /// Returns the link's bytes per second, if a queue has recently shown them.
+    pub fn find_capacity(&self, now: Timestamp) -> Option<u64> {
+        self.estimator.find_capacity(now)
+    }
+
     /// Counts a message as it crosses the link.
     pub fn record_message(&mut self, now: Timestamp, message: &Message) {
         if self.is_active(now) {

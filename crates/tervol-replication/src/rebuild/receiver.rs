@@ -93,6 +93,7 @@ impl BaseReceiver {
                 sequence: held.sequence,
                 arrival_microseconds: held.arrival_time.0.as_micros() as u64,
                 hold_microseconds: (now - held.arrival_time).as_micros() as u64,
+                link_capacity: context.server.pacer.ingress.find_capacity(now),
                 has_guest_traffic,
             };
             let upstream = Upstream { server_id: held.sender, session: self.session };

@@ -3,6 +3,7 @@
 //! The pacers of both servers set the rate. The window bounds what may reach the learner's link after that has filled,
 //! and the queue while the pacers are too high or unused.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{ChunkReceipt, Timestamp};
@@ -13,9 +14,11 @@ use super::round_trips::{MIN_QUEUE_DELAY, MeanRoundTrip};
 
 pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_WINDOW_BYTES: u64 = MIN_CHUNK_BYTES;
-/// The window holds the bytes that the lane delivers in two typical round trips and this time.
-const GUEST_QUEUE_TIME: Duration = Duration::from_micros(500);
+/// The window holds what the lane delivers in two typical round trips and this time.
 const IDLE_QUEUE_TIME: Duration = Duration::from_millis(20);
+/// With guests that time is in this range. It is longer only if the link carries the window in `GUEST_DELAY`.
+const GUEST_QUEUE_TIME: Range<Duration> = Duration::from_micros(500)..Duration::from_millis(4);
+const GUEST_DELAY: Duration = Duration::from_micros(400);
 const MAX_ROUND_TRIP_RATIO: u32 = 3;
 /// A guest request may wait for one chunk, so a chunk is what the lane delivers in this time, within the limits.
 const GUEST_CHUNK_TIME: Duration = Duration::from_micros(500);
@@ -63,6 +66,8 @@ pub(crate) struct NetworkWindow {
     unloaded_round_trip: MeanRoundTrip,
     /// The round trip that the lane or the guests have without a rebuild's load, whichever is longer.
     normal_round_trip: Duration,
+    /// Bytes per second of the slower end, if either knows its limit.
+    link_capacity: Option<u64>,
     has_guest: bool,
 }
 
@@ -79,6 +84,7 @@ impl NetworkWindow {
             delayed_chunks: None,
             unloaded_round_trip: MeanRoundTrip::default(),
             normal_round_trip: Duration::ZERO,
+            link_capacity: None,
             has_guest: true,
         }
     }
@@ -89,8 +95,13 @@ impl NetworkWindow {
     }
 
     pub fn get_window_bytes(&self, is_pacing_enabled: bool) -> u64 {
-        let queue_time = if self.has_guest { GUEST_QUEUE_TIME } else { IDLE_QUEUE_TIME };
-        let window_bytes = self.delivery_rate * (2 * self.get_typical_round_trip() + queue_time).as_secs_f64();
+        let compute_bytes =
+            |queue_time: Duration| self.delivery_rate * (2 * self.get_typical_round_trip() + queue_time).as_secs_f64();
+        let harmless_bytes = self.link_capacity.map_or(f64::INFINITY, |rate| rate as f64 * GUEST_DELAY.as_secs_f64());
+        let window_bytes = match self.has_guest {
+            true => harmless_bytes.clamp(compute_bytes(GUEST_QUEUE_TIME.start), compute_bytes(GUEST_QUEUE_TIME.end)),
+            false => compute_bytes(IDLE_QUEUE_TIME),
+        };
         match is_pacing_enabled {
             true => (window_bytes as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES),
             false => MAX_WINDOW_BYTES,
@@ -116,6 +127,7 @@ impl NetworkWindow {
         receipt: ChunkReceipt,
     ) -> Option<Congestion> {
         self.has_guest = receipt.has_guest_traffic;
+        self.link_capacity = receipt.link_capacity.into_iter().chain(pacer.egress.find_capacity(now)).min();
         let hold_time = Duration::from_micros(receipt.hold_microseconds);
         let round_trip = (now - send_time).saturating_sub(hold_time);
         self.min_round_trip = self.min_round_trip.min(round_trip);

@@ -231,6 +231,7 @@ impl<'a> Generator<'a> {
             13 => FollowerMessage::BaseChunkReceived(tervol_protocol::ChunkReceipt {
                 sequence: self.choose_below(4),
                 arrival_microseconds: self.choose_lsn().0,
+                link_capacity: Some(self.choose_lsn().0).filter(|_| self.choose_flag()),
                 hold_microseconds: self.choose_lsn().0,
                 has_guest_traffic: self.choose_flag(),
             }),

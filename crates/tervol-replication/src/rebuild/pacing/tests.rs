@@ -52,8 +52,13 @@ fn run_noisy_link(guest_rate: f64, wakeup_period: Option<Duration>, get_link_rat
             in_flight.pop_front_if(|chunk| chunk.1 + PATH_DELAY <= now)
         {
             let arrival_microseconds = arrival_time.0.as_micros() as u64;
-            let receipt =
-                ChunkReceipt { sequence: 0, arrival_microseconds, hold_microseconds: 0, has_guest_traffic: true };
+            let receipt = ChunkReceipt {
+                sequence: 0,
+                arrival_microseconds,
+                hold_microseconds: 0,
+                link_capacity: None,
+                has_guest_traffic: true,
+            };
             if let Some(congestion) = window.handle_receipt(now, &pacer, send_time, byte_count, receipt) {
                 pacer.handle_sender_congestion(now, congestion, true);
                 congestion_count += u32::from(is_measured);
@@ -122,7 +127,7 @@ fn keep_a_minimum_share_of_a_link_that_guests_fill() {
 #[test]
 fn serve_waiting_lanes_in_turn() {
     let (mut pacer, mut chunk_counts) = (LinkPacer::default(), [0_u32; 3]);
-    for millisecond in 0..1000 {
+    for millisecond in 0..2000 {
         let now = Timestamp(Duration::from_millis(millisecond));
         for (index, chunk_count) in chunk_counts.iter_mut().enumerate() {
             while pacer.poll_turn(now, VolumeId(index as u64), true) {
