@@ -17,8 +17,10 @@ use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
 use crate::api::{ApiError, Event};
 use crate::{Command, ControllerCore};
 
-/// Commands that arrive while this many entries are uncommitted wait in the core and form a larger batch.
+/// Commands that arrive while this many entries are uncommitted wait and form a larger batch.
 const MAX_WRITES_IN_FLIGHT: usize = 4;
+/// Further ones stay in the core, whose queue does not merge repetitions and drops its overflow.
+const MAX_WAITING_COMMAND_COUNT: usize = 1 << 18;
 const MAX_BATCH_LENGTH: usize = 1024;
 /// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
 const QUORUM_LOSS_TIMEOUTS: u32 = 2;
@@ -39,6 +41,7 @@ pub(super) async fn drive_core(
     let write_batch =
         |batch, hashes: Vec<u64>| raft.client_write(batch).map_ok(|response| (response.log_id.index, hashes));
     let mut duplicates = DuplicateFilter::default();
+    let (mut waiting_commands, mut waiting_hashes) = (Vec::new(), Vec::new());
     let mut completed_write = None;
     let mut published_term = None;
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
@@ -63,6 +66,7 @@ pub(super) async fn drive_core(
                 core.stop_leading();
                 admin_waiters.clear();
                 writes.clear();
+                (waiting_commands, waiting_hashes) = (Vec::new(), Vec::new());
                 duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
@@ -85,7 +89,7 @@ pub(super) async fn drive_core(
                 // The client may have disconnected.
                 admin_waiters.remove(&request_id).map(|waiter| waiter.send(reply));
             }
-            if writes.len() < MAX_WRITES_IN_FLIGHT {
+            if waiting_commands.len() < MAX_WAITING_COMMAND_COUNT {
                 commands = core.take_commands();
             }
             if core.is_leading() {
@@ -99,10 +103,12 @@ pub(super) async fn drive_core(
             let (output_count, command_count) = (outputs.len(), commands.len());
             tracing::info!(?duration, event_count, output_count, command_count, "the core is overloaded");
         }
-        let hashes = duplicates.filter_commands(&mut commands);
-        let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
-        for (commands, hashes) in chunks {
-            writes.push(write_batch(build_batch(commands), hashes.to_vec()));
+        waiting_hashes.extend(duplicates.filter_commands(&mut commands));
+        waiting_commands.extend(commands);
+        if writes.len() < MAX_WRITES_IN_FLIGHT {
+            let (commands, hashes) = (std::mem::take(&mut waiting_commands), std::mem::take(&mut waiting_hashes));
+            let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
+            writes.extend(chunks.map(|(commands, hashes)| write_batch(build_batch(commands), hashes.to_vec())));
         }
         let leader_term = is_leading.then_some(first_index);
         let is_new_term = std::mem::replace(&mut published_term, leader_term) != leader_term;
