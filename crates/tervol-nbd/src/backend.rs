@@ -29,6 +29,11 @@ pub trait Backend: Send + Sync + 'static {
 pub trait Export: Send + 'static {
     fn get_size_bytes(&self) -> u64;
 
+    /// Returns whether the thread polls anyway, so that the connection may wait for a short time without a timer.
+    fn is_polling(&self) -> bool {
+        false
+    }
+
     /// Starts `command`, whose range is within the export and not empty.
     fn submit_command(&mut self, tag: usize, command: Command);
 

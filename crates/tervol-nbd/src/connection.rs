@@ -6,17 +6,18 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::early_wakeup::EarlyWakeup;
 use crate::handshake::{Handshake, Step};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
 use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
-use crate::{Backend, CommandOutput, CommandResult, Export, ExportError};
+use crate::{Backend, Command, CommandOutput, CommandResult, Export, ExportError};
 
 /// The time that a client has to read one option's replies and send the next option.
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -174,6 +175,7 @@ struct Transmission<S, E> {
     memory_bytes: u64,
     request_limit: usize,
     is_disconnecting: bool,
+    early_wakeup: EarlyWakeup,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
@@ -187,6 +189,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             memory_bytes: 0,
             request_limit: MAX_CONNECTION_REQUESTS,
             is_disconnecting: false,
+            early_wakeup: EarlyWakeup::default(),
         }
     }
 
@@ -197,6 +200,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
         // executed later, when they could overwrite the writes of its next connection.
         self.send_replies(context)?;
+        self.wake_client(context)?;
         // A TLS stream buffers what its socket does not take.
         let is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         let reply_count = self.replies.get_reply_count();
@@ -205,6 +209,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
         if self.replies.get_reply_count() > reply_count {
             context.waker().wake_by_ref();
+        } else if self.early_wakeup.deadline.is_some() {
+            yield_task(context);
         }
         if self.is_disconnecting && self.get_request_count() == 0 && is_flushed {
             Poll::Ready(Ok(()))
@@ -213,7 +219,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
     }
 
+    fn wake_client(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        let Some(deadline) = self.early_wakeup.deadline else { return Ok(()) };
+        let now = Instant::now();
+        if now >= deadline {
+            self.replies.start_chunk();
+            self.send_replies(context)?;
+            self.early_wakeup.record_wakeup(now.elapsed());
+        }
+        Ok(())
+    }
+
     fn complete_command(&mut self, tag: usize, result: CommandResult) {
+        self.early_wakeup.finish_read(Instant::now);
         let (header, context_index) = self.in_flight.remove(tag);
         if let Ok(CommandOutput::Allocation(extents)) = &result {
             let contexts = &self.parser.get_negotiated().contexts;
@@ -232,7 +250,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
 
     fn send_replies(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let mut batch_bytes = 0;
-        while self.replies.get_reply_count() > 0 {
+        while self.replies.has_unsent_bytes() {
             if batch_bytes >= BATCH_BYTES {
                 yield_task(context);
                 break;
@@ -260,6 +278,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         {
             match self.parser.parse_request()? {
                 Some(Request::Valid(header, command)) => {
+                    let is_sole_read = self.get_request_count() == 0 && matches!(command, Command::Read { .. });
+                    if is_sole_read && self.parser.get_negotiated().has_structured_replies && self.export.is_polling() {
+                        self.early_wakeup.start_read(Instant::now());
+                    } else {
+                        self.early_wakeup.cancel_read();
+                    }
                     self.memory_bytes += header.get_memory_bytes();
                     self.export.submit_command(self.in_flight.insert((header, 0)), command);
                 }

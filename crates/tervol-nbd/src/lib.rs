@@ -7,6 +7,7 @@ pub mod client;
 mod connection;
 mod constants;
 mod context;
+mod early_wakeup;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz_target;
 #[cfg(test)]

@@ -11,7 +11,7 @@ const REQUEST_HEADER_BYTES: usize = 28;
 /// The most that one read from the socket adds to the input buffer.
 const INPUT_BUFFER_BYTES: usize = 128 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Default)]
 pub(crate) struct Header {
     flags: u16,
     command_type: u16,

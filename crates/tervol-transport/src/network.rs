@@ -182,6 +182,11 @@ impl Network {
         self.poller = Poller::start(poll_duration);
     }
 
+    /// Returns whether the thread stays awake after each transfer under the recent load.
+    pub fn is_polling(&self) -> bool {
+        self.poller.as_ref().is_some_and(Poller::is_enabled)
+    }
+
     /// Lets `thread_count` threads send and receive large batches. `None` chooses by the number of cores.
     pub fn enable_send_threads(&mut self, thread_count: Option<usize>) {
         self.transfer_threads = TransferThreads::start(thread_count);

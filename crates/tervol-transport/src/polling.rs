@@ -106,6 +106,10 @@ impl Poller {
         Some(Self { shared, core_count, _task: task })
     }
 
+    pub fn is_enabled(&self) -> bool {
+        self.shared.lock_policy().is_enabled
+    }
+
     /// Returns whether the node polls under a high rate of reads.
     pub fn record_transfer(&self, byte_count: usize, guest_read_bytes: usize) -> bool {
         let mut policy = self.shared.lock_policy();

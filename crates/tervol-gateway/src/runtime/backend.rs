@@ -114,6 +114,10 @@ impl Export for VolumeExport {
         self.size_bytes
     }
 
+    fn is_polling(&self) -> bool {
+        self.shared.lock_state().is_polling
+    }
+
     fn submit_command(&mut self, tag: usize, command: Command) {
         let request = match command {
             Command::Read { offset, length } => IoRequest::Read { offset, length: length.into() },

@@ -28,6 +28,7 @@ pub(super) struct State {
     pub mailboxes: FxHashMap<ClientId, Mailbox>,
     pub query_senders: FxHashMap<QueryId, oneshot::Sender<Result<Vec<VolumeSummary>, ControlError>>>,
     pub is_stopping: bool,
+    pub is_polling: bool,
     guest_latency: GuestLatency,
     driver_waker: Option<Waker>,
 }
@@ -46,6 +47,7 @@ impl SharedCore {
             mailboxes,
             query_senders,
             is_stopping: false,
+            is_polling: false,
             guest_latency: GuestLatency::default(),
             driver_waker: None,
         };
@@ -134,6 +136,7 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
             *counters = Counters { guest_latency: state.guest_latency, ..state.core.get_counters() };
             false
         });
+        state.is_polling = network.is_polling();
         state.driver_waker = Some(context.waker().clone());
         if state.is_stopping && !state.core.has_attachments() { Poll::Ready(()) } else { Poll::Pending }
     })

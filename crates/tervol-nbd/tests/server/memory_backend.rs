@@ -18,6 +18,7 @@ pub struct Disk {
     pub command_count: usize,
     /// While set, completions are withheld.
     pub is_stalled: bool,
+    pub is_polling: bool,
     stalled_wakers: Vec<Waker>,
 }
 
@@ -126,6 +127,10 @@ pub struct MemoryExport {
 }
 
 impl Export for MemoryExport {
+    fn is_polling(&self) -> bool {
+        self.disk.lock().unwrap().is_polling
+    }
+
     fn get_size_bytes(&self) -> u64 {
         self.disk.lock().unwrap().size_bytes
     }
