@@ -5,6 +5,7 @@
 //! layer and that layer's ancestors. The catalog changes only through log records, so all replicas agree on liveness.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +126,30 @@ impl SnapshotCatalog {
         StampSet(ranges)
     }
 
+    fn iter_children(&self, layer_id: LayerId) -> impl Iterator<Item = LayerId> {
+        self.layers.iter().filter(move |(_, layer)| layer.parent == Some(layer_id)).map(|(child_id, _)| *child_id)
+    }
+
+    /// Returns the stamps of the layers with several children. Deleting the snapshot of such a layer does not remove it.
+    pub fn iter_branch_intervals(&self) -> impl Iterator<Item = (LayerId, RangeInclusive<Lsn>)> {
+        let intervals = self.intervals.iter().filter(|interval| self.iter_children(interval.layer).count() > 1);
+        intervals.map(|interval| (interval.layer, interval.first..=interval.last))
+    }
+
+    /// Returns the snapshots whose deletion leaves `layer_id` with one child: the one that leads to its newest descendant.
+    pub fn list_side_snapshots(&self, layer_id: LayerId) -> Vec<SnapshotId> {
+        // A parent precedes its children, so one pass finds the child through which each layer descends.
+        let mut branches = BTreeMap::new();
+        for (&id, layer) in &self.layers {
+            let inherited_branch = layer.parent.and_then(|parent| branches.get(&parent).copied());
+            branches
+                .extend(inherited_branch.or((layer.parent == Some(layer_id)).then_some(id)).map(|branch| (id, branch)));
+        }
+        let kept_branch = branches.values().next_back();
+        let side_layers = branches.iter().filter(|(_, branch)| Some(*branch) != kept_branch);
+        side_layers.filter_map(|(id, _)| Some(self.layers[id].snapshot?.id)).collect()
+    }
+
     pub(crate) fn create_snapshot(&mut self, snapshot: Snapshot) {
         if self.find_snapshot(snapshot.id).is_some() || !self.can_create_snapshot() || !self.is_in_head(snapshot.lsn) {
             return;
@@ -175,8 +200,7 @@ impl SnapshotCatalog {
         else {
             return;
         };
-        let children = self.layers.iter().filter(|(_, layer)| layer.parent == Some(layer_id));
-        match children.map(|(child_id, _)| *child_id).collect::<Vec<_>>()[..] {
+        match self.iter_children(layer_id).collect::<Vec<_>>()[..] {
             [] => {
                 self.layers.remove(&layer_id);
                 self.intervals.retain(|interval| interval.layer != layer_id);
@@ -205,5 +229,26 @@ impl SnapshotCatalog {
             && self.intervals.is_sorted_by(|left, right| left.last < right.first)
             && self.intervals.iter().all(|interval| self.layers.contains_key(&interval.layer))
             && self.layers.iter().all(is_valid_layer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn join_a_branch_point_with_the_head_by_deleting_its_side_snapshots() {
+        let mut catalog = SnapshotCatalog::default();
+        let build_snapshot = |number| Snapshot { id: SnapshotId(number), lsn: Lsn(10 * number), size_bytes: 4096 };
+        (1..=3).for_each(|number| catalog.create_snapshot(build_snapshot(number)));
+        catalog.roll_back(SnapshotId(1), Lsn(35));
+        catalog.create_snapshot(build_snapshot(4));
+        catalog.delete_snapshot(SnapshotId(1));
+        assert_eq!(catalog.iter_branch_intervals().collect::<Vec<_>>(), [(LayerId(Lsn(10)), Lsn(1)..=Lsn(10))]);
+
+        let side_snapshots = catalog.list_side_snapshots(LayerId(Lsn(10)));
+        assert_eq!(side_snapshots, [SnapshotId(2), SnapshotId(3)]);
+        side_snapshots.into_iter().for_each(|id| catalog.delete_snapshot(id));
+        assert_eq!((catalog.iter_branch_intervals().count(), catalog.find_layer(Lsn(1))), (0, Some(LayerId(Lsn(40)))));
     }
 }

@@ -29,7 +29,7 @@ pub struct InspectionReport {
 pub struct Damage {
     /// Ascending and disjoint, each within one region.
     pub blocks: Vec<Range<u64>>,
-    /// Snapshots that have a damaged block, or may lack one.
+    /// Snapshots that have a damaged block, may lack one, or keep a damaged version of a deleted snapshot alive.
     pub snapshot_ids: Vec<SnapshotId>,
 }
 

@@ -1,11 +1,11 @@
 //! Reads a whole replica before a forced recovery, to name the blocks that it cannot provide.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, ControlRequest, Coverage, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT, REGION_BYTES,
-    SnapshotId, Timestamp,
+    BLOCKS_PER_REGION, ControlRequest, Coverage, Damage, InspectionReport, LayerId, Lsn, MAX_DAMAGED_RANGE_COUNT,
+    REGION_BYTES, SnapshotId, Timestamp,
 };
 
 use crate::replica::LocalState;
@@ -22,6 +22,12 @@ pub enum InspectionRead {
     Region(Range<u64>),
     Block(u64),
     Snapshot(SnapshotId, Range<u64>),
+    /// Versions in a layer with several children. They stay live, and so stop every rebuild, even if no snapshot reads them.
+    BranchPoint {
+        layer_id: LayerId,
+        stamps: RangeInclusive<Lsn>,
+        blocks: Range<u64>,
+    },
 }
 
 pub(crate) struct Inspection {
@@ -103,6 +109,7 @@ impl Inspection {
             let Some(read) = self.queued_reads.pop_front().or_else(|| self.take_region(context)) else { return };
             let job = match read.clone() {
                 InspectionRead::Region(blocks) => Job::ReadVersions { blocks, stamps: Lsn(0)..=Lsn(u64::MAX) },
+                InspectionRead::BranchPoint { stamps, blocks, .. } => Job::ReadVersions { blocks, stamps },
                 InspectionRead::Block(block) => Job::ReadBlocks(block..block + 1),
                 InspectionRead::Snapshot(snapshot_id, blocks) => {
                     Job::ReadSnapshot { snapshot_id, query: SnapshotQuery::Blocks, blocks }
@@ -148,12 +155,19 @@ impl Inspection {
                 self.damaged_blocks.extend((!is_logged).then_some(block));
             }
             (InspectionRead::Snapshot(id, _), JobOutput::Damaged(_)) => _ = self.damaged_snapshots.insert(id),
+            (InspectionRead::BranchPoint { layer_id, .. }, JobOutput::Damaged(_)) => {
+                let catalog = local.log.compute_state(local.log.get_applied_lsn()).catalog;
+                self.damaged_snapshots.extend(catalog.list_side_snapshots(layer_id));
+            }
             (InspectionRead::Region(_), JobOutput::Damaged(blocks)) => {
                 let catalog = local.log.compute_state(local.log.get_applied_lsn()).catalog;
                 let snapshots =
                     catalog.iter_snapshots().filter(|snapshot| !self.damaged_snapshots.contains(&snapshot.id));
                 self.queued_reads
                     .extend(snapshots.map(|snapshot| InspectionRead::Snapshot(snapshot.id, blocks.clone())));
+                let create_read =
+                    |(layer_id, stamps)| InspectionRead::BranchPoint { layer_id, stamps, blocks: blocks.clone() };
+                self.queued_reads.extend(catalog.iter_branch_intervals().map(create_read));
                 self.queued_reads.extend(blocks.map(InspectionRead::Block));
             }
             // A block that is ahead of a damaged log has a stamp that the next records would reuse.
