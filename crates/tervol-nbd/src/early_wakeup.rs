@@ -32,7 +32,7 @@ pub(crate) struct EarlyWakeup {
 
 impl EarlyWakeup {
     pub fn start_read(&mut self, now: Instant) {
-        let lead = self.write_duration.0.unwrap_or_default() * 3 / 2;
+        let lead = self.write_duration.0.unwrap_or_default() * 5 / 2;
         let read_duration = self.read_duration.0.filter(|duration| *duration <= MAX_READ_DURATION);
         self.start_time = Some(now);
         self.deadline = read_duration.map(|duration| now + duration - lead.min(duration / 2));
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn wake_before_the_median_of_short_reads() {
         let delay_us = predict_delay_us(&[50_000, 120, 100, 120, 125]).unwrap();
-        assert!((85..=95).contains(&delay_us), "delay_us={delay_us}");
+        assert!((65..=75).contains(&delay_us), "delay_us={delay_us}");
         assert_eq!(predict_delay_us(&[40]), Some(20));
         assert_eq!(predict_delay_us(&[1000]), None);
     }
