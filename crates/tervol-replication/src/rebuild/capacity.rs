@@ -11,6 +11,8 @@ use tervol_protocol::Timestamp;
 
 /// Bytes per second.
 pub(super) const MIN_DRAIN_RATE: f64 = 1e6;
+/// Delay at a bulk rate this low has another cause, such as a busy CPU, and counts as normal.
+pub(super) const MAX_UNLOADED_RATE: f64 = 2.5e6;
 const INITIAL_DRAIN_RATE: f64 = 4e6;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -181,11 +183,15 @@ impl CapacityEstimator {
         let is_limiting = self.capacity == 0.0
             || self.drain_rate > self.capacity
             || self.meter.compute_rate(now, SUSTAINED_DURATION).total >= MIN_PROBE_UTILIZATION * self.drain_rate;
-        if is_limiting && utilization >= MIN_GROWTH_UTILIZATION {
+        // A process that is often descheduled uses no rate in full, and must still leave the minimum.
+        let is_starved = mean.bulk < MAX_UNLOADED_RATE;
+        if is_limiting && utilization >= MIN_GROWTH_UTILIZATION
+            || is_starved && self.drain_rate < 2.0 * self.get_peak_rate()
+        {
             let base_rate = self.hold_start_time.take().map_or(self.drain_rate, |_| self.drain_rate.max(self.capacity));
             self.drain_rate = base_rate * (1.0 + self.growth);
             self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
-        } else if utilization < MAX_RETREAT_UTILIZATION {
+        } else if utilization < MAX_RETREAT_UTILIZATION && !is_starved {
             // An unused rate may exceed the capacity without a standing queue, and would still delay guests.
             let proven_rate = self.get_peak_rate().max((1.0 - MIN_MARGIN) * self.capacity).max(INITIAL_DRAIN_RATE);
             self.drain_rate = self.drain_rate.min(proven_rate);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tervol_protocol::{BLOCK_BYTES, Fenced, Message, PrimaryMessage, Timestamp, VolumeId};
 
-use super::capacity::{CapacityEstimator, Congestion};
+use super::capacity::{CapacityEstimator, Congestion, MAX_UNLOADED_RATE};
 use super::round_trips::GuestRoundTrips;
 use super::window::get_standing_duration;
 
@@ -20,9 +20,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// However busy guests keep the link, base lanes get this many bytes per second and this share of the drain rate.
 const MIN_BULK_RATE: f64 = 1e6;
 const MIN_BULK_SHARE: f64 = 1.0 / 16.0;
-/// Delay at a bulk rate this low has another cause, such as a busy CPU, and counts as normal.
-const MAX_UNLOADED_RATE: f64 = 2.5e6;
-/// An empty virtual queue saves this much drain time, which covers the resolution of the event loop's timer.
+
+/// An empty virtual queue saves this much drain time, which covers the resolution of the event loop's timer, or a normal
+/// round trip, which covers the late wake-ups of a busy CPU.
 const MAX_CREDIT: Duration = Duration::from_millis(1);
 const MAX_BACKLOG: Duration = Duration::from_millis(30);
 /// A waiting lane asks at every turn of the event loop, so one that has not asked for this long has ended.
@@ -41,6 +41,8 @@ impl NetworkPacer {
     pub fn record_round_trip(&mut self, now: Timestamp, round_trip: Duration) {
         let is_unloaded = self.ingress.is_unloaded(now) && self.egress.is_unloaded(now);
         self.round_trips.record_round_trip(now, round_trip, is_unloaded);
+        self.ingress.normal_round_trip = self.get_normal_round_trip();
+        self.egress.normal_round_trip = self.get_normal_round_trip();
     }
 
     pub fn get_normal_round_trip(&self) -> Duration {
@@ -67,6 +69,7 @@ impl NetworkPacer {
 #[derive(Default)]
 pub(crate) struct LinkPacer {
     estimator: CapacityEstimator,
+    normal_round_trip: Duration,
     /// When the virtual queue is empty.
     empty_time: Timestamp,
     /// When the minimum share allows the next chunk.
@@ -143,7 +146,7 @@ impl LinkPacer {
     }
 
     fn enqueue_bytes(&mut self, now: Timestamp, byte_count: u64) {
-        let start_time = self.empty_time.max(Timestamp(now.0.saturating_sub(MAX_CREDIT)));
+        let start_time = self.empty_time.max(Timestamp(now.0.saturating_sub(MAX_CREDIT.max(self.normal_round_trip))));
         let seconds = (byte_count + MESSAGE_OVERHEAD_BYTES) as f64 / self.estimator.drain_rate;
         self.empty_time = (start_time + Duration::from_secs_f64(seconds)).min(now + MAX_BACKLOG);
     }

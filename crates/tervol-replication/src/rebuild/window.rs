@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tervol_protocol::{ChunkReceipt, Timestamp};
 
-use super::capacity::Congestion;
+use super::capacity::{Congestion, MAX_UNLOADED_RATE};
 use super::pacing::NetworkPacer;
 use super::round_trips::{MIN_QUEUE_DELAY, MeanRoundTrip};
 
@@ -91,12 +91,13 @@ impl NetworkWindow {
 
     /// Round trips scatter widely on some networks. The limit keeps the lane's own queue from raising its window.
     fn get_typical_round_trip(&self) -> Duration {
-        self.mean_round_trip.min(self.normal_round_trip.max(MAX_ROUND_TRIP_RATIO * self.min_round_trip))
+        self.mean_round_trip.min((2 * self.normal_round_trip).max(MAX_ROUND_TRIP_RATIO * self.min_round_trip))
     }
 
     pub fn get_window_bytes(&self, is_pacing_enabled: bool) -> u64 {
-        let compute_bytes =
-            |queue_time: Duration| self.delivery_rate * (2 * self.get_typical_round_trip() + queue_time).as_secs_f64();
+        let compute_bytes = |queue_time: Duration| {
+            self.delivery_rate.max(MAX_UNLOADED_RATE) * (2 * self.get_typical_round_trip() + queue_time).as_secs_f64()
+        };
         let harmless_bytes = self.link_capacity.map_or(f64::INFINITY, |rate| rate as f64 * GUEST_DELAY.as_secs_f64());
         let window_bytes = match self.has_guest {
             true => harmless_bytes.clamp(compute_bytes(GUEST_QUEUE_TIME.start), compute_bytes(GUEST_QUEUE_TIME.end)),
