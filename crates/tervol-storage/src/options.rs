@@ -47,7 +47,7 @@ impl Default for StoreOptions {
 }
 
 impl StoreOptions {
-    /// Gives an eighth of a server's `memory_bytes` to the page cache, 3/16 to the block maps, 1/16 to their recent
+    /// Gives 1/16 of a server's `memory_bytes` to the page cache, 3/16 to the block maps, 1/16 to their recent
     /// changes, and a quarter, but at most 256 MiB, to the blocks in the WAL.
     pub fn with_memory_limit(memory_bytes: u64) -> Self {
         // The deltas are part of the block maps.
@@ -55,7 +55,7 @@ impl StoreOptions {
         Self {
             wal_bytes: (memory_bytes >> 22).min(256) << 20,
             reserve_margin_bytes: 256 << 20,
-            cache_bytes: (memory_bytes / 8) as usize,
+            cache_bytes: (memory_bytes / 16) as usize,
             map_bytes: (memory_bytes / 16 * 3) as usize,
             tail_change_limit: (memory_bytes / 16 / CHANGE_BYTES / 2) as usize,
             replica_delta_limit: delta_limit,

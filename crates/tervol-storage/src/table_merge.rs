@@ -216,6 +216,7 @@ impl Engine {
             can_merge_cold_deltas &= scope == MergeScope::Garbage;
             if scope != MergeScope::Garbage || !state.map.garbage_regions.is_empty() {
                 state.is_merging_table = true;
+                self.map_budget.is_check_due.set(true);
                 state.map.relocation_count *= u64::from(!is_complete);
                 drop(state);
                 self.spawn_replica_task(replica, self.clone().merge_table(replica.clone(), scope));

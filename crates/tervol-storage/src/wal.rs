@@ -290,7 +290,8 @@ impl Engine {
                 self.push_commit_marker(&mut wal, replica_id);
             }
         }
-        if is_idle && wal.needs_witness && !self.is_map_exhausted() {
+        let is_marker = |queued: &QueuedEntry| matches!(queued.entry.1, WalEntry::Commit { .. });
+        if is_idle && wal.needs_witness && (!self.is_map_exhausted() || wal.queue.iter().all(is_marker)) {
             wal.needs_witness = false;
             match wal.build_batch(self.disk_id, self.get_time(), true) {
                 Some((position, frame)) => self.spawn_task(self.clone().write_wal_batch(position, frame)),

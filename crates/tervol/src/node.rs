@@ -31,7 +31,7 @@ const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=D
 
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
-const FIXED_MEMORY: ByteSize = ByteSize::mib(128);
+const FIXED_MEMORY: ByteSize = ByteSize::mib(176);
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
@@ -213,11 +213,11 @@ pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
     resolve_failure_timeout(Some(humantime::parse_duration(text)?))
 }
 
-/// Divides `memory_limit` among the store and the retained log. A sixteenth remains for the rest of the process, and
+/// Divides `memory_limit` among the store and the retained log. An eighth remains for the rest of the process, and
 /// more below 1 GiB, because its code and I/O buffers do not shrink with the limit.
 fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, ReplicationLimits)> {
     let memory_limit = validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?;
-    let shared_bytes = memory_limit.0.min((memory_limit.0 / 8).saturating_mul(9) - FIXED_MEMORY.0);
+    let shared_bytes = memory_limit.0.min(((memory_limit.0 - FIXED_MEMORY.0) / 4).saturating_mul(5));
     let mut store = StoreOptions::with_memory_limit(shared_bytes);
     store.wal_bytes = config.wal_size.map_or(Ok(store.wal_bytes), validate_wal_size)?;
     if let Some(cache_size) = config.metadata_cache_size {

@@ -193,6 +193,21 @@ fn delay_writes_while_the_index_cannot_be_rewritten() {
 }
 
 #[test]
+fn delay_writes_while_the_table_cannot_be_merged() {
+    let mut driver = start_driver(StoreOptions { total_delta_limit: 8, ..create_options() }, &[]);
+    driver.select_fault = |operation| {
+        if matches!(operation.get_file(), Some(FileName::Table { .. })) { Fault::Hang } else { Fault::None }
+    };
+    commit_record(&mut driver, &create_trim(1, 256..12 * 256));
+    driver.run_for(SECOND);
+    let ticket = driver.store.append(REPLICA, create_write(2, 0..1));
+    driver.run_for(SECOND);
+    assert!(driver.store.get_durable_ticket() < ticket);
+    driver.select_fault = |_| Fault::None;
+    driver.wait_for_ticket(ticket);
+}
+
+#[test]
 fn report_a_full_disk_while_the_summaries_exceed_their_limit() {
     let options = StoreOptions { wal_bytes: 8 << 20, map_bytes: 0, ..StoreOptions::default() };
     let mut driver = start_driver(StoreOptions { checkpoint_interval: 100 * SECOND, ..options }, &[]);
