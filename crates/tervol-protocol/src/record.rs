@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, Session, SessionId, Snapshot, SnapshotCatalog,
-    SnapshotId, VolumeId,
+    AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, ReplicaId, Session, SessionId, Snapshot,
+    SnapshotCatalog, SnapshotId, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -150,4 +150,16 @@ impl Coverage {
     pub fn new_complete() -> Self {
         Self { verified_region: END_REGION, is_complete: true, ..Self::default() }
     }
+}
+
+/// A replica as it is on disk. After a crash, blocks that an `unapplied` record changes may read as damaged, or as that
+/// version, until it is applied.
+#[derive(Clone, Debug)]
+pub struct StoredReplica {
+    pub replica_id: ReplicaId,
+    pub header: ReplicaHeader,
+    pub coverage: Coverage,
+    pub applied: Position,
+    pub state: VolumeState,
+    pub unapplied: Vec<Arc<Record>>,
 }

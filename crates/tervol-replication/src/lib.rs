@@ -18,4 +18,4 @@ mod snapshot_reads;
 pub use context::*;
 pub use counters::Counters;
 pub use inspection::InspectionRead;
-pub use replica::{Replica, ReplicaSnapshot, StoredReplica};
+pub use replica::{Replica, ReplicaSnapshot};

@@ -1,13 +1,12 @@
 //! One replica: its durable state, its role, and the epoch fence in front of both roles.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
     Coverage, Epoch, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lsn, NodeId, Position,
-    PrimaryMessage, REPLICA_COUNT, ReaderRequest, Record, RepairMessage, ReplicaHeader, ReplicaId, ServerId, Snapshot,
-    SnapshotId, VolumeConfig, VolumeReport, VolumeState,
+    PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaHeader, ReplicaId, ServerId, Snapshot,
+    SnapshotId, StoredReplica, VolumeConfig, VolumeReport,
 };
 
 use crate::follower::Follower;
@@ -18,16 +17,6 @@ use crate::primary::{Primary, stream};
 use crate::repair::Repairer;
 use crate::snapshot_reads::SnapshotReads;
 use crate::{Context, JobOutput, JobTag, ServerState};
-
-/// A replica as it is on disk.
-pub struct StoredReplica {
-    pub replica_id: ReplicaId,
-    pub header: ReplicaHeader,
-    pub coverage: Coverage,
-    pub applied: Position,
-    pub state: VolumeState,
-    pub unapplied: Vec<Arc<Record>>,
-}
 
 /// A view of a replica for tests and diagnostics.
 #[derive(Clone, Debug)]

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    ClusterId, Coverage, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId, VolumeConfig,
-    VolumeId, VolumeState,
+    ClusterId, Coverage, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica,
+    VolumeConfig, VolumeId, VolumeState,
 };
-use tervol_replication::{Replica, StoredReplica};
-use tervol_storage::RecoveredReplica;
+use tervol_replication::Replica;
 
 use crate::clones::clone_stored_replica;
 use crate::effects::ReplicaKey;
@@ -20,7 +19,7 @@ pub(crate) struct Assignments {
     /// The last other cluster that was logged.
     refused_cluster_id: Option<ClusterId>,
     /// Replicas found on disk. None runs before the controller has sent the current epochs.
-    recovered: BTreeMap<ReplicaId, RecoveredReplica>,
+    recovered: BTreeMap<ReplicaId, StoredReplica>,
     /// New clones whose origin the local replica has yet to apply.
     waiting_clones: BTreeMap<VolumeId, VolumeConfig>,
     /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
@@ -28,7 +27,7 @@ pub(crate) struct Assignments {
 }
 
 impl Assignments {
-    pub fn new(server_id: ServerId, recovered: Vec<RecoveredReplica>) -> Self {
+    pub fn new(server_id: ServerId, recovered: Vec<StoredReplica>) -> Self {
         let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
         Self {
@@ -140,9 +139,7 @@ impl Assignments {
         let recovered = self.recovered.remove(&replica_id);
         let is_recovered = recovered.is_some();
         let stored = match recovered {
-            Some(RecoveredReplica { replica_id, header, coverage, applied, state, unapplied }) => {
-                StoredReplica { replica_id, header, coverage, applied, state, unapplied }
-            }
+            Some(stored) => stored,
             None => match create_stored_replica(set, replica_id, &config) {
                 Some(stored) => stored,
                 None => return drop(self.waiting_clones.insert(volume_id, config)),

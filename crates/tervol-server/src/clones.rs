@@ -1,7 +1,6 @@
 //! Starts the replica of a clone from the snapshot that this server already holds.
 
-use tervol_protocol::{Coverage, END_REGION, ReplicaHeader, ReplicaId, VolumeConfig, Watermark};
-use tervol_replication::StoredReplica;
+use tervol_protocol::{Coverage, END_REGION, ReplicaHeader, ReplicaId, StoredReplica, VolumeConfig, Watermark};
 
 use crate::replicas::ReplicaSet;
 

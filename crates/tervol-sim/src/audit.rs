@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tervol_protocol::{
-    BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotId, get_region_blocks,
+    BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotId, StoredReplica, get_region_blocks,
 };
-use tervol_storage::{DiskQueue, FileName, MemoryDisk, RecoveredReplica, Recovery, Store, StoreOptions};
+use tervol_storage::{DiskQueue, FileName, MemoryDisk, Recovery, Store, StoreOptions};
 
 use crate::disk::CAPACITY_BYTES;
 use crate::ledger::{Image, Ledger, get_image_bytes};
@@ -29,7 +29,7 @@ pub(crate) enum Difference {
     Silent(String),
 }
 
-pub(crate) fn get_last_position(replica: &RecoveredReplica) -> Position {
+pub(crate) fn get_last_position(replica: &StoredReplica) -> Position {
     replica.unapplied.last().map_or(replica.applied, |record| record.position)
 }
 
@@ -116,7 +116,7 @@ impl Audit {
     pub fn read_head(&mut self, replica_id: ReplicaId, last_lsn: Lsn) -> Image {
         self.store.apply_through(replica_id, last_lsn);
         let replica = self.recovery.replicas.iter().find(|replica| replica.replica_id == replica_id);
-        let RecoveredReplica { state, unapplied, .. } = replica.expect("the replica has a log");
+        let StoredReplica { state, unapplied, .. } = replica.expect("the replica has a log");
         let mut state = state.clone();
         unapplied.iter().filter(|record| record.position.lsn <= last_lsn).for_each(|record| state.apply_record(record));
         // Equal bytes do not identify the head's version: a snapshot can hold written zeros where the head has a hole.

@@ -6,11 +6,11 @@ use std::path::Path;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use tervol_protocol::{BLOCK_BYTES, Position, SnapshotId, get_region_blocks};
+use tervol_protocol::{BLOCK_BYTES, Position, SnapshotId, StoredReplica, get_region_blocks};
 
 use crate::disk::Directory;
 use crate::recovery::LoadedStore;
-use crate::{DiskCompletion, DiskQueue, ExportError, RecoveredReplica, Store, StoreOptions};
+use crate::{DiskCompletion, DiskQueue, ExportError, Store, StoreOptions};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ExportSummary {
@@ -55,10 +55,7 @@ pub fn export_replica(
 }
 
 /// A name can be reused after a deletion that the server has not seen, so the newest volume wins.
-fn select_replica<'a>(
-    replicas: &'a [RecoveredReplica],
-    volume_name: &str,
-) -> Result<&'a RecoveredReplica, ExportError> {
+fn select_replica<'a>(replicas: &'a [StoredReplica], volume_name: &str) -> Result<&'a StoredReplica, ExportError> {
     let candidates = replicas.iter().filter(|replica| replica.header.volume_name == volume_name);
     let volume_name = volume_name.to_owned();
     match candidates.max_by_key(|replica| (replica.header.volume_id, replica.coverage.is_complete, replica.applied)) {
@@ -73,7 +70,7 @@ fn select_replica<'a>(
 
 async fn write_image(
     store: &Store,
-    replica: &RecoveredReplica,
+    replica: &StoredReplica,
     snapshot: Option<SnapshotId>,
     file: &File,
     output: &Path,

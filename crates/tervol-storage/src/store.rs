@@ -12,7 +12,8 @@ use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{
     AllocationRun, BlockVersions, BootId, Coverage, Digest, DigestScope, DiskId, END_REGION, LayerId, Lsn, Payload,
-    Position, Record, ReplicaHeader, ReplicaId, SnapshotId, StampSet, Timestamp, VolumeState, get_region_blocks,
+    Position, Record, ReplicaHeader, ReplicaId, SnapshotId, StampSet, StoredReplica, Timestamp, VolumeState,
+    get_region_blocks,
 };
 
 use crate::digest::BarrierState;
@@ -44,18 +45,7 @@ pub struct Recovery {
     /// The last boots that opened the disk, from this one backward.
     pub recent_boot_ids: Vec<BootId>,
     pub wal_position: u64,
-    pub replicas: Vec<RecoveredReplica>,
-}
-
-/// Blocks that an `unapplied` record changes may read as damaged, or as that version, until it is applied.
-#[derive(Clone, Debug)]
-pub struct RecoveredReplica {
-    pub replica_id: ReplicaId,
-    pub header: ReplicaHeader,
-    pub coverage: Coverage,
-    pub applied: Position,
-    pub state: VolumeState,
-    pub unapplied: Vec<Arc<Record>>,
+    pub replicas: Vec<StoredReplica>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,7 +83,7 @@ impl Store {
         let mut replicas = Vec::new();
         for (&replica_id, replica) in engine.public_replicas.borrow().iter() {
             let state = replica.state.borrow();
-            replicas.push(RecoveredReplica {
+            replicas.push(StoredReplica {
                 replica_id,
                 header: state.metadata.header.clone(),
                 coverage: state.metadata.coverage.clone(),

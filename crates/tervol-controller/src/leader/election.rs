@@ -42,7 +42,11 @@ impl Election {
         self.reports.insert(report.replica_id, report);
     }
 
-    pub fn decide(&mut self, view: &VolumeView, detector: &FailureDetector) -> Option<(Command, Vec<Reservation>)> {
+    pub fn choose_command(
+        &mut self,
+        view: &VolumeView,
+        detector: &FailureDetector,
+    ) -> Option<(Command, Vec<Reservation>)> {
         if view.record.find_pending_origin().is_some()
             && view.has_passed(
                 *self.pending_clone_since.get_or_insert(view.now) + view.options.failure_timeout * CLONE_TIMEOUTS,

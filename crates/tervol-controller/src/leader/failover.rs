@@ -62,7 +62,7 @@ impl FailureDetector {
     }
 
     /// Returns the cause of an election that should start now.
-    pub fn decide(&mut self, view: &VolumeView) -> Option<ElectionCause> {
+    pub fn find_election_cause(&mut self, view: &VolumeView) -> Option<ElectionCause> {
         let failure_timeout = view.options.failure_timeout;
         self.enter_epoch(view.config.epoch);
         self.suspicions.retain(|_, received_at| view.now - *received_at < failure_timeout * SUSPICION_TIMEOUTS);

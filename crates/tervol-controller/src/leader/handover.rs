@@ -21,7 +21,7 @@ pub(super) struct HandoverPlanner {
 
 impl HandoverPlanner {
     /// Returns a command for the primary's server, if one is due.
-    pub fn decide(&mut self, view: &VolumeView) -> Option<(ServerId, ControlCommand)> {
+    pub fn choose_command(&mut self, view: &VolumeView) -> Option<(ServerId, ControlCommand)> {
         let primary = view.config.find_primary_location()?;
         self.request.take_if(|(server_id, deadline)| *server_id == primary.server_id || view.has_passed(*deadline));
         let find_requested = || {

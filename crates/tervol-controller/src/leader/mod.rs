@@ -240,14 +240,14 @@ impl Leader {
         let view = VolumeView::new(now, self.options, state, record, &self.servers);
         let (mut slow_server, mut waiting_candidate) = (None, None);
         let proposal = if record.config.primary.is_none() {
-            tracker.election.decide(&view, &tracker.detector)
-        } else if let Some(cause) = tracker.detector.decide(&view) {
+            tracker.election.choose_command(&view, &tracker.detector)
+        } else if let Some(cause) = tracker.detector.find_election_cause(&view) {
             Some((Command::StartElection { volume_id, epoch: record.config.epoch, cause }, Vec::new()))
         } else {
-            if let Some((primary, command)) = tracker.handover.decide(&view) {
+            if let Some((primary, command)) = tracker.handover.choose_command(&view) {
                 self.outbox.send(NodeId::Server(primary), command);
             }
-            match tracker.repair.decide(&view) {
+            match tracker.repair.choose_step(&view) {
                 Some(RepairStep::RemoveSlowLearner(command, server_id)) => {
                     slow_server = Some(server_id);
                     Some((command, Vec::new()))

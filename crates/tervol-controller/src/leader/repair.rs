@@ -119,11 +119,11 @@ impl Repair {
         failures.retry_at = now + failures.backoff;
     }
 
-    pub fn decide(&mut self, view: &VolumeView) -> Option<RepairStep> {
+    pub fn choose_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
         if view.count_in_sync() >= REPLICA_COUNT {
-            return self.decide_move(view);
+            return self.choose_move_step(view);
         }
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.
         if !view.is_primary_online() {

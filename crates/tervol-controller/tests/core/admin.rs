@@ -49,7 +49,7 @@ fn place_on_distinct_racks_and_balance_concurrent_creations() {
             .submit_admin_request(fixture.now, build_creation(&format!("volume-{index}"), VOLUME_BYTES))
             .unwrap();
     }
-    fixture.settle();
+    fixture.run_until_idle();
     let state = fixture.core.get_state();
     for record in state.get_volumes().values() {
         let racks =
@@ -92,7 +92,7 @@ fn fence_attachments_and_ignore_replays() {
     for generation in [second.generation, forced.generation] {
         fixture.deliver(GATEWAY, ControlRequest::Detach { volume_id: fixture.get_config().volume_id, generation });
     }
-    fixture.settle();
+    fixture.run_until_idle();
     assert_eq!(fixture.get_config().attachment, Some(forced));
 }
 

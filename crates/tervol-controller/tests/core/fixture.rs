@@ -109,7 +109,7 @@ impl Fixture {
     pub fn commit(&mut self, command: Command) {
         self.core.apply(self.now, &command);
         self.log.push(command);
-        self.settle();
+        self.run_until_idle();
     }
 
     pub fn replace_leader(&mut self) {
@@ -160,11 +160,11 @@ impl Fixture {
 
     pub fn send(&mut self, server_id: ServerId, request: ControlRequest) {
         self.deliver(NodeId::Server(server_id), request);
-        self.settle();
+        self.run_until_idle();
     }
 
     /// Runs until no command or message is pending, without advancing time.
-    pub fn settle(&mut self) {
+    pub fn run_until_idle(&mut self) {
         for _ in 0..MAX_ROUND_COUNT {
             let mut is_busy = false;
             self.core.advance(self.now);
@@ -239,14 +239,14 @@ impl Fixture {
             for server_id in running {
                 self.deliver(NodeId::Server(server_id), ControlRequest::Heartbeat(self.build_heartbeat(server_id)));
             }
-            self.settle();
+            self.run_until_idle();
         }
     }
 
     pub fn kill_server(&mut self, server_id: ServerId) {
         self.get_server(server_id).is_running = false;
         self.core.handle_disconnect(self.now, NodeId::Server(server_id));
-        self.settle();
+        self.run_until_idle();
     }
 
     /// `change_disk` edits the registration of an otherwise ordinary restart.
@@ -278,7 +278,7 @@ impl Fixture {
     pub fn suspect_primary(&mut self, source: NodeId) {
         let config = self.get_config();
         self.deliver(source, ControlRequest::SuspectPrimary { volume_id: config.volume_id, epoch: config.epoch });
-        self.settle();
+        self.run_until_idle();
     }
 
     /// A server that has a session gets a proof from it.
@@ -341,7 +341,7 @@ impl Fixture {
     ) -> Option<Result<Attachment, AttachError>> {
         self.sent.clear();
         self.deliver(gateway, ControlRequest::Attach { boot_id: BootId(1), request_id, name: "db".into(), is_forced });
-        self.settle();
+        self.run_until_idle();
         self.sent.iter().find_map(|(_, command)| match command {
             ControlCommand::AttachResult { result, .. } => {
                 Some(result.clone().map(|config| config.attachment.unwrap()))
@@ -351,7 +351,7 @@ impl Fixture {
     }
 
     pub fn submit(&mut self, request: AdminRequest) -> Result<(), ApiError> {
-        self.core.submit_admin_request(self.now, request).map(|_| self.settle())
+        self.core.submit_admin_request(self.now, request).map(|_| self.run_until_idle())
     }
 
     pub fn execute(&mut self, request: AdminRequest) -> Result<AdminReply, ApiError> {

@@ -19,7 +19,7 @@ fn remove_grant(fixture: &mut Fixture, pattern: &str) {
 fn exchange_request(fixture: &mut Fixture, request: ControlRequest) -> ControlCommand {
     fixture.sent.clear();
     fixture.deliver(RESTRICTED, request);
-    fixture.settle();
+    fixture.run_until_idle();
     assert_eq!(fixture.sent.len(), 1);
     fixture.sent.remove(0).1
 }

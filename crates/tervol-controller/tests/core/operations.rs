@@ -50,7 +50,7 @@ fn complete_work(fixture: &mut Fixture) {
             return;
         }
         requests.into_iter().for_each(|(source, request)| fixture.deliver(source, request));
-        fixture.settle();
+        fixture.run_until_idle();
     }
 }
 

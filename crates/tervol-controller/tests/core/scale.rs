@@ -55,7 +55,7 @@ fn lose_rack(server_count: usize, volume_count: usize) {
                 ControlRequest::SuspectPrimary { volume_id: config.volume_id, epoch: config.epoch },
             );
         }
-        fixture.settle();
+        fixture.run_until_idle();
     });
     for config in list_affected(&fixture) {
         let members: Vec<_> = config

@@ -55,7 +55,7 @@ fn mutate_page(disk: &mut MemoryDisk, rng: &mut SmallRng) {
     write_page(disk, file, offset, &page);
 }
 
-fn verify_replica(driver: &mut Driver, replica: &RecoveredReplica, histories: &BTreeMap<ReplicaId, History>) {
+fn verify_replica(driver: &mut Driver, replica: &StoredReplica, histories: &BTreeMap<ReplicaId, History>) {
     let (id, history) = (replica.replica_id, &histories[&replica.replica_id]);
     let last_lsn = replica.unapplied.last().map_or(replica.applied, |record| record.position).lsn;
     driver.store.apply_through(id, last_lsn);

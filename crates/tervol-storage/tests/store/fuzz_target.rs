@@ -99,7 +99,7 @@ pub fn check_input(magics: &[&[u8; 4]], input: &[u8]) -> Option<Recovery> {
         disk
     });
     let mut driver = Driver::open(disk, 0).ok()?;
-    for RecoveredReplica { replica_id, applied, unapplied, state, .. } in driver.recovery.replicas.clone() {
+    for StoredReplica { replica_id, applied, unapplied, state, .. } in driver.recovery.replicas.clone() {
         assert!((applied.lsn.0 + 1..).zip(unapplied).all(|(lsn, record)| record.position.lsn == Lsn(lsn)));
         driver.store.apply_through(replica_id, Lsn(u64::MAX));
         let region = driver.store.find_allocated_region(replica_id, 0).unwrap_or(0);

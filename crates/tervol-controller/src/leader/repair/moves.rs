@@ -14,7 +14,7 @@ const MIN_SESSION_TIMEOUTS: u32 = 15;
 
 impl Repair {
     /// Decides for a volume that has at least three in-sync replicas.
-    pub(super) fn decide_move(&mut self, view: &VolumeView) -> Option<RepairStep> {
+    pub(super) fn choose_move_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         let is_copying = config.retiring_member.is_some() && config.members.len() == REPLICA_COUNT;
         match config.learners.iter().max_by_key(|learner| learner.session_id) {
