@@ -72,9 +72,11 @@ gave no misreading. Those that are not TOML are refused with a parse error.
 |---|---|
 | `gateway.rs` and `attachment.rs` (519 and 471 lines) had several jobs each | Requests to the controller, its commands, failure detection, takeover, flow control and restart state are modules |
 | `leader/admin.rs`, `state/mod.rs`, the NBD client, `admin/image.rs` and the Raft tests likewise | Split |
-| Four `VolumeConfig` literals, four TCP accept loops, two sets of NBD constants, the simulator's copy of `MessageKind`, the API's copy of the rebuild counters | Each stands once. The NBD tests keep their own constants, so a wrong value still fails |
+| Four `VolumeConfig` literals, four TCP accept loops, two sets of NBD constants, the simulator's copy of `MessageKind`, the API's copy of the rebuild counters, two types for a stored replica | Each stands once. The NBD tests keep their own constants, so a wrong value still fails |
 | The Prometheus text format was written by hand | The `prometheus` crate encodes it. That is about 40 lines longer, because its types have only setters, but escaping is no longer ours. `prometheus-client` was declared and unused |
 | `snapshot import` carried a `(base, Result<lock>)` pair | One branch for each kind of stream |
+| The fuzz target `wire_format` had not compiled since the frame encoder changed, because `scripts/test` does not build `fuzz/` | Repaired. It is still outside `scripts/test`, where it would build all dependencies a second time |
+| Metaphors and bare verbs as names (`victim`, `aim`, `settle`, four `decide`) | Renamed in the tests, the simulator and the leader. The benchmarks' `--victim` remains |
 | No way to find a write's or a rebuild's next step in another crate | The architecture page lists files and functions in order, and explains `advance` |
 
 Two suspected duplicates are not. `snapshot import` checks twice that a growing volume is unchanged: before the resize, which cannot be

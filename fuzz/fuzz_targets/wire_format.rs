@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let expected = decode_stream(stream, usize::MAX);
         assert_eq!(decode_stream(stream, 1 + input.len() % 17), expected);
         let mut encoded = Vec::new();
-        expected.0.iter().for_each(|frame| frame.encode(&mut encoded));
+        expected.0.iter().for_each(|frame| frame.encode(frame.compute_length(), &mut encoded));
         assert_eq!(decode_stream(&encoded, usize::MAX), (expected.0, true));
     }
 });
