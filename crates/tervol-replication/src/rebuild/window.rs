@@ -30,6 +30,8 @@ const RATE_INTERVAL: Duration = Duration::from_millis(20);
 /// Late thread wake-ups and the guests' own bursts delay only some.
 const STANDING_CHUNK_COUNT: u32 = 12;
 const MIN_STANDING_DURATION: Duration = Duration::from_millis(20);
+/// Chunks whose delay falls faster than this arrive almost together: they waited for a process, not for a link.
+const MAX_SHRINK_FRACTION: f64 = 0.3;
 /// A queue's delay is at least this multiple of the least round trip, because longer paths scatter more.
 const QUEUE_DELAY_RATIO: u32 = 2;
 /// It is also at least this fraction of the normal round trip.
@@ -165,6 +167,7 @@ impl NetworkWindow {
         }
         let growth_fraction = (transit_seconds - delayed.first_transit_seconds) / duration.as_secs_f64();
         self.delayed_chunks = None;
-        Some(Congestion { duration, delivered_fraction: 1.0 / (1.0 + growth_fraction.max(0.0)) })
+        let congestion = Congestion { duration, delivered_fraction: 1.0 / (1.0 + growth_fraction.max(0.0)) };
+        (growth_fraction > -MAX_SHRINK_FRACTION).then_some(congestion)
     }
 }
