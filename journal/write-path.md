@@ -97,3 +97,43 @@ On an idle 32-core machine, 0fa271a against 38d471e, which also has the paged bl
 Those runs showed a flaw in the benchmark: 30 disk writes per sequential MiB. They were the writeback of the random
 writes before, which had left it uncounted, and later rounds leave more. Each sustained workload now starts with a
 warmup of one turn of the WAL (77e9ec1).
+
+## What is left of the Zipf target
+
+Two unsafe experiments on one machine bound what the store can still give. The target needs about 30% more than the first row.
+
+| Variant | Zipf, 1000/s | CPU per write, µs | Gateway busy |
+|---|---|---|---|
+| The product | 45.0, 43.4, 40.9 | 73, 76, 78 | 74% |
+| Dirty blocks are dropped instead of written | 51.6, 49.7, 51.1 | 65, 68, 65 | 85% |
+| Writes are not applied at all | 53.3, 51.5, 50.6 | 58, 60, 61 | 87% |
+
+So no layout of the data files, packed writeback included, gains more than about 20%: receiving, logging and replicating
+each write keep the servers' threads over 70% busy, and the gateway's saturates. Packing was therefore not built again.
+
+| Attempt | Zipf, 1000/s, without | With | Remark |
+|---|---|---|---|
+| `wal_size = "1GiB"`, `memory_limit = "4GiB"`; 14 s | 39.0, 38.6, 38.5 | 44.3, 44.3, 49.8 | 0.75 disk writes instead of 1.06 |
+| Writeback on the ring with a polling kernel thread | 45.0, 43.4, 40.9 | 39.5, 42.6, 38.7 | 138 µs of CPU instead of 76 |
+| The WAL too | The same | 36.1, 37.0, 34.4 | 155 µs |
+| Backups apply 32 records at a time | The same | 39.8, 43.9, 39.5 | |
+| NBD connections on a second gateway thread | 40.6, 39.4, 37.4 | 39.6, 37.5, 35.2 | 93 µs instead of 84 |
+| On two more threads | The same | 45.6, 39.6, 34.7 | 93 µs |
+| One more thread, and no writeback | 50.5, 53.2, 48.6 | 49.0, 47.0, 48.7 | Against no writeback alone |
+| Send threads from 16 KiB | 32.4, 28.9, 49.6 | 26.3, 28.2, 27.7 | A loaded host; 143 µs |
+| Each node's thread pinned to a core | 38.7, 40.7; 38.7, 39.9 | 37.9, 36.7; 33.0, 32.8 | Two machines |
+| Huge pages for the whole heap | 40.2, 36.8 | 41.6, 36.5 | |
+| 16 writeback requests per batch; medians of six | 35.6 | 35.1 | Uniform: 25.8 and 25.2 |
+| 8 per batch and 16 in flight; medians of six | 35.6 | 37.2 | Uniform: 25.8 and 24.3 |
+
+Handing work to another thread costs a wake-up of 20 to 30 µs on these machines, about as much as the work of a batch,
+or a polling core. The rows with more threads ran on eight cores that were then nearly full, so a larger machine might
+gain from them, at the expense of the CPU target. Not built: a server whose volumes are divided among threads, each with
+its own WAL, behind a gateway that is divided too.
+
+The larger WAL is the one real gain, and it is a setting. It is not the default, because it takes four times the memory,
+and a start reads the whole ring. Its figure is somewhat high, since 14 s are only 2.5 turns of it.
+
+Also without a gain: one partial WAL batch in flight, 64 writeback requests in flight (uniform writes, 25.4 and 25.4
+against 25.9), and a window of 1, 2 or 4 MiB for redirected writes (341, 393 and 397 MB/s against 406), which had helped
+sequential reads.
