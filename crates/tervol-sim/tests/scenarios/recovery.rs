@@ -12,7 +12,8 @@ define_tests!(
     repair_reply_of_lost_history_is_refused,
     unfinished_rebuild_is_kept_only_on_request,
     unfinished_rebuild_drops_zeros_of_its_snapshots,
-    sole_survivor_discards_damage
+    sole_survivor_discards_damage,
+    sole_survivor_discards_damage_in_branch_point
 );
 
 /// C has missed writes when A and B are cut off. They go on saving writes, with stamps that C reuses, and return.
@@ -103,6 +104,30 @@ pub fn sole_survivor_discards_damage(seed: u64) -> Outcome {
     let client = simulation.attach_volume(0, 0, false)?;
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[1])?, [WriteId::ZERO]);
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, expected);
+    simulation.finish().map(drop)
+}
+
+/// The damaged version belongs to a deleted snapshot with two children. Trimming it in the head does not make it dead,
+/// and the snapshot on the other branch reads a newer one.
+fn sole_survivor_discards_damage_in_branch_point(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.change_snapshots(0, Kind::Create, "branch-point")?;
+    simulation.write_block(client, INITIAL_BLOCKS[1])?;
+    simulation.change_snapshots(0, Kind::Create, "side")?;
+    simulation.release_client(client);
+    simulation.change_snapshots(0, Kind::Rollback, "branch-point")?;
+    simulation.change_snapshots(0, Kind::Delete, "branch-point")?;
+    simulation.run_for(TIMEOUT)?;
+    [b, c].into_iter().for_each(|server| simulation.wipe_disk(server));
+    assert!(simulation.corrupt_block(a, 0, INITIAL_BLOCKS[1]));
+    simulation.tolerate_corruption(a);
+    simulation.end_faults();
+    simulation.run_for(TIMEOUT / 4)?;
+
+    let plan = simulation.recover_volume("volume-0")?.expect("the survivor is damaged");
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(plan.damaged_byte_ranges, [get_block_bytes(INITIAL_BLOCKS[1])]);
+    assert_eq!(plan.damaged_snapshots, ["side"]);
     simulation.finish().map(drop)
 }
 
