@@ -189,13 +189,14 @@ impl Wal {
         }
     }
 
-    /// Returns the position and the frame of the next batch, if one may be submitted.
-    fn build_batch(&mut self, disk_id: DiskId, now: Timestamp, allow_empty: bool) -> Option<(u64, Bytes)> {
+    /// Returns the position and the frame of the next batch, if one may be submitted. A witness has only markers, if
+    /// anything, and does not wait for the pace of a round.
+    fn build_batch(&mut self, disk_id: DiskId, now: Timestamp, is_witness: bool) -> Option<(u64, Bytes)> {
         let max_bytes = MAX_BATCH_BYTES.min(self.capacity_bytes / 8);
         let max_count = if self.queued_bytes >= max_bytes { MAX_BATCH_COUNT } else { MAX_PARTIAL_BATCH_COUNT };
-        if self.queue.front().map_or(!allow_empty, |entry| entry.is_held)
+        if self.queue.front().map_or(!is_witness, |entry| entry.is_held)
             || self.submitted_batches.len() >= max_count
-            || self.round.as_ref().is_some_and(|round| self.head >= round.get_head_limit(self, now))
+            || !is_witness && self.round.as_ref().is_some_and(|round| self.head >= round.get_head_limit(self, now))
         {
             return None;
         }
@@ -291,7 +292,7 @@ impl Engine {
             }
         }
         let is_marker = |queued: &QueuedEntry| matches!(queued.entry.1, WalEntry::Commit { .. });
-        if is_idle && wal.needs_witness && (!self.is_map_exhausted() || wal.queue.iter().all(is_marker)) {
+        if is_idle && wal.needs_witness && wal.queue.iter().all(is_marker) {
             wal.needs_witness = false;
             match wal.build_batch(self.disk_id, self.get_time(), true) {
                 Some((position, frame)) => self.spawn_task(self.clone().write_wal_batch(position, frame)),
