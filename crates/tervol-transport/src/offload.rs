@@ -19,10 +19,6 @@ const MAX_THREAD_COUNT: usize = 16;
 /// With fewer cores, the threads would only compete with the node's own.
 const MIN_CORE_COUNT: usize = 4;
 const MIN_BATCH_BYTES: usize = 256 << 10;
-/// In a stream the threads never sleep, so a handover costs no wake-up.
-const MIN_STREAM_BATCH_BYTES: usize = 16 << 10;
-/// With fewer cores, threads that poll for such small batches take more from the guests than they give.
-const MIN_STREAM_CORE_COUNT: usize = 16;
 
 /// Lets the other tasks of this thread and the other threads of this core run.
 pub(crate) async fn yield_thread() {
@@ -63,7 +59,6 @@ impl TransferThread {
 pub(crate) struct TransferThreads {
     threads: Arc<[TransferThread]>,
     is_streaming: Arc<AtomicBool>,
-    core_count: usize,
 }
 
 impl TransferThreads {
@@ -74,10 +69,10 @@ impl TransferThreads {
             .min(MAX_THREAD_COUNT);
         let threads = (0..thread_count).map(|_| TransferThread::start()).collect::<Result<_, _>>();
         let threads = threads.inspect_err(|error| tracing::warn!(%error, "cannot start the transfer threads"));
-        Self { threads: threads.unwrap_or_default(), is_streaming: Arc::default(), core_count }
+        Self { threads: threads.unwrap_or_default(), is_streaming: Arc::default() }
     }
 
-    /// While the node polls under a high rate of reads, the threads take batches without waiting for a backlog.
+    /// While the node polls under a high rate of reads, the threads receive large frames without waiting for a backlog.
     pub fn set_streaming(&self, is_streaming: bool) {
         if self.is_streaming() != is_streaming {
             self.is_streaming.store(is_streaming, Ordering::Relaxed);
@@ -88,17 +83,9 @@ impl TransferThreads {
         self.is_streaming.load(Ordering::Relaxed)
     }
 
-    pub fn get_min_batch_bytes(&self) -> usize {
-        if self.is_streaming() && self.core_count >= MIN_STREAM_CORE_COUNT {
-            MIN_STREAM_BATCH_BYTES
-        } else {
-            MIN_BATCH_BYTES
-        }
-    }
-
     /// Returns the least busy thread, or `None` if the caller should transfer a batch of `batch_bytes` itself.
     pub fn select_thread(&self, batch_bytes: usize) -> Option<&Handle> {
-        if batch_bytes < self.get_min_batch_bytes() {
+        if batch_bytes < MIN_BATCH_BYTES {
             return None;
         }
         self.threads.iter().map(|thread| &thread.runtime).min_by_key(|runtime| runtime.metrics().num_alive_tasks())

@@ -15,7 +15,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// Above this rate, writes queue anyway, and sleeping makes larger batches. The data of reads does not count: they share
 /// no flush, and the disk is idle while a thread wakes (`journal/read-path.md`).
 const MAX_BYTES_PER_SECOND: f64 = 80e6;
-/// From this rate of read data, encryption and the socket take a third of the node's thread.
+/// From this rate of read data, large frames arrive fast enough to keep a transfer thread busy.
 const MIN_STREAM_BYTES_PER_SECOND: f64 = 160e6;
 /// With fewer cores, the polling nodes of one machine take them from their guests and from the kernel's I/O workers.
 const MIN_CORE_COUNT: usize = 8;

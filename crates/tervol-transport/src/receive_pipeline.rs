@@ -95,7 +95,7 @@ impl Decryptor {
     }
 }
 
-/// Reads while large frames or large batches keep arriving.
+/// Reads while large frames keep arriving.
 pub(crate) async fn read_stream(
     reader: Box<FrameReader>,
     outputs: mpsc::Sender<ThreadOutput>,
@@ -115,7 +115,7 @@ pub(crate) async fn read_stream(
             yield_thread().await;
             continue;
         };
-        if decryptor.deliver_frames(&mut buffer[..length]).await? || length >= threads.get_min_batch_bytes() {
+        if decryptor.deliver_frames(&mut buffer[..length]).await? {
             end_time = Instant::now() + THREAD_POLL_DURATION;
         }
         tokio::task::yield_now().await;

@@ -55,13 +55,8 @@ impl Receiver {
         let own_bytes = reader.read_frames(context, buffer, frames)?;
         let Some(threads) = threads else { return Ok(read_bytes + own_bytes) };
         // Only a backlog or a fast stream is worth a thread. On a slow link it would mostly poll.
-        let missing_bytes = reader.opener.decoder.get_missing_bytes();
-        let batch_bytes = match own_bytes {
-            1.. if threads.is_streaming() => own_bytes + missing_bytes,
-            _ if own_bytes == buffer.len() => missing_bytes,
-            _ => 0,
-        };
-        if let Some(thread) = threads.select_thread(batch_bytes) {
+        let is_fast = own_bytes == buffer.len() || own_bytes > 0 && threads.is_streaming();
+        if let Some(thread) = threads.select_thread(reader.opener.decoder.get_missing_bytes()).filter(|_| is_fast) {
             let ((sender, outputs), mut task) = (mpsc::channel(BATCH_QUEUE_CAPACITY), JoinSet::new());
             let stream =
                 read_stream(self.reader.take().expect("no task has the reader"), sender.clone(), threads.clone());

@@ -75,7 +75,6 @@ impl Piece {
 
 struct Pipeline {
     queue: SendQueue,
-    threads: TransferThreads,
     /// Of the frame that the last piece cut.
     remainder: Option<FramePart>,
     sealer: RecordSealer,
@@ -109,7 +108,7 @@ impl Pipeline {
         if parts.is_empty() {
             return None;
         }
-        if piece_bytes >= self.threads.get_min_batch_bytes() {
+        if free_bytes == 0 {
             self.end_time = Instant::now() + THREAD_POLL_DURATION;
         }
         let (socket_sender, next_receiver) = oneshot::channel();
@@ -152,14 +151,7 @@ pub(crate) async fn drain_queue(
     socket.write_all(&buffer[sent_bytes..]).await?;
     let (socket_sender, socket_receiver) = oneshot::channel();
     socket_sender.send(socket).expect("the receiver exists");
-    let pipeline = Pipeline {
-        queue,
-        threads: threads.clone(),
-        remainder: None,
-        sealer,
-        socket_receiver,
-        end_time: Instant::now(),
-    };
+    let pipeline = Pipeline { queue, remainder: None, sealer, socket_receiver, end_time: Instant::now() };
     let (pipeline, mut assistants) = (Arc::new(Mutex::new(pipeline)), JoinSet::new());
     loop {
         if let Some(result) = assistants.try_join_next() {
