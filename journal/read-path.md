@@ -66,7 +66,6 @@ sleeping threads, and the disk idled meanwhile. The changes, in order:
 | One probe instead of two; A | 70, 83 | 82, 82 |
 | With 16 reads in flight, all go to the kernel's submission thread. A small batch had cost the event loop 50 µs | 82, 82 | 95, 89 |
 | Polling ignores the rate of read data; A; B; C | 79; 45; 66 | 91; 59; 74 |
-| The gateway reads new requests after each batch of replies; A; B; C | 91; 59; 74 | 88; 55; 76 |
 | Batches of 16 instead of 32; A; B; C | 88; 55; 76 | 98; 59; 78 |
 | `scripts/compare` on C, all of those and the huge pages; the disk did 129 | 75 | 97 |
 | The same on a 32-core machine; the disk did 142, 153, 168, and Ceph 37, 51, 45 | 71, 72, 69 | 78, 91, 94 |
@@ -76,7 +75,8 @@ These lost:
 | 1000/s | Without | With |
 |---|---|---|
 | 32 or 48 small reads on the device; A | 95 | 75, 90 |
-| Polling transfer threads take batches from 16 KiB (in 8f3094a); A; B; 10 cores of a busy machine | 87; 92; 51 | 76; 77; 43 |
+| Polling transfer threads take batches from 16 KiB (in 8f3094a); A; B; C | 64; 89; 196 | 56; 79; 170 |
+| The gateway reads new requests after each batch of replies (in 2f67f82); A; B; C | 64; 89; 196 | 58; 82; 191 |
 
 A deep queue matters here, unlike for large reads, because each interrupt and each notification costs tens of µs. What
 remains is the gateway's thread. On the 32-core machine it was saturated at 11 µs per read: 17% waking fio, 12% AES, and most of

@@ -119,12 +119,7 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
             state.route_events(now);
             // The connections send these replies before the next batch is read, so that their guests work in parallel.
             if has_events {
-                if network.is_polling() {
-                    // Also reads the guests' next requests first, which the disk may be waiting for.
-                    let _ = pin!(tokio::task::yield_now()).poll(context);
-                } else {
-                    context.waker().wake_by_ref();
-                }
+                context.waker().wake_by_ref();
                 break;
             }
             if network.poll_events(context, &mut events).is_ready() {
