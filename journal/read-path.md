@@ -122,6 +122,24 @@ A lead of 1.5 gained almost nothing, and neither did a fixed wake-up 30 µs afte
 slept again. It costs the gateway and the client one more system call per read. QEMU read 30,000 verified blocks with it,
 including flushes that overtook a read. Linux's own NBD client uses no structured replies and gains nothing.
 
+## All changes together
+`scripts/compare --systems tervol,disk --duration 6s`, medians and ranges of five alternating runs of cc38a81 and 84d62ad,
+both built without LTO. By then C's host was much faster than before. `docs/performance.md` has the comparison with Ceph.
+
+| Workload | Machine | Before | After | Raw disk |
+|---|---|---|---|---|
+| Depth 1, p50, µs | A | 230 (220-259) | 212 (173-241) | 72 |
+| | B | 196 (151-202) | 169 (153-322) | 68 |
+| | C | 86 (86-90) | 68 (64-71) | 38 |
+| Random reads, 1000/s | A | 46 (42-55) | 61 (52-72) | 101 |
+| | B | 65 (42-67) | 80 (59-91) | 108 |
+| | C | 152 (152-169) | 194 (186-201) | 232 |
+| Sequential reads, MB/s | A | 1,244 (1,032-1,510) | 1,534 (1,304-1,725) | 2,130 |
+| | B | 1,507 (1,078-1,574) | 1,785 (1,438-2,060) | 2,369 |
+| | C | 3,315 (3,070-3,546) | 4,261 (3,991-4,387) | 8,136 |
+
+None reaches 85% of the disk. These runs are longer than those above, and their raw disk was faster.
+
 ## Other loads
 Before and after 66236ca, medians of three or four runs of `scripts/compare`:
 
