@@ -27,6 +27,15 @@ pub struct SaturationArguments {
     /// Requests in flight per volume
     #[arg(long, default_value_t = 128)]
     queue_depth: usize,
+    /// Bytes per second in each direction of every server's link, to saturate the network instead of the disk
+    #[arg(long)]
+    link_rate: Option<ByteSize>,
+    /// Use only requests of this size
+    #[arg(long)]
+    request_size: Option<ByteSize>,
+    /// How many of the volumes get no load
+    #[arg(long, default_value_t = 0)]
+    idle_volumes: usize,
 }
 
 #[derive(Default)]
@@ -59,16 +68,22 @@ pub fn run_benchmark(arguments: &SaturationArguments) -> Result<()> {
         cluster.wait_until_healthy(&volume.name, HEALTH_TIMEOUT)?;
         volumes.push(volume);
     }
+    if let Some(rate) = arguments.link_rate {
+        cluster.list_node_names("server")?.iter().try_for_each(|server| cluster.throttle_node(server, rate.0))?;
+    }
     let read_counters = || FAULT_COUNTERS.iter().map(|name| cluster.sum_counter(name)).collect::<Result<Vec<_>>>();
     let initial_counts = read_counters()?;
     let options = LoadOptions {
         requests_per_second: None,
         max_in_flight: arguments.queue_depth,
         block_skew: 0.9,
-        request_sizes: vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 1.9), (1 << 20, 0.1)],
+        request_sizes: match arguments.request_size {
+            Some(size) => vec![(size.0.try_into()?, 1.0)],
+            None => vec![(4 << 10, 90.0), (16 << 10, 8.0), (64 << 10, 1.9), (1 << 20, 0.1)],
+        },
         ..LoadOptions::default()
     };
-    let load = Load::start(&volumes, options)?;
+    let load = Load::start(&volumes[..volumes.len().saturating_sub(arguments.idle_volumes)], options)?;
     let (mut totals, mut interval_start) = (Totals::default(), Duration::ZERO);
     while interval_start < arguments.duration {
         std::thread::sleep(REPORT_INTERVAL.min(arguments.duration - interval_start));
@@ -90,6 +105,9 @@ pub fn run_benchmark(arguments: &SaturationArguments) -> Result<()> {
     let final_counts = read_counters()?;
     for (index, name) in FAULT_COUNTERS.iter().enumerate() {
         figures.add_figure(name, (final_counts[index] - initial_counts[index]) as f64);
+    }
+    if arguments.link_rate.is_some() {
+        cluster.list_node_names("server")?.iter().try_for_each(|server| cluster.unthrottle_node(server))?;
     }
     for volume in &volumes {
         cluster.wait_until_healthy(&volume.name, HEALTH_TIMEOUT)?;
