@@ -57,3 +57,61 @@ core thread as the limit.
 The first schedules were wrong twice: one ended before the read-back, and one started the load before half of the clients had
 filled their volumes. With the pacing of `f8d6803`, every rebuild on these saturated machines ran at its floor of 1 MB/s until
 the load ended.
+
+## Four times the target, again
+At 9,600 servers a leader change took 4.0 and 8.1 s, a partition healed in 53 s, and a cold start in 195 s (`0fa271a`, one
+run). Each row is the runs on two 8-core machines after the rows above it. The changes of one row were not measured separately.
+
+| Finding | Change | Leader change, s | Partition, s | Cold start, s |
+|---|---|---|---|---|
+| Raft waited 1.1 to 1.4 s for a leader whose process had exited. A server's first heartbeat made its 50 volumes dirty. A status and each admission pass visited every unsettled volume | Followers hold a request open to each peer, and campaign when it refuses connections. First contact marks only tracked volumes. Indexes of conditions and of candidates | 1.5 to 2.1 | 27, 38 | 31, about 170 |
+| The core's thread mostly cloned and encoded configs: when it was behind, every heartbeat and request looked like a lost update | A budget of 10,000 repeated configs per timeout. The connections get their own thread. Conditions are refreshed only by a status | | 17, 18 | 36, 30 |
+| A faster loop wrote more, smaller entries, so all three controllers built snapshots for half of the time | Snapshots follow the count of commands, in proportion to the volumes. The core takes all waiting messages. Reads pause 1 ms after heartbeats, which took the idle leader from 0.74 to 0.53 cores | 1.4, 1.6 | 18 | 117 |
+| That row had moved the filter of repetitions to batches too small to contain any | Filter per turn again, and remember seal reports for 10 T | | 16, 27 | 19, 69 |
+| Repeated requests filled the queue of commands, whose overflow dropped registrations | Merge repetitions while they wait for Raft | See [scale.md](../docs/scale.md#the-control-plane) | | |
+
+The wrong guess was that the full scans caused the slow healing. Removing them fixed the leader change, but the healing was a
+congestion collapse, and each of its feedback loops showed only once the previous one was gone. Followers keep no observations:
+a takeover costs one heartbeat per server, so copying them was not needed.
+
+## Throughput on separate machines
+Machines differ by up to 2x, so the same 24 one-core servers ran as one cluster and as four clusters of six. Each row is one
+run of 10 s with 50 volumes at depth 2 per gateway, or 24 at depth 4. Packets are those that a server receives per request.
+
+The servers are the limit; the gateways are 45% idle. Of a server's core, `tervol` has 20 to 26%. The tunnel, the virtual
+devices and the host's throttling take the rest, and follow the packets. Replicas and primaries were even. So the loss is
+batching: among six servers 13 volumes share a connection, and among many servers one or two.
+
+| Design | Requests/s per server, 50 x 2 | Packets | 24 x 4 | Packets |
+|---|---|---|---|---|
+| Six servers | 1,684 | 1.8 | 1,857 | 1.6 |
+| Six servers, no heartbeats or pings on busy volumes | 1,704 | 1.7 | 1,725 | 1.6 |
+| 24 servers | 1,058, 1,116 | 3.3 | 1,276 | 2.6 |
+| No heartbeats or pings on busy volumes; kept in the rows below | 1,174 | 3.1 | 1,352 | 2.4 |
+| `TCP_QUICKACK` off after each read | 1,131 | 3.2 | | |
+| One backup gets batches every 100 ms | 1,141 | 2.7 | | |
+| One backup on one of two partners | 1,233 | 2.7 | 1,424 | 2.1 |
+| One backup on one of four partners | 1,252 | 2.8 | 1,367 | 2.3 |
+| Four partners, and batches to the other backup | 1,370 | 2.0 | | |
+| **Two partners, and batches to the other backup** | 1,532 | 1.7 | 1,603 | 1.4 |
+| Copysets: all replicas among neighbors in the ring | 1,514 | 1.9 | 1,650 | 1.7 |
+
+Neither half of the chosen design gains much alone, because one unshared connection per volume still sets the pace of the event
+loop. Copysets are as fast and simpler, but leave a dead server's 50 rebuilds with about six sources. With partners the third
+replica is scattered and serves the base lane, and a replacement goes beside that replica, so sources and targets stay distinct.
+Batches to one backup cost six servers 5% (1,612), so a server defers only with six or more backup servers. The variants were
+temporary edits and are in no commit.
+
+The costs: under overload the third copy lags by up to 100 ms, and a dead partner stalls requests for up to 100 ms. Two adjacent
+servers that fail together share about 17 volumes, not one. The year model shows no change from that: 0.09 to 0.26 s below two
+replicas, against 0.09 to 0.39 s. A failover may elect the replica outside the pair, which loses the gain for that volume until
+its next election; `rebalance` ignores pairs. All figures are from fresh clusters.
+
+Skipping heartbeats broke a scenario: a backup that serves a base lane waits for the commit LSN, which a heartbeat carries.
+A volume with a rebuild therefore keeps them.
+
+## The second election after a power loss
+A gateway keeps idle connections to its volumes' earlier primaries. After a power loss such a connection is reset at its first
+use, and the gateway reported the new primary for that. It now ignores the first reset from a primary that has not answered yet.
+One power loss of all servers caused 7 elections on 4 volumes before, and 4 on 4 afterwards. With 50 volumes per gateway no
+connection is idle, and the first attempt to reproduce it failed.

@@ -53,6 +53,10 @@ use self::view::VolumeView;
 use crate::api::ApiError;
 use crate::{Applied, ClusterState, Command, ControllerOptions, VolumeChange};
 
+/// Far fewer than a slow controller commits in a failure timeout. A command is presumed lost only after those ahead of
+/// it have had that long, because repeating a backlog would take the time that applying it needs.
+const MIN_COMMITS_PER_TIMEOUT: u32 = 2000;
+
 pub(crate) struct Leader {
     options: ControllerOptions,
     /// Source of nonces, verify IDs and request IDs. The upper half is the term, so no two leaders share a value.
@@ -61,6 +65,8 @@ pub(crate) struct Leader {
     /// Has every volume that this leader has reconciled.
     trackers: FxHashMap<VolumeId, Box<VolumeTracker>>,
     dirty_volumes: BTreeSet<VolumeId>,
+    /// The trackers that have a pending command.
+    pending_count: u32,
     timers: BTreeSet<(Timestamp, VolumeId)>,
     admission_queue: AdmissionQueue,
     /// A status refreshes it through a shared reference.
@@ -109,6 +115,7 @@ impl Leader {
             servers: ServerTable::new(now, options.failure_timeout, state),
             trackers: FxHashMap::default(),
             dirty_volumes: BTreeSet::new(),
+            pending_count: 0,
             timers: BTreeSet::new(),
             admission_queue: AdmissionQueue::default(),
             conditions: RefCell::default(),
@@ -171,6 +178,7 @@ impl Leader {
             && let Some(tracker) = self.trackers.get_mut(&volume_id)
             && let Some(pending) = tracker.pending.take_if(|pending| pending.command == *command)
         {
+            self.pending_count -= 1;
             self.servers.release(&pending.reservations);
             // A command without effect frees its slots too.
             if applied.changes.is_empty() {
@@ -204,13 +212,19 @@ impl Leader {
             self.timers.pop_first();
             self.dirty_volumes.insert(volume_id);
         }
-        while let Some(volume_id) = self.dirty_volumes.pop_first() {
+        while !self.outbox.has_full_batch()
+            && let Some(volume_id) = self.dirty_volumes.pop_first()
+        {
             self.conditions.get_mut().mark_stale(volume_id);
             let candidate = self.reconcile_volume(now, state, volume_id);
             self.admission_queue.set_candidate(volume_id, candidate);
         }
-        self.admit_rebuilds(now, state);
+        // The candidate of a dirty volume may be outdated.
+        if self.dirty_volumes.is_empty() {
+            self.admit_rebuilds(now, state);
+        }
         let deadlines = [
+            (!self.dirty_volumes.is_empty()).then_some(now),
             self.advance_operations(now, state),
             self.advance_verifications(now, state),
             self.advance_recoveries(now, state),
@@ -224,6 +238,7 @@ impl Leader {
         let record = state.get_volumes().get(&volume_id);
         let tracker = self.trackers.entry(volume_id).or_default();
         if let Some(pending) = tracker.pending.take_if(|pending| pending.deadline <= now || record.is_none()) {
+            self.pending_count -= 1;
             self.servers.release(&pending.reservations);
             self.admission_queue.record_freed_slots(pending.iter_servers());
         }
@@ -279,13 +294,14 @@ impl Leader {
     ) {
         let pending = self.propose_pending(now, command, reservations);
         self.set_timer(volume_id, Some(pending.deadline));
-        self.trackers.entry(volume_id).or_default().pending = Some(pending);
+        self.pending_count += u32::from(self.trackers.entry(volume_id).or_default().pending.replace(pending).is_none());
     }
 
     fn propose_pending(&mut self, now: Timestamp, command: Command, reservations: Vec<Reservation>) -> PendingCommand {
         self.servers.reserve(&reservations);
         self.outbox.propose(command.clone());
-        PendingCommand { command, deadline: now + self.options.failure_timeout, reservations }
+        let timeout = self.options.failure_timeout * (1 + self.pending_count / MIN_COMMITS_PER_TIMEOUT);
+        PendingCommand { command, deadline: now + timeout, reservations }
     }
 
     /// A session that the restart itself ended counts as failed, like one that the primary ended.

@@ -22,6 +22,11 @@ impl Outbox {
         }
     }
 
+    /// The reconciler then stops until the commands are taken, which leaves room for those of requests and admissions.
+    pub fn has_full_batch(&self) -> bool {
+        self.commands.len() >= COMMAND_CAPACITY / 4
+    }
+
     pub fn send(&mut self, destination: NodeId, command: ControlCommand) {
         if self.messages.len() < MESSAGE_CAPACITY {
             let message = Message::ControlCommand(Box::new(command));

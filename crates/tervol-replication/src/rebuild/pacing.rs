@@ -10,7 +10,7 @@ use std::time::Duration;
 use tervol_protocol::{BLOCK_BYTES, Fenced, Message, PrimaryMessage, Timestamp, VolumeId};
 
 use super::capacity::{CapacityEstimator, Congestion, MAX_UNLOADED_RATE};
-use super::round_trips::GuestRoundTrips;
+use super::round_trips::{GuestRoundTrips, compute_burst_duration};
 use super::window::get_standing_duration;
 
 /// Framing, TLS and TCP headers of one message.
@@ -134,7 +134,7 @@ impl LinkPacer {
     }
 
     pub fn is_queue_empty(&self, now: Timestamp) -> bool {
-        self.empty_time <= now
+        self.empty_time <= now + compute_burst_duration(self.normal_round_trip)
     }
 
     pub fn record_turn(&mut self, now: Timestamp, byte_count: u64) {
@@ -148,7 +148,8 @@ impl LinkPacer {
     fn enqueue_bytes(&mut self, now: Timestamp, byte_count: u64) {
         let start_time = self.empty_time.max(Timestamp(now.0.saturating_sub(MAX_CREDIT.max(self.normal_round_trip))));
         let seconds = (byte_count + MESSAGE_OVERHEAD_BYTES) as f64 / self.estimator.drain_rate;
-        self.empty_time = (start_time + Duration::from_secs_f64(seconds)).min(now + MAX_BACKLOG);
+        let max_backlog = MAX_BACKLOG + compute_burst_duration(self.normal_round_trip);
+        self.empty_time = (start_time + Duration::from_secs_f64(seconds)).min(now + max_backlog);
     }
 }
 

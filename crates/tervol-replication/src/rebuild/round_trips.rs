@@ -10,10 +10,17 @@ pub(super) const MIN_QUEUE_DELAY: Duration = Duration::from_micros(800);
 const MAX_UNDELAYED_EXCESS: Duration = Duration::from_micros(600);
 /// Bounds the queue that a lane may build where guests are slow anyway.
 const MAX_NORMAL_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// A longer normal round trip is spent in queues that no base lane causes, such as those of busy CPUs.
+const MAX_UNQUEUED_ROUND_TRIP: Duration = Duration::from_millis(4);
 const TIME_CONSTANT: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_WEIGHT: f64 = 0.25;
 /// The least round trip rises by this fraction with each sample, so that it follows a change of path or disk.
 const MIN_ROUND_TRIP_DRIFT: f64 = 1e-3;
+
+/// Returns how long guests already queue. Their traffic then comes in bursts of that length, and a lane's may too.
+pub(super) fn compute_burst_duration(normal_round_trip: Duration) -> Duration {
+    normal_round_trip.saturating_sub(MAX_UNQUEUED_ROUND_TRIP)
+}
 
 /// A mean over time, so that it is as recent with few samples as with many.
 #[derive(Default)]

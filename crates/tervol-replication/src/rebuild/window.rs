@@ -10,7 +10,7 @@ use tervol_protocol::{ChunkReceipt, Timestamp};
 
 use super::capacity::{Congestion, MAX_UNLOADED_RATE};
 use super::pacing::NetworkPacer;
-use super::round_trips::{MIN_QUEUE_DELAY, MeanRoundTrip};
+use super::round_trips::{MIN_QUEUE_DELAY, MeanRoundTrip, compute_burst_duration};
 
 pub(crate) const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_WINDOW_BYTES: u64 = MIN_CHUNK_BYTES;
@@ -97,9 +97,9 @@ impl NetworkWindow {
     }
 
     pub fn get_window_bytes(&self, is_pacing_enabled: bool) -> u64 {
-        let compute_bytes = |queue_time: Duration| {
-            self.delivery_rate.max(MAX_UNLOADED_RATE) * (2 * self.get_typical_round_trip() + queue_time).as_secs_f64()
-        };
+        let path_time = 2 * (self.get_typical_round_trip() + compute_burst_duration(self.normal_round_trip));
+        let compute_bytes =
+            |queue_time: Duration| self.delivery_rate.max(MAX_UNLOADED_RATE) * (path_time + queue_time).as_secs_f64();
         let harmless_bytes = self.link_capacity.map_or(f64::INFINITY, |rate| rate as f64 * GUEST_DELAY.as_secs_f64());
         let window_bytes = match self.has_guest {
             true => harmless_bytes.clamp(compute_bytes(GUEST_QUEUE_TIME.start), compute_bytes(GUEST_QUEUE_TIME.end)),
@@ -112,8 +112,9 @@ impl NetworkWindow {
     }
 
     pub fn get_chunk_bytes(&self, is_pacing_enabled: bool) -> u64 {
+        let chunk_time = GUEST_CHUNK_TIME + compute_burst_duration(self.normal_round_trip) / 2;
         let chunk_bytes = match is_pacing_enabled && self.has_guest {
-            true => MAX_GUEST_CHUNK_BYTES.min((self.delivery_rate * GUEST_CHUNK_TIME.as_secs_f64()) as u64),
+            true => MAX_GUEST_CHUNK_BYTES.min((self.delivery_rate * chunk_time.as_secs_f64()) as u64),
             false => self.get_window_bytes(is_pacing_enabled) / 6,
         };
         1 << chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).ilog2()
