@@ -2,7 +2,7 @@
 //!
 //! While a queue stands, the link carries exactly its capacity, so one short queue measures it. The rate then stays a
 //! little below that. Each further probe delays guests, so probes are steep, and rarer each time that they confirm the
-//! estimate. See `journal/rebuild-pacing.md`.
+//! estimate. See `journal/link-capacity.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
