@@ -80,6 +80,9 @@ impl Workload {
         let sector_count = if is_large { rng.random_range(1..=2) * MIB_SECTOR_COUNT } else { choose_sector_count(rng) };
         let sector_count = sector_count.min(volume_sector_count);
         let recent_write = self.recent_writes.get(rng.random_range(0..RECENT_WRITE_CAPACITY)).copied();
+        // A connection keeps its size, so after a resize another one may have written past its end.
+        let recent_write =
+            recent_write.filter(|extent| extent.first_sector + u64::from(extent.sector_count) <= volume_sector_count);
         let first_sector = match (rng.random_range(0..100), self.recent_writes.back()) {
             (0..50, _) if let (Kind::Read, Some(extent)) = (kind, recent_write) => return (kind, extent),
             // Overlaps the latest write, which is probably in flight, or shares its 4 KiB block.
@@ -108,5 +111,22 @@ fn choose_sector_count(rng: &mut impl Rng) -> u64 {
         400..900 => 8,
         900..997 => rng.random_range(16..256),
         _ => rng.random_range(1024..=6144),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn stay_within_the_size_of_each_connection() {
+        let (mut workload, mut rng) = (Workload::new(10), rand::rngs::SmallRng::seed_from_u64(1));
+        for volume_sector_count in [8000, 16_000].repeat(1000) {
+            for (_, extent) in workload.choose_batch(&mut rng, false, volume_sector_count) {
+                assert!(extent.first_sector + u64::from(extent.sector_count) <= volume_sector_count);
+            }
+        }
     }
 }
