@@ -147,6 +147,8 @@ pub struct ServerState {
     pub responsive_since: Timestamp,
     /// When each peer last sent any message.
     pub peer_receive_times: FxHashMap<ServerId, Timestamp>,
+    /// When each peer last showed that messages to or from it may wait for a long time behind data.
+    pub(crate) peer_backlog_times: FxHashMap<ServerId, Timestamp>,
     /// When this server last served a guest request, as a primary or as a backup.
     guest_traffic_time: Option<Timestamp>,
     recent_volumes: tervol_protocol::RecentVolumes,
@@ -172,6 +174,7 @@ impl ServerState {
             wal_backlog_bytes: 0,
             responsive_since: Timestamp::default(),
             peer_receive_times: FxHashMap::default(),
+            peer_backlog_times: FxHashMap::default(),
             guest_traffic_time: None,
             recent_volumes: Default::default(),
             retained_bytes: 0,
@@ -222,8 +225,12 @@ impl ServerState {
     /// A volume's messages may queue behind other volumes' data, so they get longer than the peer as a whole.
     pub(crate) fn is_peer_silent(&self, peer: ServerId, volume_receive_time: Timestamp) -> bool {
         let peer_receive_time = self.peer_receive_times.get(&peer).copied().unwrap_or_default();
+        let has_backlog =
+            || self.peer_backlog_times.get(&peer).is_some_and(|time| self.now - *time < 3 * self.failure_timeout);
+        let volume_silence = self.get_elapsed(volume_receive_time);
         self.get_elapsed(peer_receive_time.max(volume_receive_time)) > self.failure_timeout
-            || self.get_elapsed(volume_receive_time) > 3 * self.failure_timeout
+            || volume_silence > self.failure_timeout * 3
+                && (volume_silence > self.failure_timeout * 10 || !has_backlog())
     }
 
     /// Returns true once per heartbeat interval. Intervals are aligned, so that volumes share system calls.
@@ -241,5 +248,26 @@ pub struct Context<'a> {
 impl Context<'_> {
     pub(crate) fn send_to_controller(&mut self, request: ControlRequest) {
         self.io.send_message(NodeId::Controller, Lane::Foreground, Message::ControlRequest(Box::new(request)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_longer_for_one_volume_of_a_live_peer_with_a_backlog() {
+        let get_time = |seconds| Timestamp(Duration::from_secs(seconds));
+        let (peer, now) = (ServerId(1), 100);
+        // The seconds since the peer's last message, its last backlog, and the volume's last message.
+        let cases = [(0, 50, 2, false), (0, 50, 5, true), (0, 1, 5, false), (0, 1, 11, true), (2, 2, 2, true)];
+        for (peer_age, backlog_age, volume_age, expected) in cases {
+            let mut server = ServerState::new(BootId(1), Duration::from_secs(1), ReplicationLimits::default());
+            server.now = get_time(now);
+            server.peer_receive_times.insert(peer, get_time(now - peer_age));
+            server.peer_backlog_times.insert(peer, get_time(now - backlog_age));
+            let is_silent = server.is_peer_silent(peer, get_time(now - volume_age));
+            assert_eq!(is_silent, expected, "peer_age={peer_age} backlog_age={backlog_age} volume_age={volume_age}");
+        }
     }
 }

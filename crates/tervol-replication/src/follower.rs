@@ -2,8 +2,8 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, Fenced, FollowerMessage, Lane, Lsn, Message, NodeId,
-    Position, PrimaryMessage, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
+    Acknowledgment, Append, ControlRequest, DigestAudience, Fenced, FollowerMessage, Lane, Lsn, MAX_TRANSFER_BYTES,
+    Message, NodeId, Position, PrimaryMessage, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
 };
 
 use crate::quiescence::Liveness;
@@ -168,6 +168,10 @@ impl Follower {
             return upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
         }
         for record in append.records {
+            // The sender's other messages share a connection with such records, and may be seconds behind on a full link.
+            if record.get_size_bytes() >= MAX_TRANSFER_BYTES / 2 {
+                context.server.peer_backlog_times.insert(upstream.server_id, context.server.now);
+            }
             if record.position.lsn == local.log.get_last_lsn().next() {
                 if self.learner.is_some() {
                     context.server.counters.log_lane_bytes_received += record.get_size_bytes();

@@ -230,6 +230,9 @@ impl Link {
         while let Some(append) = self.sent_appends.pop_front_if(|append| append.last_lsn <= durable_lsn) {
             if self.lane == Lane::Foreground {
                 server.pacer.record_round_trip(server.now, server.now - append.send_time);
+                if server.now - append.send_time > server.failure_timeout / 2 {
+                    server.peer_backlog_times.insert(self.endpoint.server_id, server.now);
+                }
             }
             self.in_flight_bytes -= append.byte_count;
             self.acknowledged_bytes += append.byte_count;

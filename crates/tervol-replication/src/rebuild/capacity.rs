@@ -25,7 +25,7 @@ const PEAK_INTERVAL_COUNT: usize = 60;
 /// A server that carried less than this fraction of its peak was not the bottleneck of a congested lane.
 const MIN_BOTTLENECK_UTILIZATION: f64 = 0.9;
 /// The rate stays below the capacity by this part of what bulk traffic got, or of the capacity if that is more.
-const BULK_MARGIN: f64 = 0.24;
+const BULK_MARGIN: f64 = 0.2;
 const MIN_MARGIN: f64 = 0.04;
 const MIN_HOLD_DURATION: Duration = Duration::from_secs(2);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(60);
