@@ -27,6 +27,8 @@ const MIN_BOTTLENECK_UTILIZATION: f64 = 0.9;
 /// The rate stays below the capacity by this part of what bulk traffic got, or of the capacity if that is more.
 const BULK_MARGIN: f64 = 0.2;
 const MIN_MARGIN: f64 = 0.04;
+/// The fraction by which later queues may lower a probe's estimate while the link carries the rate.
+const MAX_CORRECTION: f64 = 0.08;
 const MIN_HOLD_DURATION: Duration = Duration::from_secs(2);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(60);
 const HOLD_GROWTH: u32 = 5;
@@ -93,6 +95,8 @@ pub(super) struct CapacityEstimator {
     pub drain_rate: f64,
     /// Zero before the first queue.
     capacity: f64,
+    /// `capacity` before any correction.
+    probed_capacity: f64,
     growth: f64,
     hold_duration: Duration,
     /// When the rate last fell, if it has not grown since.
@@ -113,6 +117,7 @@ impl Default for CapacityEstimator {
         Self {
             drain_rate: INITIAL_DRAIN_RATE,
             capacity: 0.0,
+            probed_capacity: 0.0,
             growth: MAX_GROWTH,
             hold_duration: MIN_HOLD_DURATION,
             hold_start_time: None,
@@ -132,7 +137,7 @@ impl CapacityEstimator {
         let previous = std::mem::take(self);
         self.interval_start_time = now;
         if previous.capacity > 0.0 {
-            self.capacity = previous.capacity;
+            (self.capacity, self.probed_capacity) = (previous.capacity, previous.probed_capacity);
             self.drain_rate = previous.drain_rate.min((1.0 - MIN_MARGIN) * previous.capacity);
             self.start_hold(now);
         }
@@ -214,19 +219,29 @@ impl CapacityEstimator {
         if carried_rate < MIN_BOTTLENECK_UTILIZATION * peak_rate.min(self.drain_rate) {
             return;
         }
-        let capacity = carried_rate.max(peak_rate);
+        // Between probes, delay at a rate that the link still carries may be noise, which must not lower it step by step.
+        let is_correction =
+            self.hold_start_time.is_some() && carried_rate >= MIN_BOTTLENECK_UTILIZATION * self.drain_rate;
+        let min_capacity = if is_correction { (1.0 - MAX_CORRECTION) * self.probed_capacity } else { 0.0 };
+        let capacity = carried_rate.max(peak_rate).max(min_capacity);
         let margin = (BULK_MARGIN * carried.bulk).max(MIN_MARGIN * capacity);
         if capacity - margin >= self.drain_rate {
             return;
         }
-        let is_confirmed = (self.capacity / capacity - 1.0).abs() < CONFIRMATION_TOLERANCE;
+        let previous_capacity = std::mem::replace(&mut self.capacity, capacity);
+        self.drain_rate = (capacity - margin).max(MIN_DRAIN_RATE);
+        if is_correction {
+            return;
+        }
+        self.probed_capacity = capacity;
+        let is_confirmed = (previous_capacity / capacity - 1.0).abs() < CONFIRMATION_TOLERANCE;
         self.hold_duration = match (is_shared, is_confirmed, self.hold_start_time) {
             (false, ..) => MIN_HOLD_DURATION / 8,
             (true, false, _) => MIN_HOLD_DURATION,
             (true, true, Some(_)) => self.hold_duration,
             (true, true, None) => (self.hold_duration * HOLD_GROWTH).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION),
         };
-        (self.capacity, self.drain_rate) = (capacity, (capacity - margin).max(MIN_DRAIN_RATE));
+
         self.start_hold(now);
     }
 }

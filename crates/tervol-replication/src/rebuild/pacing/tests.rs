@@ -142,3 +142,22 @@ fn serve_waiting_lanes_in_turn() {
         "{chunk_counts:?}"
     );
 }
+
+#[test]
+fn keep_the_rate_despite_repeated_delay_that_it_does_not_cause() {
+    let (mut pacer, mut now) = (NetworkPacer::default(), Timestamp::default());
+    let mut first_rate = None;
+    for step in 1..=200_000 {
+        now = now + Duration::from_micros(100);
+        while pacer.egress.poll_turn(now, VolumeId(1), true) {
+            pacer.egress.record_turn(now, 8192);
+            pacer.egress.record_transfer(now, 8192, true);
+        }
+        if step % 7000 == 0 {
+            let congestion = Congestion { duration: Duration::from_millis(30), delivered_fraction: 1.0 };
+            pacer.handle_sender_congestion(now, congestion, true);
+            let rate = pacer.egress.estimator.drain_rate;
+            assert!(rate >= 0.9 * *first_rate.get_or_insert(rate), "step={step} rate={rate} first_rate={first_rate:?}");
+        }
+    }
+}
