@@ -96,52 +96,7 @@ not taken for a queue; one pair of short main jobs took 24.5 s with BBR and 16.6
 
 ## The disk
 
-A network window cannot see a disk that guests share with a rebuild, so each store limits its bulk I/O by the latency
-of its own WAL writes (`pacer.rs`). Options that were rejected without building them:
-
-- A duty cycle. A disk with a throughput cap is fast until the cap, so even a small duty cycle exceeds it.
-- A floor as a share of the peak rate. Finding the peak is what hurts the guest. Instead the floor is 6 MB/s per direction, and
-  latency at the floor retrains the baseline, so an unrelated slowdown cannot starve a rebuild for good.
-
-| Step | Result |
-|---|---|
-| Slow means 1.5x the learned p99 | Disks limited to 80 MB/s, 12 volumes: p99 ratio 3.4, 3.7x the limit. On unlimited disks it held the short main job at 22 s |
-| Writeback spread over 1.5x the WAL's rate, together with network step 4 | The same disks: 1.6, 3.1x the limit (one run each) |
-| Slow means 3x | Short main job from 21.6 s to 13.9 and 15.7 s |
-
-Pacing bulk reads risks a priority inversion: writeback waits for earlier readers of its blocks, and the WAL waits for
-writeback. So nothing is paced once the WAL is half full, and at most six digests wait for the primary's disk.
-
-Then, in single runs of `disk-storm`:
-
-| Step | Rebuild seconds | Time over the limit |
-|---|---|---|
-| One rate for both directions, lowered at each slow write | 18.9, 17.9 | 3.0, 2.7 |
-| A rate per direction that also counts the other transfers, and the primary's reads reused | 28.3 | 4.2 |
-| Only slow time beyond 0.5% lowers it, from the recent peak | 17.2 | 2.6 |
-| Separate permits for bulk reads and writes; two regions read ahead instead of eight | 15.4 | 2.2 |
-| The rate grows only while it is used | 13.6, and 18.2 on a slower machine | 2.2, 2.9 |
-
-The second row was a regression. Any disk has a slow write per second, each reset the rate to what was measured at that
-moment, and with four pacers in series some stage was always recovering.
-
-**Sessions that restarted without a fault** ended with `BaseLaneTimeout`, once each cause had its own reason. A
-learner's writes queued for more than 5 s behind reads that the pacer held back. On the slowest machine that happened
-seven times in one storm, and not at all with separate permits. A chunk also times out only while it is the oldest now.
-Two earlier restarts in an `overload-400` run left no log and did not recur, so the same cause is only likely.
-
-## The proof's reads
-
-Each byte was read three times: by the source, by the primary for its digest, and by the learner. A primary that is the
-source now keeps what it read until its digest has hashed it. The digest still covers the primary's own data, verified
-against its checksums, and the learner's read-back is unchanged. Rejected: comparing only stamps and CRCs with the
-primary when a backup sends, which would reduce "byte for byte" to 32 bits per block. So a backup as the source still
-costs three reads, and the controller uses one only to balance a storm. With one survivor nothing is kept, because the
-proof waits for the whole copy.
-
-An unthrottled idle rebuild went from 257 MB/s to 295 and 342 with the second design, and stayed at 292 with the reuse.
-The real limit was that digest records counted as guest requests, which kept bulk I/O at two transfers of 256 KiB.
-Without that, and with a deeper queue, it ran at 550 and 709 MB/s.
+See [disk-pacing.md](disk-pacing.md).
 
 ## The guest
 
@@ -178,8 +133,7 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
 
 | Figures in `docs/performance.md` | Commit |
 |---|---|
-| The main job, `skewed`, `disk-storm`, the fourth `network-storm` | 44a364f |
-| `idle-unthrottled` | cb29cb4, with trace output |
+| The main job, `skewed`, the fourth `network-storm` | 44a364f |
 | The controller's choices | 6fca221 |
 | `uniform` | 9dab1b4 |
 | The saturation runs | 94a2e1e, 8c62c53 |
@@ -226,10 +180,5 @@ against 16.6, 18.0 and 18.2 s. That leaves the link pacer and the transport, whi
 - A disk threshold of twice the baseline together with `UNCONFIRMED_GROWTH` at 0.06 gave the default main job p99 ratios
   of 2.5, 1.4 and 1.95 in 26 to 34 s, and `disk-storm` 3.3, 4.9 and 2.5 in 15 s. It was not adopted, because in the pacer's
   test one unrelated stall every 2 s then drives the rate down to 14 MB/s. The threshold alone gains nothing (above).
-- Disk storms miss both goals. The likely cause of the tail is that a throttled disk is fast until its cap and then
-  stalls, so each search for the limit delays the guests.
 - On one-core machines that guests keep busy, rebuilds stay near the minimum of 1 MB/s despite the raised threshold.
-- In one disk storm on separate machines, with a build that wrote traces to the capped disk, two servers were silent for
-  over a second before the kill and were evicted, and two sessions ended with `BaseLaneTimeout`. The run was discarded and
-  the cause was not traced.
 - While a log lane waits 4 s for overwrites, the lead of 256 regions limits the copy to about 64 MB/s.
