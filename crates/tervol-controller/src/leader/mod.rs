@@ -269,7 +269,8 @@ impl Leader {
                 }
                 Some(RepairStep::Propose(command, reservations)) => Some((command, reservations)),
                 Some(RepairStep::Admit(candidate)) => {
-                    waiting_candidate = Some(candidate);
+                    waiting_candidate =
+                        Some(candidate).filter(|_| !tracker.handover.is_preparing(candidate.replica_id));
                     None
                 }
                 None => None,

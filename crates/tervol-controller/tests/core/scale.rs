@@ -88,11 +88,16 @@ fn survive_rack_loss() {
     lose_rack(240, 1000);
 }
 
-#[test]
-fn share_one_connection_per_volume_and_scatter_third_replicas() {
+fn create_paired_fleet() -> Fixture {
     let build_server = |index| build_registration(index, format!("host-{index}"), format!("rack-{index}"));
     let mut fixture = Fixture::with_servers((0..120).map(build_server));
     (0..2000).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    fixture
+}
+
+#[test]
+fn share_one_connection_per_volume_and_scatter_third_replicas() {
+    let fixture = create_paired_fleet();
     let state = fixture.core.get_state();
     let ring: Vec<_> = state.get_servers().keys().collect();
     let mut paired_count = 0;
@@ -111,6 +116,49 @@ fn share_one_connection_per_volume_and_scatter_third_replicas() {
         assert!(peers.len() >= 35, "peer_count={}", peers.len());
     }
     assert!(paired_count >= 1950, "paired_count={paired_count}");
+}
+
+/// Returns the number of rebuilds that each primary leads one timeout after the replacement of a dead server.
+fn replace_dead_server(is_handover_answered: bool) -> Vec<usize> {
+    let mut fixture = create_paired_fleet();
+    let (&dead_id, server) = fixture.core.get_state().get_servers().first_key_value().unwrap();
+    let volume_ids = server.load.volumes.clone();
+    let list_configs = |fixture: &Fixture| {
+        Vec::from_iter(volume_ids.iter().map(|id| fixture.core.get_state().get_volumes()[id].config.clone()))
+    };
+    fixture.kill_server(dead_id);
+    fixture.run_for(TIMEOUT * 6);
+    for config in list_configs(&fixture) {
+        let VolumeConfig { volume_id, epoch, config_version, .. } = config;
+        let survivors = config.iter_locations().filter(|location| location.server_id != dead_id);
+        let members = survivors.map(|location| location.replica_id).collect();
+        let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof: None };
+        fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
+    }
+    while fixture.count_events(EventKind::LearnerPlaced) < volume_ids.len() as u64 {
+        fixture.run_for(TIMEOUT / 2);
+    }
+    for (destination, command) in std::mem::take(&mut fixture.sent) {
+        if let ControlCommand::PrepareHandover { volume_id, epoch, target } = command
+            && is_handover_answered
+        {
+            fixture.deliver(destination, ControlRequest::HandoverReady { volume_id, epoch, target });
+        }
+    }
+    fixture.run_for(TIMEOUT);
+    assert_eq!(fixture.count_events(EventKind::SessionStarted), volume_ids.len() as u64);
+    let mut primaries =
+        Vec::from_iter(list_configs(&fixture).iter().map(|config| config.find_primary_location().unwrap().server_id));
+    primaries.sort();
+    primaries.chunk_by(ServerId::eq).map(<[_]>::len).collect()
+}
+
+#[test]
+fn move_primaries_off_the_partners_of_a_dead_server() {
+    let rebuild_counts = replace_dead_server(true);
+    assert!(rebuild_counts.iter().all(|count| *count <= 4), "rebuild_counts={rebuild_counts:?}");
+    let rebuild_counts = replace_dead_server(false);
+    assert!(rebuild_counts.iter().any(|count| *count >= 8), "rebuild_counts={rebuild_counts:?}");
 }
 
 #[test]
