@@ -68,7 +68,8 @@ run). Each row is the runs on two 8-core machines after the rows above it. The c
 | The core's thread mostly cloned and encoded configs: when it was behind, every heartbeat and request looked like a lost update | A budget of 10,000 repeated configs per timeout. The connections get their own thread. Conditions are refreshed only by a status | | 17, 18 | 36, 30 |
 | A faster loop wrote more, smaller entries, so all three controllers built snapshots for half of the time | Snapshots follow the count of commands, in proportion to the volumes. The core takes all waiting messages. Reads pause 1 ms after heartbeats, which took the idle leader from 0.74 to 0.53 cores | 1.4, 1.6 | 18 | 117 |
 | That row had moved the filter of repetitions to batches too small to contain any | Filter per turn again, and remember seal reports for 10 T | | 16, 27 | 19, 69 |
-| Repeated requests filled the queue of commands, whose overflow dropped registrations | Merge repetitions while they wait for Raft | See [scale.md](../docs/scale.md#the-control-plane) | | |
+| Repeated requests filled the queue of commands, whose overflow dropped registrations | Merge repetitions while they wait for Raft |  | 11, 22 | 19, 89 |
+| On the slower machine, each turn repeated 65,000 pending commands whose timeout had passed, and Raft got the core once per turn | A command's timeout grows with the commands ahead of it. A turn ends at 16,384 commands | 1.5, 1.6 | 11, 18 | 11, 16 |
 
 The wrong guess was that the full scans caused the slow healing. Removing them fixed the leader change, but the healing was a
 congestion collapse, and each of its feedback loops showed only once the previous one was gone. Followers keep no observations:
@@ -104,11 +105,26 @@ temporary edits and are in no commit.
 
 The costs: under overload the third copy lags by up to 100 ms, and a dead partner stalls requests for up to 100 ms. Two adjacent
 servers that fail together share about 17 volumes, not one. The year model shows no change from that: 0.09 to 0.26 s below two
-replicas, against 0.09 to 0.39 s. A failover may elect the replica outside the pair, which loses the gain for that volume until
+replicas with partners, against 0.09 to 0.39 s without. A failover may elect the replica outside the pair, which loses the gain for that volume until
 its next election; `rebalance` ignores pairs. All figures are from fresh clusters.
 
 Skipping heartbeats broke a scenario: a backup that serves a base lane waits for the commit LSN, which a heartbeat carries.
 A volume with a rebuild therefore keeps them.
+
+## Recovery on separate machines
+Each row is one run with 50 replicas of 16 MiB per server, under the open loop. Guests' round trips there are 10 to 25 ms.
+
+| Finding | Change | Servers | Recovery |
+|---|---|---|---|
+| Lanes ran at 0.15 to 1 MB/s with windows of one or two 8 KiB chunks. The learner held receipts for up to 100 ms, because guests' bursts filled its virtual queue | | 24 | 119 s |
+| | A larger minimum window and larger chunks; a minimum rate of 4 MB/s as well | 21 | Over 38 s, both |
+| | `df0406c`: credit for late wake-ups | 21 | Over 36 s |
+| | The virtual queue, the window and the chunk grow by the part of the normal round trip beyond 4 ms | 21 | 20 s |
+| No gain from more servers. The slowest rebuilds had their primaries on the dead server's two partners, and a primary reads its whole volume for the proof | | 96 | 21 s |
+| | Hand the primary to the scattered replica before its session starts | 96 | 8 s |
+
+The last cause was the partner design's own flaw. The simulated fleet showed distinct sources and targets all along, because its
+servers read nothing. The handover also puts the primary into the new pair.
 
 ## The second election after a power loss
 A gateway keeps idle connections to its volumes' earlier primaries. After a power loss such a connection is reset at its first
