@@ -92,3 +92,15 @@ because versions travel by block and lie on the disk by snapshot. Not changed.
 | Free slots at the end of a file were no longer punched at the start | A snapshot test |
 | A complete merge closed the chunk of a sequential stream, whose rest then went through the WAL | The stream's test |
 | A server with `memory_limit = "256MiB"` reached 279 MiB | `full-server`; low limits now reserve more |
+| The witness batch waited for the pace of a checkpoint round, so damage to the last batch of an idle WAL passed for a torn write | Corruption property, 1 seed in 4,000; none in 6,000 after the fix |
+
+## Memory outside the shares
+
+At the limit of 256 MiB, with 640,000 blocks, smaller shares did not lower the peak: 279 MiB with shares of 240 MiB, 275 and 279 with about
+150, and 281 and 211 with 88. `MIMALLOC_PURGE_DELAY=0` gave 205 in the middle case, so about 70 MiB are freed pages. The rest was not
+attributed. A limit of 512 MiB peaked lower, at 225 MiB, and the default limit peaked at 515 MiB with a WAL of 16 MiB but at 308 with
+256 MiB. Both suggest a backup that lags behind frequent checkpoints, whose receive window is not strict (`memory.md`). The page cache went
+from an eighth to a sixteenth of the limit, so that the default leaves 128 MiB for all this.
+
+Without the tmpfs, the last plain series of `rebuild-size` is the one above, at 5 GiB. The target of 10 GiB still needs 18 to 35 MiB more than
+that of 1 GiB; by calculation 16 to 24 MiB of that are the changes that wait for an index rewrite, which are bounded.
