@@ -6,8 +6,10 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use tervol_protocol::Timestamp;
+
 use crate::engine::{Engine, TICK_INTERVAL};
-use crate::{DiskOperation, FileName};
+use crate::{DiskOperation, DiskSpace, FileName};
 
 /// While a guest is active, all replicas together punch at most this much per tick.
 pub(crate) const STEP_BYTES: u64 = 4 << 20;
@@ -20,6 +22,10 @@ const MAX_SPLIT_COUNT: u32 = 4;
 /// The pause after calls that took `TARGET_DURATION` or longer is this many times their duration.
 const PAUSE_FACTOR: u32 = 10;
 const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// After this long without a call, there was nothing left to punch.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// Space is scarce below this fraction of the capacity.
+const SCARCE_SPACE_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct HolePuncher {
@@ -29,6 +35,8 @@ pub(crate) struct HolePuncher {
     busy_duration: Cell<Duration>,
     /// How often `STEP_BYTES` is halved to get the size of one call.
     split_count: Cell<u32>,
+    /// The time of the last call, and the most free bytes since there was last nothing to punch.
+    backlog: Cell<Option<(Timestamp, u64)>>,
 }
 
 impl HolePuncher {
@@ -38,6 +46,15 @@ impl HolePuncher {
 
     fn get_call_bytes(&self) -> u64 {
         STEP_BYTES >> self.split_count.get()
+    }
+
+    /// Returns whether slow punching would risk a full disk: space is scarce, or has fallen by more than `slack_bytes`
+    /// despite the punching.
+    fn update_urgency(&self, now: Timestamp, space: DiskSpace, slack_bytes: u64) -> bool {
+        let backlog = self.backlog.get().filter(|(call_time, _)| now - *call_time < BACKLOG_TIMEOUT);
+        let peak_bytes = backlog.map_or(0, |(_, peak_bytes)| peak_bytes).max(space.free_bytes);
+        self.backlog.set(Some((now, peak_bytes)));
+        peak_bytes - space.free_bytes > slack_bytes || space.free_bytes < space.capacity_bytes / SCARCE_SPACE_DIVISOR
     }
 
     /// Returns the pause that is due after a call.
@@ -58,7 +75,8 @@ impl Engine {
         let (puncher, end_offset) = (&self.puncher, offset + length);
         puncher.punched_bytes.update(|bytes| bytes + length.max(MIN_PUNCH_COST_BYTES));
         while offset < end_offset {
-            let is_paced = !self.is_foreground_idle() && !self.is_disk_full();
+            let is_urgent = puncher.update_urgency(self.get_time(), self.space.get(), self.options.wal_bytes);
+            let is_paced = !is_urgent && !self.is_foreground_idle() && !self.is_disk_full();
             let _lock = if is_paced { Some(puncher.lock.lock().await) } else { None };
             let length = (end_offset - offset).min(if is_paced { puncher.get_call_bytes() } else { u64::MAX });
             let start_time = self.get_time();
@@ -89,6 +107,18 @@ impl Engine {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hurry_while_free_space_falls_or_is_scarce() {
+        let puncher = HolePuncher::default();
+        let steps =
+            [(0, 900, false), (1, 850, false), (2, 790, true), (3, 810, false), (9, 500, false), (20, 99, true)];
+        for (seconds, free_bytes, is_expected) in steps {
+            let (now, space) =
+                (Timestamp(Duration::from_secs(seconds)), DiskSpace { capacity_bytes: 1000, free_bytes });
+            assert_eq!(puncher.update_urgency(now, space, 100), is_expected, "seconds={seconds}");
+        }
+    }
 
     #[test]
     fn adapt_the_call_size_and_the_pauses_to_the_device() {
