@@ -118,6 +118,10 @@ On a 32-core machine with a busy host, alternating, with 30 s without a fault:
 | Worst p99 ratio | 0.95, 2.2, 58 | 1.1, 4.4, 2.0 |
 | Control | 8.5, 2.1, 2.0 | 2.3, 21, 4.5 |
 
+The figures in `docs/performance.md` are from 92030b6, without link-time optimization. The hosts were busier then than in the steps
+above. An unthrottled idle rebuild with the same disk code ran at 706 to 916 MB/s on a quiet machine whose disk wrote 1,579 MB/s,
+against 551 for 0fa271a. Its three passes then moved 2.1 to 2.7 GB/s over that one disk.
+
 ## Failovers without a fault
 
 A server falls silent when a WAL write is older than half the failure timeout. Large writes of several volumes queue for over
@@ -154,6 +158,10 @@ Calls now adapt to about 1 ms and take a tenth of the time while a guest is acti
 was then 1.8 to 3.5 ms. Space returns at about 10 MB/s per server on that disk, and at the full rate without guests or when the
 disk is full. The sequential-write cases of four runs had ratios of 0.9 to 2.3 in three, and 6.0 and 8.9 in one, almost without
 punches, on a machine whose light volume also reached 17 ms alone.
+
+That pace first had no way out but a full disk. On a loaded machine each call seemed slow, the pauses reached 200 ms, and a history
+check that keeps deleting volumes held 5 GB for 0.6 GB of them. Punching now returns to the old rate while free space falls despite it,
+or is below a tenth. The neighbor runs were not repeated after that change.
 
 ## The proof's reads
 

@@ -54,8 +54,8 @@ With that choice, five runs on shared 8-core virtual machines (commit 45a55f4, b
 ## Open
 
 In four of the six runs above, the light volume's p99 was 4 to 19 ms in the baseline that starts 3 s after the heavy volume's last
-write, against 1 ms before. That is deferred work of the store, which no window in the gateway reaches. Hole punching is the
-suspect; it was not confirmed.
+write, against 1 ms before. That is deferred work of the store, which no window in the gateway reaches. The cause was
+[hole punching](disk-pacing.md#hole-punching).
 
 ## Limits
 
