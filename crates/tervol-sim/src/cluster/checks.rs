@@ -119,6 +119,7 @@ impl Simulation {
     }
 
     pub(super) fn clear_corruption(&mut self, server: usize) {
+        self.servers[server].was_repaired |= self.servers[server].is_corrupted;
         self.checker.has_seen_damage |= std::mem::take(&mut self.servers[server].is_corrupted);
     }
 
@@ -157,7 +158,9 @@ impl Simulation {
             let (replica_id, server) = (location.replica_id, &self.servers[self.find_server(location)]);
             let ledger = &self.checker.ledgers[&volume_id];
             let audit = Audit::open_flushed(&server.disk.content, &self.config.store);
-            let is_damaged = server.is_corrupted || server.replacement_time.is_some();
+            // A later clone of a repaired clone inherits the lost page of their source, and needs a repair of its own.
+            let may_inherit_damage = server.was_repaired && ledger.origin.lsn.0 > 0;
+            let is_damaged = server.is_corrupted || may_inherit_damage || server.replacement_time.is_some();
             let is_holder = match audit.and_then(|mut audit| audit.compare_replica(replica_id, ledger)) {
                 Ok(last) if ledger.is_in_log(position, last) => true,
                 Err(Difference::Silent(difference)) => {
