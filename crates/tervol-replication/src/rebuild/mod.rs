@@ -4,7 +4,6 @@ mod base_lane;
 mod capacity;
 pub(crate) mod delegation;
 mod known_versions;
-mod latency_guard;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
 pub(crate) mod pacing;

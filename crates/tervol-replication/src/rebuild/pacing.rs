@@ -10,7 +10,6 @@ use std::time::Duration;
 use tervol_protocol::{BLOCK_BYTES, Fenced, Message, PrimaryMessage, Timestamp, VolumeId};
 
 use super::capacity::{CapacityEstimator, Congestion, MAX_UNLOADED_RATE};
-use super::latency_guard::{BulkLimit, SlowdownDetector};
 use super::round_trips::{GuestRoundTrips, compute_burst_duration};
 use super::window::get_standing_duration;
 
@@ -35,7 +34,6 @@ pub(crate) struct NetworkPacer {
     pub ingress: LinkPacer,
     pub egress: LinkPacer,
     round_trips: GuestRoundTrips,
-    slowdown: SlowdownDetector,
 }
 
 impl NetworkPacer {
@@ -43,14 +41,8 @@ impl NetworkPacer {
     pub fn record_round_trip(&mut self, now: Timestamp, round_trip: Duration) {
         let is_unloaded = self.ingress.is_unloaded(now) && self.egress.is_unloaded(now);
         self.round_trips.record_round_trip(now, round_trip, is_unloaded);
-        let normal_round_trip = self.get_normal_round_trip();
-        let is_slow = self.slowdown.record_round_trip(now, round_trip, normal_round_trip);
-        for link in [&mut self.ingress, &mut self.egress] {
-            link.normal_round_trip = normal_round_trip;
-            if let Some(is_slow) = is_slow.filter(|_| link.is_active(now)) {
-                link.limit.finish_interval(now, is_slow, link.estimator.compute_mean_rate(now).bulk);
-            }
-        }
+        self.ingress.normal_round_trip = self.get_normal_round_trip();
+        self.egress.normal_round_trip = self.get_normal_round_trip();
     }
 
     pub fn get_normal_round_trip(&self) -> Duration {
@@ -77,7 +69,6 @@ impl NetworkPacer {
 #[derive(Default)]
 pub(crate) struct LinkPacer {
     estimator: CapacityEstimator,
-    limit: BulkLimit,
     normal_round_trip: Duration,
     /// When the virtual queue is empty.
     empty_time: Timestamp,
@@ -139,9 +130,7 @@ impl LinkPacer {
             self.estimator.has_unpaced_chunk = true;
             return true;
         }
-        (is_free || self.guaranteed_time <= now)
-            && self.limit.allows_chunk(now)
-            && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
+        (is_free || self.guaranteed_time <= now) && self.waiters.pop_front_if(|waiter| waiter.0 == volume_id).is_some()
     }
 
     pub fn is_queue_empty(&self, now: Timestamp) -> bool {
@@ -150,7 +139,6 @@ impl LinkPacer {
 
     pub fn record_turn(&mut self, now: Timestamp, byte_count: u64) {
         self.enqueue_bytes(now, byte_count);
-        self.limit.record_chunk(now, byte_count);
         let min_bulk_rate = MIN_BULK_RATE.max(MIN_BULK_SHARE * self.estimator.drain_rate);
         let spacing = Duration::from_secs_f64(byte_count as f64 / min_bulk_rate);
         // Base lanes that are ahead of their minimum share do not get it on top while guests are queued.

@@ -161,35 +161,3 @@ fn keep_the_rate_despite_repeated_delay_that_it_does_not_cause() {
         }
     }
 }
-
-/// Returns the bulk rate of the last 10 of 30 s. `get_round_trip_ms` receives the recent bulk rate in MB/s and the seconds.
-fn run_gradual_link(get_round_trip_ms: impl Fn(f64, f64) -> f64) -> f64 {
-    let (mut pacer, mut now, mut byte_count) = (NetworkPacer::default(), Timestamp::default(), 0);
-    for millisecond in 1..=30_000 {
-        now = now + Duration::from_millis(1);
-        let bulk_rate = pacer.egress.estimator.compute_mean_rate(now).bulk;
-        let round_trip_ms = get_round_trip_ms(bulk_rate / 1e6, now.0.as_secs_f64());
-        pacer.record_round_trip(now, Duration::from_secs_f64(round_trip_ms / 1e3));
-        for _ in (0..8).filter(|_| millisecond > 5000) {
-            if pacer.egress.poll_turn(now, VolumeId(1), true) {
-                pacer.egress.record_turn(now, 8192);
-                pacer.egress.record_transfer(now, 8192, true);
-                byte_count += if millisecond > 20_000 { 8192 } else { 0 };
-            }
-        }
-    }
-    f64::from(byte_count) / 10.0
-}
-
-#[test]
-fn limit_the_rate_if_appends_get_slower_gradually() {
-    // Appends take twice as long at 20 MB/s.
-    let bulk_rate = run_gradual_link(|megabytes, _| 5.0 + megabytes / 4.0);
-    assert!((8e6..16e6).contains(&bulk_rate), "bulk_rate={bulk_rate}");
-}
-
-#[test]
-fn regain_the_rate_after_a_slowdown_with_another_cause() {
-    let bulk_rate = run_gradual_link(|_, seconds| if seconds < 8.0 { 2.0 } else { 10.0 });
-    assert!(bulk_rate > 20e6, "bulk_rate={bulk_rate}");
-}
