@@ -137,3 +137,42 @@ and a start reads the whole ring. Its figure is somewhat high, since 14 s are on
 Also without a gain: one partial WAL batch in flight, 64 writeback requests in flight (uniform writes, 25.4 and 25.4
 against 25.9), and a window of 1, 2 or 4 MiB for redirected writes (341, 393 and 397 MB/s against 406), which had helped
 sequential reads.
+
+## All changes together
+
+0fa271a and b58fb37, alternating on a 32-core machine, both with the warmup. b58fb37 also has the changes of the read
+path and the block map. The 4 KiB rows overlap, so their gain on this machine is not established; the smaller machines
+showed it more clearly. Part of the higher advantage over Ceph in `docs/performance.md` is a slower Ceph: 8,000 Zipf
+writes per second instead of 9,400.
+
+| Metric | 0fa271a | b58fb37 |
+|---|---|---|
+| Zipf, 1000/s | 45.3, 49.8, 37.1 | 50.9, 47.3, 43.6 |
+| Its p99, ms | 6.5, 7.3, 10.3 | 5.1, 5.3, 6.5 |
+| Its disk writes per guest write | 1.43, 1.44, 1.48 | 1.20, 1.17, 1.26 |
+| Uniform, 1000/s | 27.8, 37.9, 26.7 | 36.9, 35.8, 32.6 |
+| Its CPU per write, µs | 83, 69, 93 | 72, 74, 77 |
+| Write p50 at depth 1, µs | 485, 379, 506 | 440, 461, 424 |
+| 1 MiB writes, MB/s | 397, 437, 373 | 697, 648, 623 |
+| Their CPU per write, ms | 8.5, 7.1, 8.8 | 10.0, 10.2, 10.3 |
+| Unaligned 256 KiB writes, MB/s | 299, 342, 250 | 639, 618, 618 |
+| Read p50 at depth 1, µs | 191, 191, 239 | 161, 138, 171 |
+| Random reads, 1000/s | 70, 88, 64 | 85, 115, 111 |
+| Sequential reads, MB/s | 1,133, 1,409, 1,123 | 1,896, 1,995, 1,912 |
+
+## Busy volumes
+
+`docs/performance.md` has the third set of machines. The first two had hosts that took up to 30% of a server's CPU time,
+and paths with round trips of 20 to 38 ms and retransmissions under load. Write p99 in ms:
+
+| Set | 1 volume | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| First, one gateway | 10 | 33 | | 349 | | 8,315 |
+| The same servers, a gateway on each of three machines | 11 | 15, 17 | 19 to 71 | 31 to 110 | | 141 to 3,140 |
+| The same servers, another client | 17, 111 | 21, 163 | 25, 188 | 27, 27 | 127, 4,576 | 3,271, 5,017 |
+| The same with `--fair-sharing off` | 97 | 171 | 200 | 2,310 | 6,319 | 2,442 |
+| Second, with cores 20 to 60% idle | 9 | 1,710 | 3,128 | 3,226 | 4,867 | 7,279 |
+
+Fair sharing no longer limits the rate: it ended near 25,000 writes/s with and without it. In one run of six volumes on
+the third set, the status showed a volume as not healthy at the end of the load. The logs show no change of membership;
+the cause was not determined.
