@@ -160,8 +160,9 @@ disk is full. The sequential-write cases of four runs had ratios of 0.9 to 2.3 i
 punches, on a machine whose light volume also reached 17 ms alone.
 
 That pace first had no way out but a full disk. On a loaded machine each call seemed slow, the pauses reached 200 ms, and a history
-check that keeps deleting volumes held 5 GB for 0.6 GB of them. Punching now returns to the old rate while free space falls despite it,
-or is below a tenth. The neighbor runs were not repeated after that change.
+check that keeps deleting volumes held 5 GB for 0.6 GB of them. Returning to the old rate while free space falls (eaed980) still left 14 GB:
+restarts forgot the peak, and the pauses of one replica held up all others. Now only live replicas, which reuse their free space, punch
+slowly, and only while a tenth of the disk is free. So deleting a volume can still delay guests. The neighbor runs were not repeated.
 
 ## The proof's reads
 

@@ -28,7 +28,7 @@ impl Engine {
     async fn punch_addresses(&self, replica: &Replica, addresses: Range<Address>) {
         let (segment, offset) = locate_address(addresses.start);
         let file = FileName::Data { replica_id: replica.id, segment };
-        self.punch_hole(file, offset, (addresses.end - addresses.start) * PAGE_BYTES).await;
+        self.punch_hole(file, offset, (addresses.end - addresses.start) * PAGE_BYTES, !replica.is_gone()).await;
     }
 
     fn is_punching_all(&self, state: &ReplicaState) -> bool {
@@ -99,7 +99,8 @@ impl Engine {
             Some(extent) => self.punch_addresses(replica, extent.get_address(0)..extent.get_address(0) + length).await,
             None => {
                 let file = FileName::Table { replica_id: replica.id };
-                self.punch_hole(file, u64::from(units.start) * PAGE_BYTES, length * PAGE_BYTES).await;
+                self.punch_hole(file, u64::from(units.start) * PAGE_BYTES, length * PAGE_BYTES, !replica.is_gone())
+                    .await;
             }
         }
         replica.state.borrow_mut().map.get_allocators()[allocator_index].holes.insert_range(units);
@@ -169,7 +170,7 @@ impl Engine {
     async fn punch_next_data(&self, file: FileName, offset: u64) -> Option<u64> {
         let data_offset = self.disk.find_data(file, offset).await.ok()??;
         let start_offset = data_offset - data_offset % PAGE_BYTES;
-        self.punch_hole(file, start_offset, STEP_BYTES).await.then_some(start_offset + STEP_BYTES)
+        self.punch_hole(file, start_offset, STEP_BYTES, false).await.then_some(start_offset + STEP_BYTES)
     }
 
     /// Removes all files of `replica_id`, after the tasks of `replica` have ended and its deletion is durable.
