@@ -126,6 +126,10 @@ Each row is one run with 50 replicas of 16 MiB per server, under the open loop. 
 The last cause was the partner design's own flaw. The simulated fleet showed distinct sources and targets all along, because its
 servers read nothing. The handover also puts the primary into the new pair.
 
+Four attempts gave no figure. In two, the fill ended after the start time. In two more, the servers reached the previous run's
+controllers and then refused the new ones. Among 96 servers, 10 to 15 sessions per run are still started for the destroyed server
+before the controller counts it as lost.
+
 ## The second election after a power loss
 A gateway keeps idle connections to its volumes' earlier primaries. After a power loss such a connection is reset at its first
 use, and the gateway reported the new primary for that. It now ignores the first reset from a primary that has not answered yet.
