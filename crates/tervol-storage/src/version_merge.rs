@@ -14,7 +14,7 @@ use crate::engine::Engine;
 use crate::geometry::{
     Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
 };
-use crate::group::get_group;
+use crate::group::{RegionEntry, get_group};
 use crate::region::{LiveVersions, RegionContent};
 use crate::replica::{Replica, ReplicaState};
 use crate::scheduler::IoClass;
@@ -31,6 +31,27 @@ struct IncomingVersion {
     content: Option<(u32, Bytes)>,
 }
 
+/// A replica when a merge was requested. The incoming versions are complete only as of then.
+struct MergeStart {
+    applied_lsn: Lsn,
+    loss_count: u64,
+}
+
+impl MergeStart {
+    fn capture(state: &ReplicaState) -> Self {
+        Self { applied_lsn: state.metadata.applied.lsn, loss_count: state.map.loss_count }
+    }
+
+    /// Returns whether a write that was applied while the merge waited for its reads may be in a lost page or frame.
+    /// A restoration mark would then hide it. In a rebuild, the proof finds that.
+    fn may_have_lost_later_write(&self, state: &ReplicaState, region: Region) -> bool {
+        let has_later_page = |entry: RegionEntry| entry.page_count > 0 && { entry.page_stamp } > self.applied_lsn;
+        state.metadata.coverage.is_complete
+            && state.metadata.applied.lsn > self.applied_lsn
+            && (state.map.loss_count > self.loss_count || state.map.find_entry(region).is_none_or(has_later_page))
+    }
+}
+
 impl Engine {
     /// Starts the merge at once. The future resolves when the accepted blocks are written.
     pub fn start_merge(
@@ -43,6 +64,7 @@ impl Engine {
         let (sender, receiver) = oneshot::channel();
         let sequence = replica.state.borrow_mut().allocate_sequence();
         replica.state.borrow_mut().pending_merges.insert(sequence);
+        let start = MergeStart::capture(&replica.state.borrow());
         let engine = self.clone();
         self.spawn_replica_task(&replica.clone(), async move {
             let mut addresses = Vec::new();
@@ -51,6 +73,7 @@ impl Engine {
                 let content = engine.load_current_region(&replica, region).await;
                 if !replica.is_gone() {
                     addresses.extend(engine.change_replica(&replica, |state| {
+                        let replaces_lost = replaces_lost && !start.may_have_lost_later_write(state, region);
                         state.merge_region(region, content, versions, replaces_lost)
                     }));
                 }
