@@ -92,3 +92,11 @@ file can be polled, and FUSE ignores the request not to sleep: an extending writ
 | Send every request to the kernel's workers | Adds a thread hop on ext4 and XFS, which do not need it |
 | Use the thread pool on such file systems | The fault tests would no longer run the io_uring path |
 | Send requests to the kernel's workers if the file system refuses `RWF_NOWAIT` (chosen) | One probe per start |
+
+## Read-backs that succeed on a failed disk
+
+`serve_reads_when_primary_cannot_read_its_data` failed once at b58fb37 with EIO after 30 s, and ran for over 60 s in
+several other runs. Any successful read-back reset the count of failures, but the store answers reads from its dirty
+blocks while an overlapping repair is being written. In six runs in which every data read failed, 25 to 56 of 490 to 670
+read-backs succeeded. A series of failures now ends only with a success and a failure timeout without a failure
+(`read_back.rs`). In those six runs the primary resigned after 1.0 to 1.3 s.

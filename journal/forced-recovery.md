@@ -26,3 +26,11 @@ simulator also had 117 runs in 100,000 whose only replica had latent damage. A l
   its snapshots are deleted. The simulator restarts its model from the bytes on that disk.
 - **The simulator accepted only lossless recoveries at the end of a run.** Seed 1102 destroyed the sole member and left an
   evicted replica, for which the lossy plan is the right one.
+- **A lost primary could reset the survivor** (seed 4284176 at b58fb37). The survivor was a complete learner whose session had
+  not started. The primary's `StartRebuild` arrived after the recovery had committed and before its config, so the sole
+  member was incomplete and gave up its vote. An inspected replica now refuses rebuilds until its config version changes.
+  The refusal is not durable: after a restart in that window, the operator needs a second recovery, with `--from`.
+- **The simulator took real damage in a half-built replica for a false report** (seed 4276349 at b58fb37). The base lane
+  overwrites in place without the WAL, and the learner crashed before its checkpoint. A resumed rebuild sends those blocks
+  again, but a recovery cannot, and the plan rightly named them. The check now exempts only an incomplete survivor's blocks
+  that lie in unverified regions and were written after their watermark.

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, ControlRequest, Coverage, Damage, InspectionReport, LayerId, Lsn, MAX_DAMAGED_RANGE_COUNT,
-    REGION_BYTES, SnapshotId, Timestamp,
+    BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Coverage, Damage, InspectionReport, LayerId, Lsn,
+    MAX_DAMAGED_RANGE_COUNT, REGION_BYTES, SnapshotId, Timestamp,
 };
 
 use crate::replica::LocalState;
@@ -32,6 +32,7 @@ pub enum InspectionRead {
 
 pub(crate) struct Inspection {
     id: u64,
+    config_version: ConfigVersion,
     request_time: Timestamp,
     /// `None` once every region's read has started.
     next_region: Option<u64>,
@@ -70,6 +71,7 @@ impl Inspection {
         slot.take_if(|inspection| inspection.id < id);
         let inspection = slot.get_or_insert_with(|| Self {
             id,
+            config_version: local.config.config_version,
             request_time: context.server.now,
             next_region: Some(0),
             region_count: 0,
@@ -95,6 +97,13 @@ impl Inspection {
                 snapshot_ids: inspection.damaged_snapshots.iter().copied().collect(),
             }),
         }));
+    }
+
+    /// While this holds, no rebuild may reset the replica. A lost primary can return between the inspection and the
+    /// config of the recovery, and would leave the survivor incomplete. A primary that reaches the controller ends the
+    /// refused session and gets another, which changes the config version and so also invalidates the plan.
+    pub fn is_config_current(&self, local: &LocalState) -> bool {
+        self.config_version == local.config.config_version
     }
 
     fn start_reads(&mut self, context: &mut Context) {

@@ -10,6 +10,7 @@ mod inspection;
 mod log;
 mod primary;
 mod quiescence;
+mod read_back;
 mod rebuild;
 mod repair;
 mod replica;

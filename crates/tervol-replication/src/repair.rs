@@ -6,14 +6,13 @@ use std::ops::Range;
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ServerId, Timestamp};
 
+use crate::read_back::ReadBackHistory;
 use crate::rebuild::versions;
 use crate::replica::LocalState;
-use crate::{Context, Job, JobOutput, JobTag, ServerState};
+use crate::{Context, Job, JobOutput, JobTag};
 
 /// Beyond this the oldest repair is dropped; the next read or scrub finds it again.
 const MAX_PENDING_REPAIRS: usize = 32;
-/// This many consecutive failed read-backs, over at least a failure timeout, show that the disk cannot be repaired.
-const MAX_READ_BACK_FAILURE_COUNT: u32 = 5;
 
 struct Repair {
     blocks: Range<u64>,
@@ -38,8 +37,7 @@ struct CurrentReply {
 #[derive(Default)]
 pub(crate) struct Repairer {
     repairs: VecDeque<Repair>,
-    /// The count of consecutive repairs that did not read back, and the time of the first.
-    read_back_failures: Option<(u32, Timestamp)>,
+    pub read_backs: ReadBackHistory,
 }
 
 impl Repairer {
@@ -49,14 +47,6 @@ impl Repairer {
             let (minimum_lsn, overwrite_lsns) = (local.log.get_applied_lsn(), BTreeMap::new());
             self.repairs.push_back(Repair { blocks, minimum_lsn, overwrite_lsns, reply: None, request_time: None });
         }
-    }
-
-    /// Returns true once after rewriting has persistently failed to make blocks readable.
-    pub fn take_disk_failure(&mut self, server: &ServerState) -> bool {
-        let is_persistent = |(count, first_time): &mut (u32, Timestamp)| {
-            *count >= MAX_READ_BACK_FAILURE_COUNT && server.now - *first_time >= server.failure_timeout
-        };
-        self.read_back_failures.take_if(is_persistent).is_some()
     }
 
     /// Must see every record before it is applied.
@@ -176,13 +166,13 @@ impl Repairer {
             }
             (JobTag::RepairReadBack, JobOutput::Damaged(blocks)) => {
                 let now = context.server.now;
-                self.read_back_failures.get_or_insert((0, now)).0 += 1;
+                self.read_backs.record_failure(now, context.server.failure_timeout);
                 // The damage has started another repair, which waits one retry interval.
                 for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks) {
                     repair.request_time.get_or_insert(now);
                 }
             }
-            (JobTag::RepairReadBack, _) => self.read_back_failures = None,
+            (JobTag::RepairReadBack, _) => self.read_backs.record_success(),
             _ => {}
         }
     }

@@ -214,6 +214,11 @@ impl Replica {
             return;
         }
         self.seal_epoch(context, message.session.epoch);
+        if matches!(message.body, PrimaryMessage::StartRebuild(_))
+            && self.inspection.as_ref().is_some_and(|inspection| inspection.is_config_current(&self.local))
+        {
+            return;
+        }
         if let Role::Follower(follower) = &mut self.role {
             follower.handle_message(&mut self.local, context, source, message.session, message.body);
         }
@@ -318,7 +323,7 @@ impl Replica {
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack)) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
-                if self.repairer.take_disk_failure(context.server) {
+                if self.repairer.read_backs.take_disk_failure(context.server.failure_timeout) {
                     self.handle_disk_failure(context);
                 }
             }

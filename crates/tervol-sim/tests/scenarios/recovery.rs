@@ -1,9 +1,9 @@
 //! Forced recovery, and the replicas and gateways of the lost history.
 
-use tervol_controller::SnapshotCommandKind as Kind;
 use tervol_controller::api::WriteLoss;
-use tervol_protocol::{BLOCK_BYTES, Message, RepairMessage};
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, WriteId};
+use tervol_controller::{AdminRequest, SnapshotCommandKind as Kind};
+use tervol_protocol::{BLOCK_BYTES, ControlRequest, Message, RepairMessage};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, WriteId};
 
 use crate::support::*;
 
@@ -12,6 +12,8 @@ define_tests!(
     repair_reply_of_lost_history_is_refused,
     unfinished_rebuild_is_kept_only_on_request,
     unfinished_rebuild_drops_zeros_of_its_snapshots,
+    inspected_survivor_refuses_late_rebuild,
+    abandoned_plan_does_not_block_rebuild,
     sole_survivor_discards_damage,
     sole_survivor_discards_damage_in_branch_point
 );
@@ -81,6 +83,63 @@ pub fn repair_reply_of_lost_history_is_refused(seed: u64) -> Outcome {
     simulation.deliver_message(envelope);
     simulation.wait_for_success(TIMEOUT, read)?;
     assert_eq!(simulation.get_read_values(read), expected);
+    simulation.finish().map(drop)
+}
+
+/// Evicts C and lets it return, holds back the start of its rebuild, then cuts A and B off from the controller and the
+/// gateway. Returns the servers, the expected content of block 0, and the rules that hold `StartRebuild` and C's configs.
+fn lose_members_before_rebuild(seed: u64) -> Outcome<(Simulation, [usize; 3], WriteId, [RuleId; 2])> {
+    let mut config = SimulationConfig::new(seed);
+    config.server_count = 3;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    let expected = simulation.read_block(client, 0)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_block(client, 1)?;
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| !simulation.list_members(0).contains(&c))?;
+    simulation.write_blocks(client, [1, 2, 3])?;
+    let rule = simulation.add_rule(RuleAction::Hold, |envelope| envelope.get_kind() == MessageKind::StartRebuild);
+    simulation.start_server(c);
+    simulation.wait_for_held_message(rule)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    let config_rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(c) && envelope.get_kind() == MessageKind::Config
+    });
+    for server in [a, b] {
+        simulation.cut_both_directions(Address::Server(server), Address::Controller);
+        simulation.cut_both_directions(Address::Server(server), Address::Gateway(0));
+    }
+    simulation.run_for(TIMEOUT / 10)?;
+    Ok((simulation, [a, b, c], expected[0], [rule, config_rule]))
+}
+
+/// The lost primary's `StartRebuild` reaches C after its inspection, and before the config of the recovery.
+fn inspected_survivor_refuses_late_rebuild(seed: u64) -> Outcome {
+    let (mut simulation, [a, _, c], expected, [rebuild_rule, config_rule]) = lose_members_before_rebuild(seed)?;
+    simulation.recover_volume("volume-0")?.expect("two replicas are lost");
+    simulation.release_messages(rebuild_rule);
+    simulation.cut_both_directions(Address::Server(c), Address::Server(a));
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(simulation.get_replica(c).coverage.is_complete);
+    simulation.release_messages(config_rule);
+    simulation.end_faults();
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(0, 0, false)?;
+    assert_eq!(simulation.read_block(client, 0)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// C is inspected, but A and B return before the operator confirms the plan.
+fn abandoned_plan_does_not_block_rebuild(seed: u64) -> Outcome {
+    let (mut simulation, [.., c], _, rules) = lose_members_before_rebuild(seed)?;
+    assert!(simulation.submit_admin_request(AdminRequest::PlanRecovery { name: "volume-0".into(), server: None }));
+    simulation.wait_for_message(TIMEOUT, |envelope| {
+        matches!(&envelope.message, Message::ControlRequest(request) if matches!(**request, ControlRequest::InspectionReport(_)))
+    })?;
+    rules.into_iter().for_each(|rule| simulation.release_messages(rule));
+    simulation.end_faults();
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert!(simulation.list_members(0).contains(&c));
     simulation.finish().map(drop)
 }
 
