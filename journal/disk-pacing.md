@@ -159,10 +159,17 @@ was then 1.8 to 3.5 ms. Space returns at about 10 MB/s per server on that disk, 
 disk is full. The sequential-write cases of four runs had ratios of 0.9 to 2.3 in three, and 6.0 and 8.9 in one, almost without
 punches, on a machine whose light volume also reached 17 ms alone.
 
-That pace first had no way out but a full disk. On a loaded machine each call seemed slow, the pauses reached 200 ms, and a history
-check that keeps deleting volumes held 5 GB for 0.6 GB of them. Returning to the old rate while free space falls (eaed980) still left 14 GB:
-restarts forgot the peak, and the pauses of one replica held up all others. Now only live replicas, which reuse their free space, punch
-slowly, and only while a tenth of the disk is free. So deleting a volume can still delay guests. The neighbor runs were not repeated.
+`scripts/check-history` then held several GB for 0.6 GB of volumes, and the slow punching was suspected. That guess was wrong:
+
+| Punching | GB after about two minutes |
+|---|---|
+| The old rate while free space falls (eaed980) | 11.4 |
+| Slow only in live replicas, and only while a tenth of the disk is free (chosen) | 10.0 |
+| Always the old rate | 11.4 |
+
+Much of that space returned within seconds when the load paused, and the largest files had up to 770 MB. The cause is open. The second
+rule stays, because only a live replica reuses its free space and so has a bounded backlog. Deleting a volume can therefore still delay
+guests. The neighbor runs were not repeated after it.
 
 ## The proof's reads
 
