@@ -176,8 +176,10 @@ impl FaultCluster {
 
     /// Flips one bit at each of `offsets` in every file of the node whose name contains `pattern`.
     pub fn flip_bits(&self, name: &str, pattern: &str, offsets: &[u64]) -> Result<()> {
-        let paths = self.list_files(name, pattern)?;
-        ensure!(!paths.is_empty(), "node={name} has no file that matches pattern={pattern}");
+        let mut paths = self.list_files(name, pattern)?;
+        // A kill can leave the next generation of an index log created but unwritten. No start reads it.
+        paths.retain(|path| !path.metadata().is_ok_and(|metadata| metadata.len() == 0));
+        ensure!(!paths.is_empty(), "node={name} has no nonempty file that matches pattern={pattern}");
         for (path, offset) in paths.iter().flat_map(|path| offsets.iter().map(move |offset| (path, *offset))) {
             flip_bit(path, offset).with_context(|| format!("cannot change offset={offset} of {}", path.display()))?;
         }
