@@ -60,7 +60,7 @@ filled it. A finer timer gained nothing, so it was not built. Real storms:
 | For reference, 1 MB/s per server | 2.4, 1.8, 1.6, 1.2, 1.7 | 2.4, 1.8, 2.2, 1.4, 1.7 | |
 
 The last two rows hardly differ: what remains is the loss of a server and the noise of a worst-of-50 statistic. The margin
-then went to 24%, which spends the slack in time.
+then went to 24%, at which storms took 1.34 to 1.59 times the limit, and back to 20%.
 
 Rejected on paper: probing in the background before any failure, which moves the cost into the baseline and needs dummy
 traffic; and a send time in every append, which would show whose link is full but costs every write.
@@ -74,3 +74,42 @@ traffic; and a send time in every append, which would show whose link is full bu
   follow the round trip that guests have without a rebuild.
 - *Any run of delayed chunks is a queue.* A receiver that wakes every 25 ms produces one too, and each lowered the rate again,
   from 17 to 6 MB/s in the pacer's test. Behind a link the delay stays or grows; in a batch it falls.
+- *A queue at the current rate means that the rate is too high.* Between separate machines such reports lowered it from 13 to
+  10 MB/s in 15 s. Between probes they may now take off 8% at most.
+
+## The result
+
+The short main job on an idle 32-core machine, alternating. The newer commit includes changes of the store and the transport.
+
+| | 0fa271a | 8e8e3b3 |
+|---|---|---|
+| `p99_ratio` | 1.94, 2.81, 2.36, 2.66 | 2.00, 1.74, 2.39, 2.69 |
+| Write p99 during the rebuild, all volumes, ms | 3.9, 6.8, 5.1, 5.7 | 4.8, 4.3, 4.1, 4.0 |
+| `p999_ratio` | 1.91, 1.98, 1.90, 1.98 | 2.16, 2.21, 2.69, 2.19 |
+| `unaffected_p99_ratio` | 4.0, 3.5, 3.3, 3.4 | 3.1, 2.1, 2.1, 1.4 |
+| Full redundancy, s | 20.7, 12.2, 10.9, 10.5 | 11.3, 23.1, 10.9, 18.6 |
+
+The headline's ranges overlap, so no gain is established for it. Storms did improve.
+
+## Links that get slower gradually
+
+On 12 separate machines the tunnel's delay grows with its traffic, so there is no limit to find. Each step that helped rebuilds on
+busy machines made guests slower here:
+
+| Version | Worst p99 ratio | Time over the limit |
+|---|---|---|
+| The smallest windows (7fef7c3) | 1.9 | 2.7 |
+| Windows and credit follow the normal round trip (cb9e718) | 3.1, 3.2 | 2.3, 2.2 |
+| Bursts above 4 ms, and no stepwise decrease (b58fb37) | 5.4, 6.9 | 1.8, 1.95 |
+| The same, and the bulk rate falls while appends take 1.35 times their normal time plus 1.2 ms (bba9820) | 2.2, 5.0 | 3.0, 3.8 |
+
+The last variant also gave six local storms a p99 ratio of 1.80 to 2.08, against 1.10 to 2.64, in 1.26 to 1.50 times the limit.
+It was removed after its two runs on separate machines, before those local figures existed, and it was not run in disk storms or on
+saturated one-core machines. It is the most promising next step.
+
+## Evictions while a slow network is full
+
+Filling 200 volumes over those 20 MB/s links evicted 53 and 27 backups without a fault. A trace showed both timeouts: three
+seconds without a message of one volume, whose heartbeats queued behind other volumes' data, and one second without any message
+of the peer. The first is now ten seconds while the connection shows a backlog. Five later fills evicted 10, 0, 3, 9 and 12.
+Why a whole peer is silent for a second there was not traced.

@@ -129,16 +129,6 @@ The figures of fixed rates, coalescing and the base lane's source are in [perfor
 - **A backup as the source** runs the whole lane rather than half of it. Splitting needs two cursors and gains nothing
   when the target is the bottleneck.
 
-## Which commit each figure is from
-
-| Figures in `docs/performance.md` | Commit |
-|---|---|
-| The main job, `skewed`, the fourth `network-storm` | 44a364f |
-| The controller's choices | 6fca221 |
-| `uniform` | 9dab1b4 |
-| The saturation runs | 94a2e1e, 8c62c53 |
-| All others | 876b9ed |
-
 ## The second design against the first
 
 The short main job on an idle 32-core machine, alternating. The newer commit also has the new store and transport.
@@ -169,10 +159,12 @@ version of the new link pacer, gave a `p99_ratio` of 4.26, 4.00 and 2.28 for d5d
 Write p99 without a fault was 3.0, 3.2 and 2.9 ms against 2.8, 2.9 and 2.9, and full redundancy took 15.7, 15.8 and 16.8 s
 against 16.6, 18.0 and 18.2 s. That leaves the link pacer and the transport, which both changed before d5d53ed.
 
-## Open
+## What the second design left open
 
-- The main job's p99 ratio is worse than with the first design: 1.8 to 3.0 now, while the
-  rebuild is up to twice as fast. With rebuilds limited to 2 MB/s it is 1.2. The tail was not attributed to the network,
+[link-capacity.md](link-capacity.md) continues from here.
+
+- The main job's p99 ratio was worse than with the first design: 1.8 to 3.0, while the
+  rebuild was up to twice as fast. With rebuilds limited to 2 MB/s it is 1.2. The tail was not attributed to the network,
   the shared disk or the CPU. In the short main job on three machines (cb29cb4), the defaults gave 2.3, 1.0 and 2.4; a
   link decrease of 35% with growth only at 97% use gave 2.1, 1.6 and 1.4; and a disk threshold of twice the baseline gave
   1.6, 1.3 and 2.2, in 19 to 43 s instead of 10 to 26.
