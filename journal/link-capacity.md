@@ -100,7 +100,7 @@ busy machines made guests slower here:
 |---|---|---|
 | The smallest windows (7fef7c3) | 1.9 | 2.7 |
 | Windows and credit follow the normal round trip (cb9e718) | 3.1, 3.2 | 2.3, 2.2 |
-| Bursts above 4 ms, and no stepwise decrease (b58fb37) | 5.4, 6.9 | 1.8, 1.95 |
+| Bursts above 4 ms, and no stepwise decrease (b58fb37) | 5.4, 6.9, 3.1 | 1.8, 1.95, 2.55 |
 | The same, and the bulk rate falls while appends take 1.35 times their normal time plus 1.2 ms (bba9820) | 2.2, 5.0 | 3.0, 3.8 |
 
 The last variant also gave six local storms a p99 ratio of 1.80 to 2.08, against 1.10 to 2.64, in 1.26 to 1.50 times the limit.
@@ -111,5 +111,5 @@ saturated one-core machines. It is the most promising next step.
 
 Filling 200 volumes over those 20 MB/s links evicted 53 and 27 backups without a fault. A trace showed both timeouts: three
 seconds without a message of one volume, whose heartbeats queued behind other volumes' data, and one second without any message
-of the peer. The first is now ten seconds while the connection shows a backlog. Five later fills evicted 10, 0, 3, 9 and 12.
+of the peer. The first is now ten seconds while the connection shows a backlog. Six later fills evicted 10, 0, 3, 9, 12 and 8.
 Why a whole peer is silent for a second there was not traced.
