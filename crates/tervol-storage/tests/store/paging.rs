@@ -233,3 +233,34 @@ fn merge_the_deltas_only_of_groups_that_are_no_longer_written() {
     driver.run_for(5 * SECOND);
     assert_eq!(driver.disk.list_pages(crate::scenarios::TABLE_FILE).len(), 10);
 }
+
+#[test]
+fn keep_a_write_that_reaches_an_unreadable_page_while_an_older_repair_waits() {
+    fn is_table_read(operation: &DiskOperation) -> bool {
+        matches!(operation, DiskOperation::Read { file: FileName::Table { .. }, .. })
+    }
+    let create_writes = |first_lsn: u64, first_block: u64| -> Vec<_> {
+        (0..48).map(|index| create_write(first_lsn + index, first_block + index..first_block + index + 1)).collect()
+    };
+    let options = StoreOptions { cache_bytes: 0, replica_delta_limit: 0, ..create_options() };
+    let mut driver = start_driver(options, &create_writes(1, 0));
+
+    // The repair says that both blocks are unwritten, and waits for the table page of the first.
+    driver.select_fault = |operation| if is_table_read(operation) { Fault::Hang } else { Fault::None };
+    let create_run = |first_block| VersionRun { first_block, block_count: 1, stamp: Lsn(0), has_data: false };
+    let versions = BlockVersions { runs: [100, GROUP_BLOCK_COUNT].map(create_run).into(), ..BlockVersions::default() };
+    let repair = driver.spawn_future(driver.store.merge_versions(REPLICA, versions));
+    driver.run_for(SECOND);
+    commit_record(&mut driver, &create_write(49, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1));
+    driver.run_for(4 * SECOND);
+    assert!(repair.borrow().is_none());
+
+    driver.select_fault = |operation| if is_table_read(operation) { Fault::Fail } else { Fault::None };
+    driver.wait_until(|_| repair.borrow().is_some());
+    let read = driver.store.read_blocks(REPLICA, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1);
+    assert!(matches!(driver.resolve_future(read), Err(ReadError::Damaged { .. })));
+    driver.select_fault = |_| Fault::None;
+    driver.run_for(4 * SECOND);
+    let read = driver.store.read_blocks(REPLICA, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1);
+    assert_eq!(driver.resolve_future(read).unwrap(), create_payload(49, 1));
+}
