@@ -175,6 +175,54 @@ before a round's start.
 |---|---|---|
 | A table merge freed the chunk of a stream's unapplied part after a repair from a peer that was ahead; the acknowledged part then read as damaged on that replica | Reading, then a store test. The crash property has no repairs | Fixed in 38d471e |
 | The controller's API port had no TCP keepalive: 46 descriptors became 72 in 36 minutes, and at 4,096 it would have stopped accepting | The growth check | Fixed in 620667c |
-| A catch-up stalled forever when the base lane took unchanged regions for changed and the prover did not | 3 of 38,000 seeds (4016159 at 05cea1c) | Fixed in 24ba3b4 |
+| A catch-up stalled forever when the base lane took unchanged regions for changed and the prover did not | 4 of 38,000 seeds (4016159 at 05cea1c) | Fixed in 24ba3b4 |
 | Two corruption tests no longer damaged anything that is read, because their writes had begun to bypass the WAL | The fault suite | Their writes now descend |
 | A fault test reserved 16 GiB for a model that it did not use, which aborted the suite on a machine with 8 GiB | The suite on two cores | Removed |
+| A forced recovery could not remove a damaged version in a deleted snapshot with two children, so the volume stayed unavailable | Seed 4040332 at 325061f | Fixed in 672b321; a scenario fails without the fix |
+| **A read returned zeros for a saved write (P2)** | Seed 4210296 at b58fb37 | Fixed in caf78e3; see below |
+| A late `StartRebuild` reset the survivor of a forced recovery, which then gave up its vote | Seed 4284176 at b58fb37 | Fixed in 2e27b38 |
+| A primary that could not read its data did not fail over, and a guest got `EIO` after 30 s | One run of a fault test at b58fb37; 13 others passed | Fixed in 2e27b38 |
+| Servers held 16 GB for 0.6 GB of volumes, and the disk filled | `scripts/check-history 60 14` at b58fb37 | Open. After 5979038 the same machine stayed below 3.2 GB in four samples, but another reached 10 GB: see [disk pacing](disk-pacing.md) |
+
+**The stale repair.** All reads of a clone's primary failed for three seconds.
+
+| Time | Event |
+|---|---|
+| 6.96 s | A peer's repair reply, as of LSN 45, says that a block is unwritten. Its merge starts, and waits for reads |
+| 7.24 s | Write 47 to that block is applied, and at 7.27 s merged into a table page, which cannot be read |
+| 7.91 s | The repair finds the page lost, and marks the block as restored: its deltas, which are none, are now all its versions |
+| 8.00 s | A table merge writes a page without version 47. At 8.37 s a guest reads zeros |
+
+The repairer tracks overwrites only until it starts the merge. A merge now sets no mark if the page has a stamp above the
+LSN that was applied at its start, or if a frame was lost since. One of about 235,000 seeds reached this, and no run on real
+processes could have: they fail no reads. Only that seed has checked the fix; it has no test of its own.
+
+**False alarms.** Two seeds stalled a computation together with the disk for good, which no device can do. Two more were
+errors of the simulator's checks (24ea96f, 2e27b38). In run 14 the recorder reread a range past its connection's size after
+a resize, and counted the correct `EINVAL`. That ended the lifecycle check a minute early, so its replicas were not compared.
+
+| Run | Commit | Machines | Minutes | Faults | Requests | Result |
+|---|---|---|---|---|---|---|
+| 13 | 0fa271a | 11 | 34 | 39 power losses, a replaced server, 200 others | 2,842,463 | The descriptor leak |
+| 14 | 73a4d12 | 11 | 40 | 60 power losses, a replaced controller, 284 others | 2,551,084 | The recorder's false alarm |
+| 15 | b58fb37 | 11 | 12 | 29 power losses, 77 others | 881,438 | Passed. One `volume verify` asked for a retry, because a drain ran at once |
+| 16 to 18 | 0fa271a, 325061f, ac58028 | 1 | | 50, 60 and 40, with 14 forced recoveries and 9 corrupted servers | | Passed |
+| 19 | b58fb37 | 1 | | | | The disk filled |
+| 20 | caf78e3 | 1 | | 60, with 10 corrupted servers and 9 forced recoveries | 2,633,169 | Passed |
+
+Run 15's longest request, 23.9 s, was not traced. The controller's memory still rose slowly at the end of runs 13 and 14,
+while its event log was filling.
+
+**Changed tests.** Every change to an existing test or checker since 0fa271a was read. None removes a test or an assertion.
+
+| Change | Verdict |
+|---|---|
+| A clone on a once repaired server may have detected damage (24ea96f) | A narrow relaxation. A silent difference or a missing flush still fails |
+| An incomplete survivor may have damaged blocks that were written after their watermark (2e27b38) | Sound: the base lane writes in place without the WAL |
+| The sparse rebuild test has a failure timeout of 10 s; the Chromium test polls `status`; the rebuild races count learners from their fault on; a pacing test runs 2 s instead of 1 s | The same assertions, with more tolerance for timing |
+| The earlier edits of the crash property and the event check | Sound. The event check did not treat a retired replica as without a vote, and now does |
+
+The random simulator has too few servers to defer a backup, so only scripted scenarios cover that.
+
+After the last fix, at 4393b8b, 100,000 new seeds, the 97 fault tests and the 17 mutation tests passed. The run on separate
+machines was not repeated. On two cores the fault tests last passed at b58fb37, in 805 s.

@@ -67,3 +67,4 @@ version with the bytes that the head reads. A snapshot's version held written ze
 model expected a version that the recovery rightly deleted with that snapshot. Adopting only stamps that the
 head can see was half a fix: 175,000 more seeds had one (2317599) where the head's own tombstone hid such zeros. The model
 now takes the newest visible version, tombstones included, and both seeds pass at that commit.
+The scenario `unfinished_rebuild_drops_zeros_of_its_snapshots` fails with either earlier version of the model.
