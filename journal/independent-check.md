@@ -195,7 +195,7 @@ before a round's start.
 
 The repairer tracks overwrites only until it starts the merge. A merge now sets no mark if the page has a stamp above the
 LSN that was applied at its start, or if a frame was lost since. One of about 235,000 seeds reached this, and no run on real
-processes could have: they fail no reads. Only that seed has checked the fix; it has no test of its own.
+processes could have: they fail no reads. A store test in `paging.rs` covers it (9be850c).
 
 **False alarms.** Two seeds stalled a computation together with the disk for good, which no device can do. Two more were
 errors of the simulator's checks (24ea96f, 2e27b38). In run 14 the recorder reread a range past its connection's size after
