@@ -52,9 +52,15 @@ command line for two. Certificates are valid from 1975, so only a clock that is 
 
 Snapshots stay postcard. A self-describing encoding would make added fields free, but not moved or reinterpreted ones, and
 it repeats field names for each of 40,000 volumes; this was not measured. The fixture contains a snapshot, so a change that
-forgets the migration in `docs/upgrades.md` fails a test.
+forgets the migration in `docs/development/disk-format.md` fails a test.
 
 ## Clones
 
 A clone first inherited the grants of its source, for convenience. Every gateway that could read a shared template could
 then use every tenant's clone of it. A clone now starts without grants, and a prefix pattern covers a build farm's clones.
+
+## A rotation during a handshake
+
+The rotation test once waited in vain for a server's revocation. That server had reloaded its credentials while it was redialing the
+leader. Only established connections were closed at a rotation, so the leader never saw the new certificate. The dialing task now
+compares the serial from before its handshake.

@@ -3,7 +3,7 @@
 The first layout (`storage-engine.md`) kept block `n` at byte `n * 4096` of a sparse file. It could hold one version of
 a block, wrote every byte twice (263 MB/s of sequential writes, where a third of the disk was 660), and made each first
 write a file system allocation (15k/s, 310 µs of CPU each). One redesign, fa4f9ca, addressed all three.
-`docs/disk-format.md` describes the result.
+`docs/development/disk-format.md` describes the result.
 
 Unless a section says otherwise, figures are from 8-core virtual machines that ran a whole cluster on one disk. Their
 speed drifted by up to 2x while other machines loaded their hosts, so only neighbors in an alternating series compare.

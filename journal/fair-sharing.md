@@ -1,5 +1,7 @@
 # Limits and fair sharing
 
+The window described here was later replaced; see [overload.md](overload.md).
+
 **Problem.** A saturating volume raised the p99 of a light one on the same servers up to 36-fold; the target is 3.
 `tervol-harness neighbor` showed it for all four workloads, and for the other gateway too. The gateway's thread, the
 connections, the server's thread, the WAL and the disk all serve in arrival order, and one volume may have 32 MiB in them.

@@ -100,3 +100,22 @@ several other runs. Any successful read-back reset the count of failures, but th
 blocks while an overlapping repair is being written. In six runs in which every data read failed, 25 to 56 of 490 to 670
 read-backs succeeded. A series of failures now ends only with a success and a failure timeout without a failure
 (`read_back.rs`). In those six runs the primary resigned after 1.0 to 1.3 s.
+
+## Tests that assumed an undisturbed cluster
+
+The suite was run on a machine with a load average of 100 to 220 on 32 cores, and a disk that stalled for seconds.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `kill_one_of_four_servers_that_are_70_percent_full`, two of two runs | A second WAL made the fullest server `filling` before the kill. The moves that followed were counted as rebuilds | 24 volumes on larger disks keep it below that level |
+| The same test, on a stalling disk | It compared the numbers of placements and promotions, but a member's catch-up is a promotion too | It matches each placement with its promotion |
+| `volume verify` in a power-loss test | The command failed if an election was running, here that for a slow primary | It restarts, as after an interruption |
+| Three runs during stalls of the machine's disk | Probably the small disks' 5 GB of writes, among other writers | Their images are in memory if it suffices |
+| `refuse_old_session_after_primary_failover`, once | The gateway suspected the primary, which changed during the test. The test's proxy was probably short of CPU time | None |
+| `resume_rebuild_after_learner_crashes`, once, at 7.0% | Probably a slow checkpoint: the copy ran at 1.6 MB/s. Two other runs sent at most 2.1% twice | None |
+
+The last one shows again that nothing bounds the copy's lead over the learner's checkpoint. A learner could withhold its
+digests until a checkpoint completes. That was not built, because it would put at least 20 paced checkpoints in sequence into every rebuild.
+
+One wrong guess: a killed import of 1 MiB looked like a race, because a rate limit lets the first operation pass. The
+import's final read of its lock is a second one.

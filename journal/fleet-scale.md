@@ -24,7 +24,7 @@ Rebalancing first walked each source's volumes in ID order. All sources then cho
 shared them, and one kept 12 primaries against a mean of 8. The order is now a hash of volume and source.
 
 ## The default replacement delay
-[scale.md](../docs/scale.md#a-year-of-failures) has the table. At 25 MB/s the delay hardly matters for redundancy, because a rebuild
+[scale.md](first-release-scale.md#a-year-of-failures) has the table. At 25 MB/s the delay hardly matters for redundancy, because a rebuild
 outlasts most outages; at 370 MB/s it does. The first criterion, under 20% more time below three replicas than at one minute, held
 at an assumed 200 MB/s but fails at the measured rate (33%). What risks data is the time below two replicas, and five minutes adds
 0.02 s to that while it halves the placements. Fifteen minutes suits a fleet with slow rebuilds.
@@ -135,3 +135,30 @@ A gateway keeps idle connections to its volumes' earlier primaries. After a powe
 use, and the gateway reported the new primary for that. It now ignores the first reset from a primary that has not answered yet.
 One power loss of all servers caused 7 elections on 4 volumes before, and 4 on 4 afterwards. With 50 volumes per gateway no
 connection is idle, and the first attempt to reproduce it failed.
+
+## One server per disk
+The target's 2,400 machines may hold 20,000 servers. `tervol-fleet control-plane --servers 19800 --workers 8` ran on an idle 32-core
+virtual machine, whose limit of 20,000 descriptors per process allowed no more. There were 40,000 volumes and eight servers per host, and every
+heartbeat had a space and a performance report. Each figure is one run; the planned operations were not run at this size.
+
+| Step | Result |
+|---|---|
+| Idle leader | 0.9 cores and 545 MiB; `status` in 8 ms |
+| A server, a host or a rack is killed | All failovers in 0.04, 0.08 and 0.07 s |
+| The leader is killed with the server or the rack | 1.8 and 1.9 s |
+| A host falls silent | 1.1 s |
+| A host and the leader fall silent | 3.9 s |
+| A third is cut off for 30 s | Healed in 4.8 s; no replica placed |
+| Cold start over 30 s | Healed 0.9 s after the last start; no replica placed |
+
+Each failure caused one election per lost primary and one placement per lost replica. In these runs, a bug of the benchmark left the
+connections of killed servers open. Their peers reacted at once, but the leader saw only silence, and first started three sessions per replica in vain.
+
+On a machine with three times more work than cores, the fleet could not be created. The leader fell behind, pinged every server whose
+heartbeat was late at each sweep, and found all of them offline. With the answers, that is four times the messages of the heartbeats.
+It now pings only if its timeout is below the default, since no server's heartbeats are slower than those of the default. The overloaded
+run was not repeated, and on the idle machine the change made no clear difference. The leader needs a core of its own at this size.
+
+The year model had become slow with the balancer, which compared every server with 32 targets in each round while an unavailable server was
+emptier than the rest. A round now ends at the first source without a target. Ten simulated days take 12 s of CPU time instead of 26, with
+equal results.

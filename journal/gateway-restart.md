@@ -19,4 +19,4 @@ Connections over TLS are closed, because rustls cannot resume a session's record
 
 ## Result
 The longest stall in a rolling restart of four servers, three controllers and the gateway was 21 to 40 ms
-([operations](../docs/operations.md#measured-stalls)). The tests also restart it ten times while no controller runs.
+([operations](verification-runs.md#stalls-during-operations)). The tests also restart it ten times while no controller runs.

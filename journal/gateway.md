@@ -48,7 +48,7 @@ Goal: 100,000 IOPS and 2 GB/s on one thread. IOPS are met. Bandwidth is not: 1.3
 Small write payloads are copied out of the 128 KiB input buffer. Slicing would save a 4 KiB copy, but each slow write
 could pin a whole buffer. Large payloads are received in place, and read data goes out by `writev` without a copy.
 
-Three alternating runs of each variant with the `null_cluster` example (`docs/nbd.md`), on a busy machine:
+Three alternating runs of each variant with the `null_cluster` example (`docs/development/matrix.md`), on a busy machine:
 
 | Variant | 4 KiB writes, 1000/s | 4 KiB reads, 1000/s | 1 MiB writes, GB/s | 1 MiB reads, GB/s |
 |---|---|---|---|---|

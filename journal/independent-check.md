@@ -2,7 +2,7 @@
 
 The simulator, the model and the harness were written together with the product, so they can share its assumptions.
 This check was written from the documents, by a model that wrote none of them and did not read their checking code.
-[history-check.md](../docs/history-check.md) is its manual.
+[history-check.md](../docs/development/history-check.md) is its manual.
 
 ## Promises
 
@@ -226,3 +226,104 @@ The random simulator has too few servers to defer a backup, so only scripted sce
 
 After the last fix, at 4393b8b, 100,000 new seeds, the 97 fault tests and the 17 mutation tests passed. The run on separate
 machines was not repeated. On two cores the fault tests last passed at b58fb37, in 805 s.
+
+## Hedged reads, shared images and the reuse of space
+
+A further model that wrote none of these changes repeated the check. P1 to P5 and the promises above are unchanged. These are new:
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P2 when a backup supplies the data | slow-servers.md | `hedged_read_percent` is 100; disks and processes are slowed for a few seconds |
+| P2 and P4 when a primary is replaced after 0.1 s, or for being slow | network.md, slow-servers.md | Pauses and partitions from 0.1 s. Run 21 had 120 and 172 such elections |
+| P3 for a learner that starts from another volume's image | snapshots.md | Up to three clones of each snapshot, a second pool of long-lived clones, erased and drained servers |
+| Flattening and freeing a deleted snapshot's blocks change no clone | snapshots.md | Random `volume flatten` during the load; exported replicas |
+| Reuse and compaction lose nothing at a power loss | reclamation.md | The same histories. Without corruption, no read may find damage and no digest may differ |
+| P1 and P5 when a full member is evicted | guarantees.md | A file takes all but 0 to 200 MB of a server's ext4 |
+| A disk that returns after a start without it loses nothing | operations.md | The fault `return_disk` |
+| The balancer's moves are invisible | space.md | They start by themselves |
+
+Not checked: that a second process only reads and that a fence stays, because the recorder is one process and lifts each fence; NBD over TLS;
+the bound on dead space; a power loss of a gateway's machine.
+
+**Coverage.** Before, a clone had no sibling and soon overwrote its image. The counters do not show whether the store's new paths
+run, so some runs had one log line added to each. Run 23 had 111 batches of compaction, 123 learners that inherited a snapshot,
+454 prunings of a source and 102 changes of a clone's source. On separate machines a preloaded library removed `O_DIRECT`, which needs no second build.
+All runs used the release profile without LTO. Requests on one machine exclude those to a recovered volume before its last recovery.
+
+| Run | Commit | Machines | Faults | Requests | Hedges won | Longest | Result |
+|---|---|---|---|---|---|---|---|
+| 21 | 91bec53 | 9 | 31 power losses, 62 partitions, 35 pauses, 74 slowdowns | 582,204 | 1,185 | 5.6 s | Passed |
+| 22 | 423ad46 | 9 | 30 power losses, 61 partitions, 39 pauses, 63 slowdowns, 20 full disks | 684,337 | 1,363 | 10.3 s | Passed |
+| 23 | 85e163d | 9 | 33 power losses, 64 partitions, 33 pauses, 50 slowdowns, 22 full disks, 12 drains | 580,505 | 750 | 24.2 s | Passed |
+| 24 to 27 | 91bec53 | 1 | 60 each, seeds 21 to 24; 17 corrupted servers, 21 forced recoveries | 7.3 million | 23,769 | 10.2 s | Passed |
+| 28 | 423ad46 | 1 | 60, seed 25 | | | | The lifecycle check timed out, so the final checks did not run |
+| 29 to 32 | e8a8c1e | 1 | 60 each, seeds 26 to 29; 23 corrupted servers, 7 forced recoveries | 7.3 million | 31,652 | 12.8 s | Passed |
+| 33 to 36 | e0548f4 | 1 | 25 each, seeds 30 to 33 | 3.1 million | 11,872 | 6.9 s | Passed |
+| 37 | 9146f83 | 9 | 34 power losses, 58 partitions, 31 pauses, 35 slowdowns, 27 full disks, 12 drains | 520,876 | 671 | 16.4 s | Passed |
+| 38 to 41 | 9146f83 | 1 | 60 with seed 25; 35 each with seeds 34, 35 and 37 | 4.0 million | 15,155 | 7.7 s | Passed |
+| 42 | 23510e7 | 9 | 22 power losses, 33 partitions, 22 pauses, 32 slowdowns, 14 full disks, 9 drains | 344,387 | 367 | 27.1 s | Passed |
+| 43, 44 | 23510e7 | 1 | 25 with seed 38; 20 with seed 39 | 1.1 million | 3,284 | 4.3 s | Passed |
+
+A seed does not repeat a run, because a corruption draws a random number for each file that it finds.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| **A dead client's write could overwrite its successor's.** A new connection waited until that write had its memory, but not until its payload had arrived | Reading, then a test. The recorder never leaves a connection with requests in it | Fixed in bd00f5c |
+| A gateway was killed just before a deletion or a rollback, twice in one run. It kept the attachment, as documented, and the check repeated the refused command | Run 28 | The check now connects once more, but only after a gateway's restart. The error names `--force` |
+| Exports failed for replicas that the balancer had moved after they were listed | Run 22 | They are now listed after the servers stop. With that list, all 126 images were equal |
+
+Run 23's longest request followed a chain of faults. One of two members became unreachable during a rebuild, so the set shrank to one. That
+member then lost power for 14 s, and the next promotion took 4 s more.
+
+**Wrong guesses.** Each of these was already excluded by the code: a hedged request that outlives its epoch and matches a read ID of the
+next primary; snapshot IDs that repeat between volumes in old data; a new sibling that links to a source while it is pruned; a restarted
+gateway that reuses the tag of a running snapshot read. Rebuilds on one saturated machine ran at 1 to 10 MiB/s, which looked like a
+regression of the rate controller. With three recorders on 4 vCPUs, a lost replica of 256 MiB was restored in 22 and 11 s at 5c46859,
+and in 13 and 15 s at 423ad46. Under the script's whole load, the slowest such rebuild that was timed took 90 s.
+
+**A returning member could lose to a full copy.** A primary now ends a session at once if the learner's server is already
+silent, and the controller retries with a short backoff until it has noticed that too. That first seemed only to add events. But
+`can_preempt` excluded a learner with three failures, which used to take at least three failure timeouts. Run 42's longest request shows the cost:
+
+| Time | Event |
+|---|---|
+| 0 s | Members A and B; a third replica is being rebuilt. B is partitioned for at most 5 s |
+| 2.7 s | A shrinks the set to itself |
+| 2.9 s | Three sessions of B have failed |
+| 4.5 s | A full copy starts on a new learner. B returns, but does not preempt it |
+| 12.7 s | A loses power for 14 s |
+| 26.9 s | The new learner is promoted, and guest I/O resumes |
+
+No data is at risk, but on a large volume the guest would wait for the whole copy. Counting at most one failure per failure timeout
+would have excluded B after a partition of 2 s instead. So no count excludes it now: after three failures it waits as long as it has
+failed. One that keeps failing interrupts the copy seven times in 100 s.
+
+## Shards, reversible deletion and controller recovery
+
+The check would have missed these. It corrupted only the files of shard 0, left the shard counts to the machine, and undid no
+deletion or rollback. Now every server and gateway starts with three shards, and each run confirms that several are used: all four
+runs had three shard keys and three busy gateway threads. Each run also ends with the loss of all controllers under load.
+
+The runs used the optimized development build, on 16 cores of a shared machine.
+
+| Run | Commit | Faults | Requests | Undone rollbacks, deletions | Promotions | Moved base lanes | Longest | Result |
+|---|---|---|---|---|---|---|---|---|
+| 45 | 05e2b7e | 36, seed 41 | 0.67 million | 83, 82 | 326 | Not counted | 10.0 s | Passed |
+| 46 | 3bef035 | 24 without a gateway's crash, of which 8 are reloads | 0.38 million | 42, 39 | 149 | 35 | 3.5 s | Passed |
+| 47 | 07cabc6 | 45, seed 43 | 0.81 million | 89, 97 | 392 | 144 | 4.1 s | Passed |
+| 48 | 07cabc6 | Two each of the kinds that run 47 did not draw: a forced recovery, a lost shard, a crash of all nodes | 0.24 million | 28, 32 | 97 | 20 | 5.1 s | Passed |
+
+In run 46, a temporary change sent about seven of eight batches of one volume through vhost-user-blk, and the others through NBD. That
+history of 69,101 requests had no violation and no lost connection. The change was not kept, because the harness's libblkio client does not reconnect
+after a gateway's crash.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| The error of a damaged shard named `wal` or `manifest.0`, which are intact files of shard 0. `replica export --salvage` said that its replicas did not exist | Damaging a stopped server | The errors name the shard and its prefix |
+| After a crash while a shard is formatted, `replica export` needs `--salvage` or one more start | The same, with a partial WAL | Left. The error now says so |
+| A damaged WAL could bring back a deleted replica whose key has since gone to another shard. The server would then refuse to start | Reading, not reproduced | Left. It also needs a changed shard count, and the other replicas are intact |
+
+**Wrong guesses.** Sealing a TLS record panics on any error, and no test reached the key update that rustls starts after 2²⁴ records, which a busy
+connection sends within an hour. A temporary test sent 2²⁵ records, and the keys changed without an error. These were already excluded by the code: a
+detach that one gateway shard repeats ends the next attachment in another; two sessions of a volume take a backup's one base lane from each other; a
+quarantined replica loses its shard key; replaying the first release's Raft log gives a volume another key.

@@ -24,6 +24,19 @@ Found only in the browser: the middleware that converts rejections to JSON repla
 screenshot showed `{"malformed_request":{"reason":"200 OK"}}`. The test that checked only status codes had passed.
 Rounding the plots' time axis up to whole minutes left half of each plot empty; it now spans the history that exists.
 
+## Stale pages
+
+Having no script was the wrong choice. A browser displays the old page while a reload is pending, so a green "Safe" outlived the
+controllers by 11 to 15 s, and a hung `tervol web` indefinitely. Each reload also reset the focus, which rules out a search field.
+
+| Option | Verdict |
+|---|---|
+| A short timeout in `tervol web` | Not built. It covers neither a hung proxy nor a paused page |
+| A delayed CSS animation that reveals a banner | Not built. Reloads would still reset the focus and the scroll position |
+| One inline script that fetches the same HTML and patches the DOM | Chosen. The content policy allows only its hash, and it needs no toolchain |
+
+The style sheet shows the page as stale unless the script marks it as current, so a blocked script cannot leave it green.
+
 ## Latency
 
 A histogram is an array of 26 plain counters, because the cores are single-threaded and deterministic. A request costs a hash-map

@@ -6,7 +6,7 @@ Three requirements had one cause. The directory, the deltas and the slot bitmaps
 - A start read and rebuilt all of them: 3.0 s for 1.5 million blocks.
 - Nothing summarized them, so a catch-up read the metadata of every region three times: 54 s for 1.28 million regions.
 
-c271e5b replaced them. `docs/disk-format.md` describes the result, and `docs/scale.md` has the final figures. The figures here are
+c271e5b replaced them. `docs/development/disk-format.md` describes the result, and `first-release-scale.md` has the final figures. The figures here are
 from 4-core and 8-core virtual machines, one run each unless several are given.
 
 ## Options

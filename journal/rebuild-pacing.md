@@ -121,7 +121,7 @@ kept.
 
 ## The alternatives
 
-The figures of fixed rates, coalescing and the base lane's source are in [performance.md](../docs/performance.md).
+The figures of fixed rates, coalescing and the base lane's source are in [performance.md](first-release-performance.md).
 
 - **Coalescing** needs no atomic batch. If the overwrite is committed, the block's stamp on the primary exceeds any
   watermark between the two records, so a later session resends it. The lane waits for overwrites only while more than

@@ -64,7 +64,7 @@ separately, which is why the current one includes sessions.
 
 ## What the model check showed
 
-`docs/model-check.md` has the bounds and state counts. The model was written from the protocol and then compared with
+`docs/development/model-check.md` has the bounds and state counts. The model was written from the protocol and then compared with
 the replication and controller code by reading. The search found no way to lose a write or to return a stale read.
 
 - **Wrong guess about P1.** The first property required two durable copies at the instant of the acknowledgment. It

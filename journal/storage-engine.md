@@ -1,7 +1,7 @@
 # Storage engine
 
 The engine has to hold 10 TiB per server with a stamp and a checksum for every 4 KiB block, and keep the latency of
-durable appends low while a rebuild uses the same disk. `docs/disk-format.md` describes the result.
+durable appends low while a rebuild uses the same disk. `docs/development/disk-format.md` describes the result.
 
 This file records the first layout. `block-layout.md` has the redesign for snapshots and single writes, which kept the WAL,
 the deltas and the scheduling, but gave each version an address and made table pages copy-on-write.

@@ -62,7 +62,7 @@ A part is on disk before its record commits, so its chunk is partly applied and 
 - A truncated part frees the chunk only if no other record refers to it.
 - A table merge or a punch leaves the region alone while a part is unapplied. A repair from a peer that is ahead can
   kill all applied parts, and the merge would then free the chunk. This rule reached main twelve minutes after the rest
-  (c271e5b); a reviewer reproduced the damage in between, and a test now covers it.
+  (c271e5b); the damage was reproduced in between, and a test now covers it.
 - The lock per chunk would have serialized the parts' flushes. A view delays the reuse of a truncated chunk instead.
 
 ## Late writeback in batches (2c3a47b)

@@ -113,6 +113,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: 'The disk of a is full', runbook: 'docs/runbook.md#tervoldiskfull'}
+  - name: TervolServerFilling fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_filling_disks_by_server{server="b", instance="a"}', values: '1x70'}
+      - {series: 'tervol_controller_filling_disks_by_server{instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolServerFilling, eval_time: 0m}
+      - alertname: TervolServerFilling
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, server: b}
+            exp_annotations: {summary: 'Server b is filling up, and moving replicas has not relieved it', runbook: 'docs/runbook.md#tervolserverfilling'}
+  - name: TervolVolumeOutOfSpace fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_out_of_space_by_volume{volume="b", instance="a"}', values: '1x70'}
+      - {series: 'tervol_controller_out_of_space_by_volume{instance="a"}', values: '0x70'}
+    alert_rule_test:
+      - {alertname: TervolVolumeOutOfSpace, eval_time: 0m}
+      - alertname: TervolVolumeOutOfSpace
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical, volume: b}
+            exp_annotations: {summary: 'Writes to volume b fail for lack of space', runbook: 'docs/runbook.md#tervolvolumeoutofspace'}
   - name: TervolDiskSlow fires
     interval: 1m
     input_series:
@@ -126,6 +150,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: 'Log writes on a have a p99 above 100 ms', runbook: 'docs/runbook.md#tervoldiskslow'}
+  - name: TervolServerSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_slow_by_server{server="a"}', values: '0x20 1x49'}
+    alert_rule_test:
+      - {alertname: TervolServerSlow, eval_time: 0m}
+      - alertname: TervolServerSlow
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, server: a}
+            exp_annotations: {summary: 'Server a stays much slower than its peers and is drained', runbook: 'docs/runbook.md#tervolserverslow'}
   - name: TervolDamagedBlocks fires
     interval: 1m
     input_series:

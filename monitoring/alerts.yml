@@ -73,6 +73,20 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} is full'
           runbook: docs/runbook.md#tervoldiskfull
+      - alert: TervolServerFilling
+        expr: max by (server) (tervol_controller_filling_disks_by_server) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Server {{ $labels.server }} is filling up, and moving replicas has not relieved it'
+          runbook: docs/runbook.md#tervolserverfilling
+      - alert: TervolVolumeOutOfSpace
+        expr: max by (volume) (tervol_controller_out_of_space_by_volume) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Writes to volume {{ $labels.volume }} fail for lack of space'
+          runbook: docs/runbook.md#tervolvolumeoutofspace
       - alert: TervolDiskSlow
         expr: histogram_quantile(0.99, rate(tervol_server_wal_latency_seconds_bucket[5m])) > 0.1
         for: 10m
@@ -80,6 +94,12 @@ groups:
         annotations:
           summary: 'Log writes on {{ $labels.instance }} have a p99 above 100 ms'
           runbook: docs/runbook.md#tervoldiskslow
+      - alert: TervolServerSlow
+        expr: max by (server) (tervol_controller_slow_by_server) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'Server {{ $labels.server }} stays much slower than its peers and is drained'
+          runbook: docs/runbook.md#tervolserverslow
       - alert: TervolDamagedBlocks
         expr: increase(tervol_server_damaged_reads_total[1h]) > 0
         labels: {severity: warning}

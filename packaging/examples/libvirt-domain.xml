@@ -18,4 +18,7 @@
     </disk>
     <serial type="pty"/>
   </devices>
+  <seclabel type="static" model="dac" relabel="yes">
+    <label>vm-1:vm-1</label>
+  </seclabel>
 </domain>

@@ -10,15 +10,21 @@ use crate::{AdminReply, AdminRequest, ClusterState, Command, StatusReader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ControllerOptions {
-    /// Scales every timer. All nodes of a cluster should use the same value.
+    /// How long a node may be silent before it counts as failed.
     pub failure_timeout: Duration,
     /// How long a replica's server may be down before another server gets a new replica.
     pub replacement_delay: Duration,
 }
 
+impl ControllerOptions {
+    pub(crate) fn compute_timeouts(&self) -> crate::Timeouts {
+        crate::Timeouts::new(self.failure_timeout, self.replacement_delay)
+    }
+}
+
 impl Default for ControllerOptions {
     fn default() -> Self {
-        Self { failure_timeout: Duration::from_secs(1), replacement_delay: Duration::from_secs(300) }
+        Self { failure_timeout: tervol_protocol::DEFAULT_FAILURE_TIMEOUT, replacement_delay: Duration::from_secs(300) }
     }
 }
 
@@ -47,7 +53,7 @@ impl ControllerCore {
 
     /// `term` must be greater than that of every earlier leader, and less than 2^32.
     pub fn start_leading(&mut self, now: Timestamp, term: u64) {
-        self.leader = Some(Leader::new(now, self.options, term, &self.state));
+        self.leader = Some(Leader::new(now, self.options.compute_timeouts(), term, &self.state));
     }
 
     /// Discards all volatile state, including unanswered admin requests.
@@ -63,7 +69,7 @@ impl ControllerCore {
     pub fn apply(&mut self, now: Timestamp, command: &Command) {
         let applied = self.state.apply(command);
         if let Some(leader) = &mut self.leader {
-            leader.handle_applied(now, &self.state, command, applied);
+            leader.handle_applied(now, &self.state, command.split_actor().1, applied);
         }
     }
 
@@ -73,8 +79,18 @@ impl ControllerCore {
 
     /// After `Ok`, [`Self::poll_admin_reply`] returns the returned ID once, unless leadership ends first.
     pub fn submit_admin_request(&mut self, now: Timestamp, request: AdminRequest) -> Result<u64, ApiError> {
+        self.submit_request_as(now, None, request)
+    }
+
+    /// Like [`Self::submit_admin_request`], but the resulting events name `actor`.
+    pub fn submit_request_as(
+        &mut self,
+        now: Timestamp,
+        actor: Option<String>,
+        request: AdminRequest,
+    ) -> Result<u64, ApiError> {
         let leader = self.leader.as_mut().filter(|leader| leader.is_ready(now)).ok_or(ApiError::NotLeader)?;
-        leader.submit_admin_request(now, &self.state, request)
+        leader.submit_admin_request(now, &self.state, actor, request)
     }
 
     pub fn poll_admin_reply(&mut self) -> Option<(u64, Result<AdminReply, ApiError>)> {
@@ -90,8 +106,11 @@ impl ControllerCore {
 
 impl Node for ControllerCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
-        if let (Some(leader), Message::ControlRequest(request)) = (&mut self.leader, message) {
-            leader.handle_request(now, &self.state, source, *request);
+        let Some(leader) = &mut self.leader else { return };
+        match (source, message) {
+            (_, Message::ControlRequest(request)) => leader.handle_request(now, &self.state, source, *request),
+            (_, Message::Pong) => leader.handle_pong(now, source),
+            _ => {}
         }
     }
 
@@ -103,7 +122,7 @@ impl Node for ControllerCore {
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {
         match &mut self.leader {
-            Some(leader) => leader.advance(now, &self.state),
+            Some(leader) => leader.reconcile_cluster(now, &self.state),
             None => now + self.options.failure_timeout,
         }
     }

@@ -9,11 +9,14 @@ mod controller;
 mod leader;
 pub mod runtime;
 mod state;
+mod timeouts;
 pub mod web;
 
 pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
 pub use state::{
-    Applied, CloneCommand, ClusterState, Command, ElectionCause, MoveCause, ServerLoad, ServerRecord, SnapshotCommand,
-    SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
+    Applied, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind, MoveCause, PurgeCause,
+    RecoveryCommand, ServerLoad, ServerRecord, SlowDelay, SnapshotCommand, SnapshotCommandKind, SnapshotRecord,
+    SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
+pub(crate) use timeouts::Timeouts;

@@ -1,10 +1,10 @@
-//! Measures the gateway alone: serves NBD at the socket path given as the argument, from a cluster on another thread
-//! that discards writes and answers reads with zeros. The traffic between them is TLS over loopback TCP.
+//! Measures the gateway alone: serves any volume name from servers on other threads, which discard writes and answer
+//! reads with zeros. The traffic between them is TLS over loopback TCP.
 
 use std::time::Duration;
 
-use tervol_gateway::runtime::{RuntimeConfig, run};
-use tervol_gateway::{Counters, GatewayOptions};
+use tervol_gateway::GatewayOptions;
+use tervol_gateway::runtime::{RuntimeConfig, Shards, run};
 use tervol_protocol::*;
 use tervol_transport::{CertificateAuthority, Identity, Network, NetworkEvent, NetworkOptions, Role};
 
@@ -13,12 +13,16 @@ use tervol_transport::{CertificateAuthority, Identity, Network, NetworkEvent, Ne
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Enough that the gateway is the limit.
+const SERVER_COUNT: usize = 7;
+const USAGE: &str = "usage: null_cluster SOCKET_PATH [SHARD_COUNT]";
 
-fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Message> {
+fn answer_message(message: Message, addresses: &[String], zeros: &Payload) -> Option<Message> {
     match message {
         Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
             let body = match body {
                 GuestRequestBody::Open { .. } | GuestRequestBody::OpenStandby => GuestReplyBody::Opened,
+                GuestRequestBody::Backlog { .. } => return None,
                 GuestRequestBody::Ping { request_count } => GuestReplyBody::Pong { reply_count: request_count },
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,
@@ -33,7 +37,7 @@ fn answer_message(message: Message, address: &str, zeros: &Payload) -> Option<Me
                 ControlRequest::Attach { boot_id, request_id, name, .. } => ControlCommand::AttachResult {
                     boot_id,
                     request_id,
-                    result: Ok(build_config(request_id, name, address)),
+                    result: Ok(build_config(request_id, name, addresses)),
                 },
                 ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted {
                     cluster_id: Default::default(),
@@ -66,9 +70,11 @@ fn build_output(operation: Operation, zeros: &Payload) -> OperationOutput {
     }
 }
 
-fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig {
+fn build_config(volume_index: u64, name: String, addresses: &[String]) -> VolumeConfig {
     let replica_id = ReplicaId(1);
-    let location = ReplicaLocation { replica_id, server_id: ServerId::from_name("null"), address: address.to_owned() };
+    let server_index = volume_index as usize % addresses.len();
+    let server_id = ServerId::from_name(&format!("null-{server_index}"));
+    let location = ReplicaLocation { replica_id, server_id, address: addresses[server_index].clone() };
     let members = vec![Member { location, has_vote: true }];
     VolumeConfig {
         revision: Revision(1),
@@ -79,7 +85,7 @@ fn build_config(volume_index: u64, name: String, address: &str) -> VolumeConfig 
     }
 }
 
-async fn serve_node(mut network: Network, server_address: String) {
+async fn serve_node(mut network: Network, server_addresses: Vec<String>) {
     let zeros = Payload::new(vec![0; MAX_TRANSFER_BYTES as usize].into());
     let mut events = Vec::new();
     network.set_leader_term(Some(1));
@@ -87,7 +93,7 @@ async fn serve_node(mut network: Network, server_address: String) {
         network.receive_events(&mut events).await;
         for event in events.drain(..) {
             if let NetworkEvent::Message { source, message } = event
-                && let Some(reply) = answer_message(message, &server_address, &zeros)
+                && let Some(reply) = answer_message(message, &server_addresses, &zeros)
             {
                 network.send(source, Lane::Foreground, reply);
             }
@@ -97,10 +103,12 @@ async fn serve_node(mut network: Network, server_address: String) {
 }
 
 fn main() -> anyhow::Result<()> {
-    let socket_path = std::env::args_os().nth(1).ok_or(anyhow::anyhow!("usage: null_cluster SOCKET_PATH"))?.into();
+    let socket_path = std::env::args_os().nth(1).ok_or(anyhow::anyhow!(USAGE))?.into();
+    let shard_count = std::env::args().nth(2).map_or(Ok(1), |text| text.parse())?;
+    anyhow::ensure!((1..=MAX_GATEWAY_SHARD_COUNT).contains(&shard_count), USAGE);
     let authority = CertificateAuthority::generate()?;
-    let start_network = async |role, controller_addresses| {
-        let credentials = authority.issue_credentials(&Identity::new("null", role), &[])?;
+    let start_network = async |name: &str, role, controller_addresses| {
+        let credentials = authority.issue_credentials(&Identity::new(name, role), &[])?;
         let listen_address = (role != Role::Gateway).then_some(([127, 0, 0, 1], 0).into());
         let failure_timeout = FAILURE_TIMEOUT;
         let options =
@@ -109,19 +117,40 @@ fn main() -> anyhow::Result<()> {
     };
     let get_address = |network: &Network| network.get_local_address().expect("the node listens").to_string();
 
-    let cluster_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let controller = cluster_runtime.block_on(start_network(Role::Controller, Vec::new()))?;
-    let server = cluster_runtime.block_on(start_network(Role::Server, Vec::new()))?;
-    let (controller_address, server_address) = (get_address(&controller), get_address(&server));
-    cluster_runtime.spawn(serve_node(controller, server_address.clone()));
-    cluster_runtime.spawn(serve_node(server, server_address));
+    let mut node_runtimes = Vec::new();
+    let mut start_node = |name: &str, role, server_addresses| {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let network = runtime.block_on(start_network(name, role, Vec::new()))?;
+        let address = get_address(&network);
+        runtime.spawn(serve_node(network, server_addresses));
+        node_runtimes.push(runtime);
+        anyhow::Ok(address)
+    };
+    let servers = (0..SERVER_COUNT).map(|index| start_node(&format!("null-{index}"), Role::Server, Vec::new()));
+    let server_addresses = servers.collect::<Result<_, _>>()?;
+    let controller_address = start_node("null", Role::Controller, server_addresses)?;
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let network = start_network(Role::Gateway, vec![controller_address]).await?;
-        let options = GatewayOptions { name: "null".to_owned(), boot_id: BootId(1), failure_timeout: FAILURE_TIMEOUT };
-        let config =
-            RuntimeConfig { options, socket_path, has_group_access: false, tls: None, is_attach_forced: false };
-        let counters = tokio::sync::watch::Sender::new(Counters::default());
-        Ok(run(config, None, network, counters, async { _ = tokio::signal::ctrl_c().await }).await?)
+        let network = start_network("null", Role::Gateway, vec![controller_address]).await?;
+        let options = GatewayOptions {
+            name: "null".to_owned(),
+            boot_id: BootId(1),
+            instance: Default::default(),
+            failure_timeout: FAILURE_TIMEOUT,
+        };
+        let config = RuntimeConfig {
+            options,
+            socket_path,
+            shard_count,
+            poll_duration: Default::default(),
+            has_group_access: false,
+            is_user_isolated: false,
+            metrics_address: None,
+            request_memory_bytes: 512 << 20,
+            tls: None,
+            is_attach_forced: false,
+        };
+        let shards = Shards::start(&config).await?;
+        Ok(run(config, None, network, shards, async { _ = tokio::signal::ctrl_c().await }).await?)
     })
 }

@@ -3,22 +3,23 @@
 mod flow_control;
 mod saved_state;
 mod takeover;
+mod write_access;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
-    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message,
-    NetworkOutput, NodeId, OperationOutput, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
+    Attachment, AttachmentGeneration, BootId, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane,
+    Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig,
+    VolumeSummary, WriterRecord,
 };
 
-pub(crate) use self::flow_control::ServerLoad;
+use self::flow_control::FlowControl;
 pub(crate) use self::saved_state::SavedAttachment;
 use self::takeover::Role;
+pub(crate) use self::write_access::WriteAccess;
 use crate::failure_detector::FailureDetector;
-use crate::fair_share::FairShare;
 use crate::outputs::Outputs;
-use crate::rate_limiter::RateLimiter;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, IoError, IoRequest};
@@ -34,13 +35,13 @@ pub(crate) struct AttachedVolume {
     pub client_count: usize,
     /// That of all its clients.
     pub lock_token: Option<u64>,
+    pub write_access: WriteAccess,
+    /// The last one that was sent to the controller.
+    reported_writer: Option<WriterRecord>,
     timeouts: Timeouts,
     role: Role,
     queue: RequestQueue,
-    limiter: RateLimiter,
-    fair_share: FairShare,
-    /// When the limits allow the operation that waits for them.
-    limit_deadline: Option<Timestamp>,
+    flow: FlowControl,
     last_saved: Position,
     /// `None` during an election.
     primary: Option<NodeId>,
@@ -66,13 +67,13 @@ impl AttachedVolume {
         let is_standby = config.standby.is_some_and(|standby| standby.generation == generation);
         let mut volume = Self {
             role: if is_standby { Role::Standby } else { Role::Holder },
-            limiter: RateLimiter::default(),
-            fair_share: FairShare::default(),
-            limit_deadline: None,
+            flow: FlowControl::new(),
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
             client_count: 0,
             lock_token: None,
+            write_access: WriteAccess::default(),
+            reported_writer: None,
             timeouts,
             queue: RequestQueue::default(),
             last_saved: Position::default(),
@@ -83,7 +84,6 @@ impl AttachedVolume {
             next_reopen: now,
             detector: FailureDetector::new(now, timeouts),
         };
-        volume.limiter.set_limits(volume.config.limits);
         volume.switch_primary(now, outputs);
         volume
     }
@@ -97,20 +97,26 @@ impl AttachedVolume {
     }
 
     pub fn get_deadline(&self) -> Timestamp {
-        let deadline = self.limit_deadline.map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
-        if self.primary.is_some() && !self.detector.is_primary_suspected {
-            deadline.min(self.detector.get_silence_deadline())
-        } else {
-            deadline
-        }
+        let deadline = self.flow.get_deadline().map_or(self.next_tick, |deadline| deadline.min(self.next_tick));
+        self.detector.find_next_report_time().map_or(deadline, |time| time.min(deadline))
     }
 
-    pub fn get_primary(&self) -> Option<NodeId> {
-        self.primary
+    /// Returns the primary's server while this volume expects a message from it.
+    pub fn find_awaited_server(&self) -> Option<NodeId> {
+        let has_requests = matches!(self.stream_state, StreamState::Open { .. }) && !self.queue.is_empty();
+        self.primary.filter(|_| has_requests || !self.detector.is_ping_answered())
+    }
+
+    pub fn has_clients_or_requests(&self) -> bool {
+        self.client_count > 0 || !self.queue.is_empty()
     }
 
     pub fn is_unused(&self) -> bool {
-        self.client_count == 0 && self.queue.is_empty()
+        !self.has_clients_or_requests() && !self.write_access.has_absent_writers()
+    }
+
+    pub fn take_activity(&mut self) -> tervol_protocol::GuestActivity {
+        self.queue.take_activity()
     }
 
     pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {
@@ -128,8 +134,7 @@ impl AttachedVolume {
     ) {
         self.take_over_for_write(request, outputs);
         self.detector.record_activity();
-        self.queue.part_bytes = self.fair_share.find_part_bytes();
-        outputs.counters.restricted_requests += u64::from(self.queue.part_bytes.is_some());
+        outputs.counters.restricted_requests += u64::from(self.flow.is_window_full());
         self.queue.push_request(client_id, tag, request, range, outputs);
     }
 
@@ -145,7 +150,6 @@ impl AttachedVolume {
         if !has_taken_over && !config.has_attachment(own) {
             return false;
         }
-        self.limiter.set_limits(config.limits);
         let previous = std::mem::replace(&mut self.config, config);
         if has_taken_over
             || previous.epoch != self.config.epoch
@@ -157,13 +161,13 @@ impl AttachedVolume {
     }
 
     fn switch_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        self.end_stream(now, outputs);
         self.primary = self.config.find_primary_location().map(|location| {
             let node_id = NodeId::Server(location.server_id);
             outputs.network.push_back(NetworkOutput::SetAddress { node_id, address: location.address.clone() });
             node_id
         });
-        self.end_stream(now, outputs);
-        self.detector.record_new_primary(now);
+        self.detector.record_liveness(now);
         self.outage_start = now;
         self.next_tick = now;
     }
@@ -176,6 +180,8 @@ impl AttachedVolume {
             self.next_tick = now.max(self.next_reopen);
             self.next_reopen = self.next_tick + self.timeouts.get_retry_delay(Duration::ZERO);
             self.outage_start = now;
+            let volume_id = self.config.volume_id;
+            outputs.network.extend(self.primary.map(|destination| NetworkOutput::Discard { destination, volume_id }));
         }
         self.stream_id.epoch = self.config.epoch;
         self.stream_id.sequence += 1;
@@ -206,7 +212,6 @@ impl AttachedVolume {
                 self.send_operations(now, outputs);
             }
             (GuestReplyBody::Waiting, _) => self.detector.record_liveness(now),
-            (GuestReplyBody::Contended, _) => self.record_contention(now),
             (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
                 if reply_sequence > *reply_count =>
             {
@@ -217,7 +222,7 @@ impl AttachedVolume {
                     self.last_saved = self.last_saved.max(position);
                 }
                 // The reply after a gap is still a valid answer.
-                self.queue.finish_operation(sequence, result, outputs);
+                self.finish_operation(now, sequence, result, outputs);
                 if has_gap {
                     outputs.counters.reply_gaps += 1;
                     self.end_stream(now, outputs);
@@ -232,11 +237,11 @@ impl AttachedVolume {
                     self.end_stream(now, outputs);
                 }
             }
-            // Neither refusal counts as liveness: a primary that only refuses must be replaced.
-            (GuestReplyBody::StreamClosed, _) => self.end_stream(now, outputs),
+            // No refusal counts as liveness: a primary that only refuses must be replaced.
+            (GuestReplyBody::StreamClosed, StreamState::Open { .. }) => self.end_stream(now, outputs),
             // A standby is also fenced by its own takeover, which only a config can tell it.
-            (GuestReplyBody::NotPrimary | GuestReplyBody::Fenced, _) => {
-                self.detector.is_config_suspected = true;
+            (GuestReplyBody::StreamClosed | GuestReplyBody::NotPrimary | GuestReplyBody::Fenced, _) => {
+                self.detector.record_refusal(now);
                 self.end_stream(now, outputs);
             }
             _ => outputs.counters.stale_replies += 1,
@@ -244,35 +249,46 @@ impl AttachedVolume {
     }
 
     pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
-        if Some(peer) != self.primary {
-            return;
-        }
-        self.detector.discount_pause(now, &mut self.next_tick);
-        if !self.detector.take_reset_grace(now) {
-            self.suspect_primary(now, outputs);
-        }
-        self.end_stream(now, outputs);
-    }
-
-    fn suspect_primary(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        if !self.detector.is_primary_suspected {
-            self.detector.is_primary_suspected = true;
-            self.next_tick = now;
-            outputs.counters.primary_suspicions += 1;
+        if Some(peer) == self.primary {
+            self.detector.discount_pause(now, &mut self.next_tick);
+            self.detector.record_reset();
+            self.end_stream(now, outputs);
         }
     }
 
-    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) {
+    fn report_primary(&mut self, now: Timestamp, servers: &PeerMonitor, outputs: &mut Outputs) {
+        let Some(primary) = self.primary else { return };
+        let is_first_report = self.detector.find_next_report_time().is_none();
+        let report = self.detector.poll_report(now, servers.get_state(primary), !self.queue.is_empty());
+        let Some(is_provisional) = report else { return };
+        outputs.counters.primary_suspicions += u64::from(is_first_report);
+        let volume_id = self.config.volume_id;
+        let epoch = self.config.epoch;
+        outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional });
+    }
+
+    /// Sends a change of the writer to the controller, and repeats it at each tick until the config shows it. Must precede
+    /// [`Self::send_due_requests`].
+    pub fn report_writer(&mut self, now: Timestamp, boot_id: BootId, outputs: &mut Outputs) {
+        let writer = self.write_access.find_writer_to_record().map(|writer| WriterRecord { writer, boot_id });
+        let is_due = writer != self.reported_writer || now >= self.next_tick;
+        if is_due && self.is_holder() && writer != self.config.writer {
+            self.reported_writer = writer;
+            let volume_id = self.config.volume_id;
+            outputs.send_control(ControlRequest::RecordWriter { volume_id, generation: self.get_generation(), writer });
+        }
+    }
+
+    pub fn send_due_requests(&mut self, now: Timestamp, servers: &PeerMonitor, outputs: &mut Outputs) {
         self.detector.discount_pause(now, &mut self.next_tick);
         self.send_operations(now, outputs);
-        if self.primary.is_some() && now >= self.detector.get_silence_deadline() {
-            self.suspect_primary(now, outputs);
-        }
+        self.report_primary(now, servers, outputs);
         if now < self.next_tick {
             return;
         }
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
-        if !self.detector.start_tick(now, is_idle) {
+        let is_tick_needed = self.detector.start_tick(now, is_idle);
+        if !is_tick_needed {
             self.next_tick = now + self.timeouts.ping_interval;
             return;
         }
@@ -292,16 +308,14 @@ impl AttachedVolume {
         if !matches!(body, GuestRequestBody::Ping { .. }) || self.detector.is_ping_needed(now) {
             self.send_request(body, outputs);
         }
+        self.report_backlog(now, outputs);
         self.next_tick = now + delay;
         let volume_id = self.config.volume_id;
-        if self.detector.is_primary_suspected {
-            outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch: self.config.epoch });
-        }
         if self.role == Role::TakingOver {
             self.request_takeover(outputs);
         }
-        // The controller pushes each new config, but that message may be lost.
-        if self.detector.is_primary_suspected || self.detector.is_config_suspected || self.primary.is_none() {
+        // The controller pushes each new config, but that message may be lost. It also answers a stale suspicion with one.
+        if self.detector.is_config_suspected() || self.primary.is_none() {
             outputs.send_control(ControlRequest::GetVolume { volume_id });
         }
     }

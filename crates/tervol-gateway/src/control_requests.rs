@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachmentGeneration, BootId, ControlRequest, Revision, Timestamp, VolumeId, VolumeSummary};
+use tervol_protocol::{
+    AttachmentGeneration, BootId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeId, VolumeSummary,
+};
 
 use crate::outputs::Outputs;
 use crate::timeouts::Timeouts;
@@ -30,6 +32,8 @@ pub(crate) struct WaitingClient {
 pub(crate) struct PendingAttach {
     pub name: String,
     pub lock_token: Option<u64>,
+    /// The controller may have checked the token of clients that have left, so its answer does not admit these.
+    pub has_token_changed: bool,
     pub clients: Vec<WaitingClient>,
     next_send: Timestamp,
 }
@@ -47,9 +51,10 @@ struct PendingDetach {
     next_send: Timestamp,
 }
 
-/// A started request is first sent by the next [`Self::advance`].
+/// A started request is first sent by the next [`Self::send_due_requests`].
 pub(crate) struct ControlRequests {
     boot_id: BootId,
+    instance: GatewayInstance,
     timeouts: Timeouts,
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
@@ -58,8 +63,15 @@ pub(crate) struct ControlRequests {
 }
 
 impl ControlRequests {
-    pub fn new(boot_id: BootId, timeouts: Timeouts) -> Self {
-        Self { boot_id, timeouts, queries: BTreeMap::new(), attaches: BTreeMap::new(), detaches: BTreeMap::new() }
+    pub fn new(boot_id: BootId, instance: GatewayInstance, timeouts: Timeouts) -> Self {
+        Self {
+            boot_id,
+            instance,
+            timeouts,
+            queries: BTreeMap::new(),
+            attaches: BTreeMap::new(),
+            detaches: BTreeMap::new(),
+        }
     }
 
     pub fn start_query(&mut self, now: Timestamp, query_id: QueryId, name: Option<String>, outputs: &mut Outputs) {
@@ -71,7 +83,8 @@ impl ControlRequests {
     }
 
     pub fn finish_query(&mut self, query_id: QueryId, volumes: Vec<VolumeSummary>, outputs: &mut Outputs) {
-        if self.queries.remove(&query_id).is_some() {
+        let query = self.queries.remove(&query_id);
+        if query.is_some() {
             outputs.events.push_back(GuestEvent::Listed { query_id, result: Ok(volumes) });
         }
     }
@@ -88,18 +101,38 @@ impl ControlRequests {
     ) {
         let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
         if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
+            attach.has_token_changed |= attach.lock_token != lock_token;
             attach.lock_token = lock_token;
             attach.clients.push(client);
         } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach = PendingAttach { name: name.to_owned(), lock_token, clients: vec![client], next_send: now };
+            let attach = PendingAttach {
+                name: name.to_owned(),
+                lock_token,
+                has_token_changed: false,
+                clients: vec![client],
+                next_send: now,
+            };
             self.attaches.insert(client_id.0, attach);
         } else {
             outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(TOO_MANY_REQUESTS) });
         }
     }
 
+    /// Sends an answered `attach` again under the new `request_id`.
+    pub fn restart_attach(&mut self, now: Timestamp, request_id: u64, attach: PendingAttach) {
+        self.attaches.insert(request_id, PendingAttach { has_token_changed: false, next_send: now, ..attach });
+    }
+
+    pub fn count_attaches(&self) -> usize {
+        self.attaches.len()
+    }
+
     pub fn take_attach(&mut self, request_id: u64) -> Option<PendingAttach> {
         self.attaches.remove(&request_id)
+    }
+
+    pub fn has_pending_attach(&self, name: &str) -> bool {
+        self.attaches.values().any(|attach| attach.name == name)
     }
 
     /// Returns the `lock_token` of the clients that wait for `name`, if there are any.
@@ -134,7 +167,7 @@ impl ControlRequests {
 
     /// Sends or repeats the requests that are due, and fails clients that waited for `control_timeout`. Returns when it
     /// must be called again.
-    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+    pub fn send_due_requests(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
         let mut deadline: Option<Timestamp> = None;
         let mut schedule_send = |next_send: &mut Timestamp| {
             let is_due = now >= *next_send;
@@ -168,8 +201,14 @@ impl ControlRequests {
             if schedule_send(&mut attach.next_send) {
                 // A client that has left must not fence another gateway.
                 let is_forced = attach.clients.iter().any(|client| client.is_forced);
-                let (boot_id, name) = (self.boot_id, attach.name.clone());
-                outputs.send_control(ControlRequest::Attach { boot_id, request_id, name, is_forced });
+                outputs.send_control(ControlRequest::Attach {
+                    boot_id: self.boot_id,
+                    request_id,
+                    name: attach.name.clone(),
+                    is_forced,
+                    instance: self.instance,
+                    lock_token: attach.lock_token,
+                });
             }
         }
         deadline

@@ -4,9 +4,9 @@ use serde::Serialize;
 
 use crate::IoRequest;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, derive_more::AddAssign)]
 pub struct Counters {
-    /// From the arrival of an NBD request to its result. Only the runtime, which has a clock, sets it.
+    /// From the arrival of a client's request to its result. Only the runtime, which has a clock, sets it.
     #[serde(flatten)]
     pub guest_latency: tervol_protocol::GuestLatency,
     pub read_requests: u64,
@@ -36,8 +36,10 @@ pub struct Counters {
     pub fenced_attachments: u64,
     /// Handoffs that this gateway completed as the destination.
     pub takeovers: u64,
-    /// Requests of a volume whose window fair sharing restricted.
+    /// Requests that arrived while their volume's window was full.
     pub restricted_requests: u64,
+    /// Times that a request stayed in its socket for lack of memory. Only the runtime sets it.
+    pub memory_waits: u64,
 }
 
 impl Counters {

@@ -1,6 +1,9 @@
 //! Decides when the gateway reports a volume's primary to the controller.
+//!
+//! Whether the primary's server is alive is the `PeerMonitor`'s decision, for all its volumes. This adds what concerns
+//! one stream: a reset, and a live server that refuses the volume or never answers for it.
 
-use tervol_protocol::Timestamp;
+use tervol_protocol::{PeerState, Timestamp};
 
 use crate::timeouts::Timeouts;
 
@@ -9,23 +12,25 @@ use crate::timeouts::Timeouts;
 const IDLE_TICK_COUNT: u64 = 15;
 const IDLE_PING_STRIDE: u64 = 20;
 
+/// A suspicion that is being reported.
+struct Report {
+    is_provisional: bool,
+    start_time: Timestamp,
+    repeat_time: Timestamp,
+}
+
 pub(crate) struct FailureDetector {
     timeouts: Timeouts,
-    /// When the primary last showed that it is alive, moved forward by this process's own pauses.
+    /// When the primary last served the stream, moved forward by this process's own pauses.
     last_heard: Timestamp,
-    /// When the primary's server last completed an operation of any volume, moved forward likewise.
-    last_server_progress: Timestamp,
-    /// Until then, a reset may be the primary's reaction to a pause of this process.
-    pause_grace_end: Timestamp,
-    /// The primary is new and has not answered yet, so the connection may be to an earlier process of its server.
-    is_connection_untested: bool,
     /// Until then, the last completion has shown all that a `Pong` would.
     ping_needed_at: Timestamp,
     idle_tick_count: u64,
     is_ping_answered: bool,
-    pub is_primary_suspected: bool,
-    /// The primary refused a request, so a newer config may exist.
-    pub is_config_suspected: bool,
+    is_connection_reset: bool,
+    /// When the primary began to refuse requests. A newer config may then exist.
+    refusal_time: Option<Timestamp>,
+    report: Option<Report>,
 }
 
 impl FailureDetector {
@@ -33,36 +38,34 @@ impl FailureDetector {
         Self {
             timeouts,
             last_heard: now,
-            last_server_progress: now,
-            pause_grace_end: now,
-            is_connection_untested: false,
             ping_needed_at: now,
             idle_tick_count: 0,
             is_ping_answered: false,
-            is_primary_suspected: false,
-            is_config_suspected: false,
+            is_connection_reset: false,
+            refusal_time: None,
+            report: None,
         }
     }
 
-    /// Volumes share a connection, so on a slow link a ping can wait behind the data of other volumes. Their
-    /// completions therefore extend the timeout, up to `congestion_timeout`.
-    pub fn get_silence_deadline(&self) -> Timestamp {
-        let last_progress = if self.is_config_suspected { self.last_heard } else { self.last_server_progress };
-        let deadline = self.last_heard.max(last_progress) + self.timeouts.failure_timeout;
-        deadline.min(self.last_heard + self.timeouts.congestion_timeout)
+    pub fn is_ping_answered(&self) -> bool {
+        self.is_ping_answered
+    }
+
+    pub fn is_config_suspected(&self) -> bool {
+        self.refusal_time.is_some()
+    }
+
+    /// Set while the primary is suspected.
+    pub fn find_next_report_time(&self) -> Option<Timestamp> {
+        self.report.as_ref().map(|report| report.repeat_time)
     }
 
     pub fn record_liveness(&mut self, now: Timestamp) {
         self.last_heard = now;
-        self.is_connection_untested = false;
         self.is_ping_answered = true;
-        self.is_primary_suspected = false;
-        self.is_config_suspected = false;
-    }
-
-    pub fn record_new_primary(&mut self, now: Timestamp) {
-        self.record_liveness(now);
-        self.is_connection_untested = true;
+        self.is_connection_reset = false;
+        self.refusal_time = None;
+        self.report = None;
     }
 
     pub fn record_completion(&mut self, now: Timestamp) {
@@ -70,13 +73,18 @@ impl FailureDetector {
         self.ping_needed_at = now + self.timeouts.ping_interval / 2;
     }
 
+    pub fn record_reset(&mut self) {
+        self.is_connection_reset = true;
+    }
+
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        self.is_ping_answered = true;
+        self.refusal_time.get_or_insert(now);
+    }
+
     /// In a large fleet each ping is a packet of its own, because a gateway's volumes have distinct primaries.
     pub fn is_ping_needed(&self, now: Timestamp) -> bool {
         now >= self.ping_needed_at
-    }
-
-    pub fn record_server_progress(&mut self, time: Timestamp) {
-        self.last_server_progress = self.last_server_progress.max(time);
     }
 
     pub fn record_activity(&mut self) {
@@ -89,16 +97,29 @@ impl FailureDetector {
         let delay = now - *next_tick;
         if delay > self.timeouts.ping_interval / 2 {
             self.last_heard = now.min(self.last_heard + delay);
-            self.last_server_progress = now.min(self.last_server_progress + delay);
-            self.pause_grace_end = now + self.timeouts.ping_interval;
+            self.refusal_time = self.refusal_time.map(|time| now.min(time + delay));
             *next_tick = now;
         }
     }
 
-    /// Returns whether a pause of this process or an old connection explains a reset. They explain only one: if the
-    /// primary is dead, the reconnection is refused, and that is reported.
-    pub fn take_reset_grace(&mut self, now: Timestamp) -> bool {
-        (now < std::mem::take(&mut self.pause_grace_end)) | std::mem::take(&mut self.is_connection_untested)
+    /// Returns `is_provisional` of a `SuspectPrimary` that is due.
+    pub fn poll_report(&mut self, now: Timestamp, server_state: PeerState, has_requests: bool) -> Option<bool> {
+        let has_failed = server_state == PeerState::Silent
+            || now - self.last_heard >= self.timeouts.stream_timeout
+            || self.refusal_time.is_some_and(|time| now - time >= self.timeouts.failure_timeout);
+        let is_suspected = has_failed || self.is_connection_reset || (server_state == PeerState::Late && has_requests);
+        if !is_suspected {
+            self.report = None;
+            return None;
+        }
+        let is_provisional = !has_failed;
+        let report = self.report.get_or_insert(Report { is_provisional, start_time: now, repeat_time: now });
+        if now < report.repeat_time && report.is_provisional == is_provisional {
+            return None;
+        }
+        report.is_provisional = is_provisional;
+        report.repeat_time = now + self.timeouts.get_retry_delay(now - report.start_time);
+        Some(is_provisional)
     }
 
     /// Returns whether this tick must send an `Open` or a `Ping`.

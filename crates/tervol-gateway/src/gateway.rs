@@ -2,17 +2,21 @@
 
 mod commands;
 pub(crate) mod saved_state;
+pub(crate) mod shards;
+mod writers;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    AttachmentGeneration, BootId, GatewayId, GuestReply, GuestReplyBody, Message, NetworkOutput, Node, NodeId,
-    SNAPSHOT_SEPARATOR, SnapshotListing, Timestamp, VolumeId,
+    AttachmentGeneration, BootId, ControlCommand, GatewayId, GatewayInstance, GuestReply, GuestReplyBody, Message,
+    NetworkOutput, Node, NodeId, PING_INTERVAL, PeerMonitor, SNAPSHOT_SEPARATOR, SnapshotListing, Timestamp, VolumeId,
 };
 
-use crate::attachment::{AttachedVolume, ServerLoad};
+use crate::attachment::AttachedVolume;
+use crate::common_state::CommonState;
 use crate::control_requests::{ControlRequests, Detach};
 use crate::lock_token::split_locked_name;
 use crate::outputs::Outputs;
@@ -24,6 +28,7 @@ use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoRequest, Qu
 pub struct GatewayOptions {
     pub name: String,
     pub boot_id: BootId,
+    pub instance: GatewayInstance,
     pub failure_timeout: Duration,
 }
 
@@ -33,15 +38,16 @@ pub struct GatewayCore {
     gateway_id: GatewayId,
     boot_id: BootId,
     timeouts: Timeouts,
-    last_id: u64,
+    common: Arc<CommonState>,
     /// Each attached client's volume, or the error that ended its attachment.
     clients: FxHashMap<ClientId, Result<VolumeId, IoError>>,
     volumes: BTreeMap<VolumeId, AttachedVolume>,
     readers: ReaderSet,
-    server_loads: FxHashMap<NodeId, ServerLoad>,
+    servers: PeerMonitor,
+    /// When the waits in `servers` are renewed next. `None` while no volume expects a message.
+    renewal_time: Option<Timestamp>,
     /// Volumes with requests that were submitted since the last `advance`.
     submitted_volumes: Vec<VolumeId>,
-    recent_volumes: tervol_protocol::RecentVolumes,
     control_requests: ControlRequests,
     /// No timer is due earlier, so `advance` on the data path does not visit every volume.
     deadline: Timestamp,
@@ -49,21 +55,25 @@ pub struct GatewayCore {
 }
 
 impl GatewayCore {
+    /// Returns the only shard of a gateway.
     pub fn new(options: GatewayOptions) -> Self {
+        Self::create_shards(&options, 1).remove(0)
+    }
+
+    fn with_common_state(options: &GatewayOptions, common: Arc<CommonState>) -> Self {
         let timeouts = Timeouts::new(options.failure_timeout);
         Self {
             gateway_id: GatewayId::from_name(&options.name),
             boot_id: options.boot_id,
             timeouts,
-            // `VolumeList` carries no boot ID, so the request IDs of different boots must differ.
-            last_id: (options.boot_id.0 << 33) >> 1,
             clients: FxHashMap::default(),
             volumes: BTreeMap::new(),
-            readers: ReaderSet::new(timeouts),
-            server_loads: FxHashMap::default(),
+            readers: ReaderSet::new(timeouts, common.clone()),
+            common,
+            servers: PeerMonitor::new(timeouts.failure_timeout, PING_INTERVAL, PING_INTERVAL),
+            renewal_time: None,
             submitted_volumes: Vec::new(),
-            recent_volumes: Default::default(),
-            control_requests: ControlRequests::new(options.boot_id, timeouts),
+            control_requests: ControlRequests::new(options.boot_id, options.instance, timeouts),
             deadline: Timestamp::default(),
             outputs: Outputs::default(),
         }
@@ -80,7 +90,7 @@ impl GatewayCore {
             return self.start_query(now, Some(name.to_owned()));
         };
         let result = Ok(vec![volume.get_summary()]);
-        let query_id = QueryId(self.allocate_id());
+        let query_id = QueryId(self.common.allocate_id());
         self.outputs.events.push_back(GuestEvent::Listed { query_id, result });
         query_id
     }
@@ -90,18 +100,21 @@ impl GatewayCore {
     /// the form `VOLUME+TOKEN` excludes all clients without that token, and never fences. Answered by
     /// [`GuestEvent::Attached`].
     pub fn attach_volume(&mut self, now: Timestamp, name: &str, is_forced: bool) -> ClientId {
-        let client_id = ClientId(self.allocate_id());
+        let client_id = ClientId(self.common.allocate_id());
         if let Some(names) = name.split_once(SNAPSHOT_SEPARATOR) {
             self.readers.open_snapshot(now, client_id, names, &mut self.outputs);
             return client_id;
         }
         let (name, lock_token) = split_locked_name(name);
         let is_forced = is_forced && lock_token.is_none();
+        // The controller admits each token separately, because it refuses all but one while a volume is incomplete.
+        let is_match = |volume: &&mut AttachedVolume| volume.config.name == name && volume.lock_token == lock_token;
+        // Its answer ends the present attachment.
+        let has_pending_attach = self.control_requests.has_pending_attach(name);
         if let Err(error) = self.check_lock(name, lock_token) {
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(error) });
-        } else if let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) {
+        } else if let Some(volume) = self.volumes.values_mut().find(is_match).filter(|_| !has_pending_attach) {
             volume.client_count += 1;
-            volume.lock_token = lock_token;
             self.clients.insert(client_id, Ok(volume.config.volume_id));
             self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
         } else {
@@ -112,7 +125,13 @@ impl GatewayCore {
     }
 
     fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
-        let volumes = self.volumes.values().filter(|volume| volume.config.name == name && !volume.is_unused());
+        let volumes = self.volumes.values().filter(|volume| volume.config.name == name);
+        // An absent process may have exited, which the runtime checks before `admit_client`.
+        let absent_writer = volumes.clone().find_map(|volume| volume.write_access.find_absent_remote_writer());
+        if let Some(writer) = absent_writer.filter(|writer| writer.lock_token != token) {
+            return Err(ControlError::AbsentWriter { name: name.to_owned(), peer: writer.peer });
+        }
+        let volumes = volumes.filter(|volume| volume.has_clients_or_requests());
         let pending_token = self.control_requests.find_pending_lock(name);
         let mut tokens = volumes.map(|volume| volume.lock_token).chain(pending_token);
         match tokens.find(|other| *other != token) {
@@ -127,7 +146,9 @@ impl GatewayCore {
     pub fn release_client(&mut self, client_id: ClientId) {
         match self.clients.remove(&client_id) {
             Some(Ok(volume_id)) => {
-                self.volumes.get_mut(&volume_id).expect("a client's volume is attached").client_count -= 1;
+                let volume = self.volumes.get_mut(&volume_id).expect("a client's volume is attached");
+                volume.client_count -= 1;
+                volume.write_access.remove_client(client_id);
                 self.deadline = Timestamp::default();
             }
             Some(Err(_)) => {}
@@ -136,6 +157,13 @@ impl GatewayCore {
                 self.control_requests.release_client(client_id);
             }
         }
+    }
+
+    /// For a shutdown: forgets the volumes that have clients, without detaching them or answering their requests. Those
+    /// clients may reconnect after a restart and resend writes, so their volumes must not look free in between.
+    pub fn abandon_clients(&mut self) {
+        self.volumes.retain(|_, volume| volume.client_count == 0 && !volume.write_access.has_absent_writers());
+        self.clients.clear();
     }
 
     /// Answered by [`GuestEvent::Completed`] with the same `tag`. A request has no timeout: it waits through any
@@ -180,6 +208,20 @@ impl GatewayCore {
         self.readers.find_listing(client_id)
     }
 
+    /// Returns a key that the clients of one volume share. The readers of its snapshots share another.
+    pub fn find_export_key(&self, client_id: ClientId) -> Option<u64> {
+        match self.clients.get(&client_id) {
+            Some(result) => result.ok().map(|volume_id| volume_id.0),
+            None => self.find_snapshot_listing(client_id).map(|listing| !listing.config.volume_id.0),
+        }
+    }
+
+    /// Adds the clients, and the activity of each attached volume since the last call.
+    pub fn extend_report(&mut self, report: &mut tervol_protocol::GatewayReport) {
+        report.client_count += (self.clients.len() + self.readers.count_clients()) as u64;
+        report.volumes.extend(self.volumes.iter_mut().map(|(volume_id, volume)| (*volume_id, volume.take_activity())));
+    }
+
     pub fn get_counters(&self) -> Counters {
         self.outputs.counters
     }
@@ -189,27 +231,27 @@ impl GatewayCore {
         !self.volumes.is_empty() || self.control_requests.has_attachment_changes()
     }
 
-    fn allocate_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
-    }
-
     fn start_query(&mut self, now: Timestamp, name: Option<String>) -> QueryId {
-        let query_id = QueryId(self.allocate_id());
+        let query_id = QueryId(self.common.allocate_id());
         self.control_requests.start_query(now, query_id, name, &mut self.outputs);
         self.deadline = now;
         query_id
     }
 
     fn handle_reply(&mut self, now: Timestamp, source: NodeId, reply: GuestReply) {
-        if let (GuestReplyBody::Completed { .. }, Some(load)) = (&reply.body, self.server_loads.get_mut(&source)) {
-            load.last_progress = now;
-        }
         let volume = self.volumes.get_mut(&reply.volume_id);
         let Some(volume) = volume.filter(|volume| volume.get_generation() == reply.stream_id.generation) else {
             self.outputs.counters.stale_replies += 1;
             return;
         };
+        if let GuestReplyBody::Redirect(config) = reply.body {
+            let is_replica =
+                volume.config.iter_locations().any(|location| NodeId::Server(location.server_id) == source);
+            if is_replica && config.volume_id == reply.volume_id {
+                self.handle_command(now, ControlCommand::Volume(*config));
+            }
+            return;
+        }
         // Generations never decrease, so `Fenced` is final on whichever stream it arrives.
         if matches!(reply.body, GuestReplyBody::Fenced) && volume.is_holder() {
             return self.end_attachment(reply.volume_id, IoError::Fenced);
@@ -229,21 +271,25 @@ impl GatewayCore {
         }
     }
 
-    fn advance_volumes(&mut self, now: Timestamp) {
-        self.server_loads.retain(|_, load| std::mem::take(&mut load.volume_count) > 0);
-        for primary in self.volumes.values().filter_map(AttachedVolume::get_primary) {
-            self.server_loads.entry(primary).or_default().volume_count += 1;
+    /// A byte from a server ends the wait for it, although requests may remain unanswered.
+    fn renew_waits(&mut self, now: Timestamp) {
+        self.renewal_time = None;
+        for server in self.volumes.values().filter_map(AttachedVolume::find_awaited_server) {
+            self.servers.expect_reply(now, server);
+            self.renewal_time = Some(now + PING_INTERVAL);
         }
+    }
+
+    fn advance_volumes(&mut self, now: Timestamp) {
         self.volumes.retain(|&volume_id, volume| {
             if volume.is_unused() {
-                let (generation, revision) = (volume.get_generation(), volume.config.revision);
+                let generation = volume.get_generation();
+                let revision = volume.config.revision;
                 self.control_requests.start_detach(now, Detach { volume_id, generation, revision });
                 return false;
             }
-            if let Some(primary) = volume.get_primary() {
-                volume.update_server_load(self.server_loads[&primary]);
-            }
-            volume.advance(now, &mut self.outputs);
+            volume.report_writer(now, self.boot_id, &mut self.outputs);
+            volume.send_due_requests(now, &self.servers, &mut self.outputs);
             self.deadline = self.deadline.min(volume.get_deadline());
             true
         });
@@ -252,14 +298,20 @@ impl GatewayCore {
 
 impl Node for GatewayCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
+        self.servers.record_receipt(now, source);
         match (source, message) {
             (NodeId::Server(_), Message::GuestReply(reply)) => self.handle_reply(now, source, reply),
             (NodeId::Server(_), Message::ReaderReply(reply)) => {
                 self.readers.handle_reply(now, reply, &mut self.outputs)
             }
             (NodeId::Controller, Message::ControlCommand(command)) => self.handle_command(now, *command),
+            (NodeId::Controller, Message::Ping) => self.outputs.network.push_back(NetworkOutput::build_pong(source)),
             _ => {}
         }
+    }
+
+    fn handle_partial_message(&mut self, now: Timestamp, source: NodeId) {
+        self.servers.record_receipt(now, source);
     }
 
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId) {
@@ -271,24 +323,26 @@ impl Node for GatewayCore {
     }
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {
-        if now >= self.deadline {
+        let has_server_changed = self.servers.send_due_pings(now, &mut self.outputs.network);
+        if now >= self.deadline || has_server_changed {
             self.deadline = now + self.timeouts.failure_timeout;
             self.advance_volumes(now);
-            if let Some(deadline) = self.control_requests.advance(now, &mut self.outputs) {
+            if let Some(deadline) = self.control_requests.send_due_requests(now, &mut self.outputs) {
                 self.deadline = self.deadline.min(deadline);
             }
         }
         for volume_id in self.submitted_volumes.drain(..) {
             if let Some(volume) = self.volumes.get_mut(&volume_id) {
-                self.recent_volumes.record_traffic(now, volume_id);
-                if self.recent_volumes.has_neighbor(now, volume_id, self.timeouts.failure_timeout) {
-                    volume.record_contention(now);
-                }
                 volume.send_operations(now, &mut self.outputs);
                 self.deadline = self.deadline.min(volume.get_deadline());
             }
         }
-        self.readers.advance(now, &mut self.outputs).map_or(self.deadline, |deadline| deadline.min(self.deadline))
+        if self.renewal_time.map_or(!self.outputs.network.is_empty(), |time| now >= time) {
+            self.renew_waits(now);
+        }
+        let deadlines =
+            [self.readers.send_due_requests(now, &mut self.outputs), self.renewal_time, self.servers.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.deadline, Timestamp::min)
     }
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {

@@ -115,6 +115,10 @@ pub enum ControlError {
     Locked { name: String },
     #[error("volume {name:?} cannot be locked, because it has another client on this gateway")]
     InUse { name: String },
+    #[error(
+        "volume {name:?} is locked for {peer}, which may reconnect: if it is gone, run `tervol volume detach --force`"
+    )]
+    AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,14 +1,13 @@
 //! The gateway: attaches volumes, sends guest requests to their primaries and hides failovers from the guest.
 //!
-//! [`GatewayCore`] is sans-I/O and deterministic. The [`runtime`] module connects it to NBD clients and the network.
+//! [`GatewayCore`] is sans-I/O and deterministic. The [`runtime`] module runs one for each shard, and connects them to
+//! clients and the network.
 
 mod attachment;
+mod common_state;
 mod control_requests;
 mod counters;
 mod failure_detector;
-mod fair_share;
-#[cfg(test)]
-mod fair_share_tests;
 mod gateway;
 mod guest;
 mod lock_token;
@@ -23,6 +22,7 @@ pub mod runtime;
 mod timeouts;
 
 pub use counters::Counters;
+pub use gateway::shards::select_shard;
 pub use gateway::{GatewayCore, GatewayOptions};
 pub use guest::*;
-pub use lock_token::format_locked_name;
+pub use lock_token::{READ_ONLY_SUFFIX, format_locked_name};

@@ -17,11 +17,7 @@ pub(crate) struct Outputs {
 impl Outputs {
     pub fn send_control(&mut self, request: ControlRequest) {
         let message = Message::ControlRequest(Box::new(request));
-        self.network.push_back(NetworkOutput::Send {
-            destination: NodeId::Controller,
-            lane: Lane::Foreground,
-            message,
-        });
+        self.network.push_back(NetworkOutput::Send { destination: NodeId::Controller, lane: Lane::Control, message });
     }
 
     pub fn complete_request(&mut self, client_id: ClientId, tag: u64, result: Result<IoOutput, IoError>) {

@@ -38,11 +38,7 @@ fn align_down(offset: u64) -> u64 {
 
 /// Splits `request`, whose bytes are `range`. Boundaries between parts are block-aligned, so that splitting causes no
 /// partial-block write.
-pub(crate) fn split_request(
-    request: &IoRequest,
-    range: Range<u64>,
-    max_transfer_bytes: u64,
-) -> impl Iterator<Item = Part> {
+pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iterator<Item = Part> {
     let mut next_start = range.start;
     std::iter::from_fn(move || {
         let start = next_start;
@@ -56,7 +52,7 @@ pub(crate) fn split_request(
             }
             IoRequest::Trim { .. } => align_down(range.end).min(start + MAX_RANGE_BYTES),
             IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } => block_start + MAX_RANGE_BYTES,
-            _ => block_start + max_transfer_bytes,
+            _ => block_start + MAX_TRANSFER_BYTES,
         };
         let end = range.end.min(limit);
         next_start = end;
@@ -100,7 +96,8 @@ impl Part {
     }
 
     pub fn build_operation(&self) -> Operation {
-        let (offset, length) = (self.range.start, self.range.end - self.range.start);
+        let offset = self.range.start;
+        let length = self.range.end - self.range.start;
         match &self.kind {
             PartKind::Read => Operation::Read { offset, length },
             PartKind::Write(payload) => Operation::Write { offset, payload: payload.clone() },

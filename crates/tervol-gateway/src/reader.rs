@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    Lane, Message, NetworkOutput, NodeId, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision, SnapshotId,
-    SnapshotListing, SnapshotSummary, Timestamp,
+    Lane, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision,
+    SnapshotId, SnapshotListing, SnapshotSummary, Timestamp,
 };
 
 use crate::outputs::Outputs;
@@ -23,7 +23,10 @@ pub(crate) struct SnapshotReader {
     /// Indexes the voting members, the primary first, modulo their count.
     server_index: usize,
     last_sequence: u64,
-    /// When each unanswered operation was sent, by sequence.
+    /// Increases whenever all unanswered operations are to be resent.
+    attempt: u64,
+    unanswered_operations: BTreeMap<u64, Operation>,
+    /// When this attempt sent each unanswered operation, by sequence.
     send_times: BTreeMap<u64, Timestamp>,
     last_progress: Timestamp,
     /// The first failure since the last answer. Retries back off from here.
@@ -47,6 +50,8 @@ impl SnapshotReader {
             queue: RequestQueue::default(),
             server_index: 0,
             last_sequence: 0,
+            attempt: 0,
+            unanswered_operations: BTreeMap::new(),
             send_times: BTreeMap::new(),
             last_progress: Timestamp::default(),
             outage_start: None,
@@ -101,15 +106,20 @@ impl SnapshotReader {
     }
 
     pub fn handle_reply(&mut self, now: Timestamp, reply: ReaderReply, outputs: &mut Outputs) {
-        if self.send_times.remove(&reply.tag.sequence).is_none() {
+        // A snapshot never changes, so an earlier attempt's data is valid. On a busy disk, no other may ever arrive.
+        let is_usable = reply.tag.attempt == self.attempt || matches!(reply.result, Some(Ok(_)));
+        if !is_usable || !self.unanswered_operations.contains_key(&reply.tag.sequence) {
             outputs.counters.stale_replies += 1;
             return;
         }
         match reply.result {
             Some(Err(OperationError::Unreadable)) if self.record_damage(now) => self.switch_server(now, outputs),
             Some(result) => {
-                (self.last_progress, self.outage_start) = (now, None);
-                self.queue.finish_operation(reply.tag.sequence, result, outputs);
+                self.last_progress = now;
+                self.outage_start = None;
+                self.unanswered_operations.remove(&reply.tag.sequence);
+                self.send_times.remove(&reply.tag.sequence);
+                self.queue.finish_operation(now, reply.tag.sequence, result, outputs);
             }
             // The server may be just about to learn of this reader or of the snapshot.
             None if self.outage_start.is_none() => self.schedule_retry(now, outputs),
@@ -119,11 +129,10 @@ impl SnapshotReader {
 
     /// Returns whether another replica, or a repair, may still provide the block.
     fn record_damage(&mut self, now: Timestamp) -> bool {
-        let timeout = self.timeouts.failure_timeout;
-        let series = self.damage_times.filter(|(_, latest)| now - *latest < 5 * timeout);
+        let series = self.damage_times.filter(|(_, latest)| now - *latest < self.timeouts.damage_series_timeout);
         let first = series.map_or(now, |(first, _)| first);
         self.damage_times = Some((first, now));
-        now - first < 30 * timeout
+        now - first < self.timeouts.damaged_read_timeout
     }
 
     pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
@@ -141,7 +150,8 @@ impl SnapshotReader {
     fn schedule_retry(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.is_listing_stale = true;
         self.send_times.clear();
-        self.queue.requeue_in_flight(outputs);
+        self.attempt += 1;
+        outputs.counters.resent_operations += self.unanswered_operations.len() as u64;
         self.retry_time = Some(now + self.timeouts.get_retry_delay(now - *self.outage_start.get_or_insert(now)));
     }
 
@@ -149,7 +159,7 @@ impl SnapshotReader {
     fn get_silence_deadline(&self) -> Option<Timestamp> {
         let (_, &send_time) = self.send_times.first_key_value()?;
         let deadline = send_time.max(self.last_progress) + self.timeouts.failure_timeout * self.get_timeout_count();
-        Some(deadline.min(send_time + self.timeouts.congestion_timeout))
+        Some(deadline.min(send_time + self.timeouts.stream_timeout))
     }
 
     /// Grows during an outage, so that a link too slow for one operation per timeout still makes progress.
@@ -160,7 +170,8 @@ impl SnapshotReader {
     }
 
     /// Sends what the limits allow, and returns when it must be called again.
-    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+    pub fn send_due_reads(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+        self.queue.set_arrival_times(now);
         if self.get_silence_deadline().is_some_and(|deadline| now >= deadline) {
             self.switch_server(now, outputs);
         }
@@ -175,11 +186,17 @@ impl SnapshotReader {
         if self.send_times.is_empty() {
             outputs.network.push_back(NetworkOutput::SetAddress { node_id: destination, address: address.clone() });
         }
-        while let Some(operation) = self.queue.start_operation(self.last_sequence + 1) {
+        let first_sequence = if self.send_times.is_empty() { 0 } else { self.last_sequence + 1 };
+        while let Some(operation) = self.queue.start_operation(now, self.last_sequence + 1) {
             self.last_sequence += 1;
-            self.send_times.insert(self.last_sequence, now);
-            let tag = ReaderTag { reader_id: self.client_id.0, sequence: self.last_sequence };
-            let (volume_id, snapshot_id) = (self.listing.config.volume_id, self.snapshot.id);
+            self.unanswered_operations.insert(self.last_sequence, operation);
+        }
+        for (&sequence, operation) in self.unanswered_operations.range(first_sequence..) {
+            self.send_times.insert(sequence, now);
+            let tag = ReaderTag { reader_id: self.client_id.0, sequence, attempt: self.attempt };
+            let operation = operation.clone();
+            let volume_id = self.listing.config.volume_id;
+            let snapshot_id = self.snapshot.id;
             let message = Message::ReaderRequest(ReaderRequest { volume_id, snapshot_id, tag, operation });
             // A backup job must not queue ahead of the guests of this gateway.
             outputs.network.push_back(NetworkOutput::Send { destination, lane: Lane::Base, message });

@@ -1,20 +1,22 @@
 //! The clients that read snapshots: opening them, keeping their listings current, and sharing one byte budget.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing, SnapshotSummary, Timestamp,
-    VolumeSummary, format_snapshot_name,
+    VolumeId, VolumeSummary, format_snapshot_name,
 };
 
-use crate::gateway::saved_state::SavedClient;
+use crate::common_state::CommonState;
 use crate::outputs::Outputs;
 use crate::reader::SnapshotReader;
 use crate::timeouts::Timeouts;
 use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest};
 
 const MAX_READER_COUNT: usize = 1024;
-/// The busy readers get equal shares of this many unanswered bytes.
+/// The busy readers of all shards get equal shares of this many unanswered bytes.
 const MAX_TOTAL_BYTES: u64 = 32 << 20;
 const MAX_READER_BYTES: u64 = 8 << 20;
 
@@ -31,14 +33,28 @@ struct ReaderClient {
     next_query_time: Timestamp,
 }
 
+/// A client across a restart of the gateway.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SavedClient {
+    Volume(Result<VolumeId, IoError>),
+    Reader(Box<(SnapshotListing, SnapshotSummary)>),
+}
+
 pub(crate) struct ReaderSet {
     timeouts: Timeouts,
     clients: BTreeMap<ClientId, ReaderClient>,
+    common: Arc<CommonState>,
+    /// As last reported to `common`.
+    busy_count: usize,
 }
 
 impl ReaderSet {
-    pub fn new(timeouts: Timeouts) -> Self {
-        Self { timeouts, clients: BTreeMap::new() }
+    pub fn new(timeouts: Timeouts, common: Arc<CommonState>) -> Self {
+        Self { timeouts, clients: BTreeMap::new(), common, busy_count: 0 }
+    }
+
+    pub fn count_clients(&self) -> usize {
+        self.clients.len()
     }
 
     pub fn open_snapshot(&mut self, now: Timestamp, client_id: ClientId, names: (&str, &str), outputs: &mut Outputs) {
@@ -158,11 +174,13 @@ impl ReaderSet {
     }
 
     /// Returns when it must be called again.
-    pub fn advance(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
+    pub fn send_due_requests(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
         let is_busy =
             |client: &&ReaderClient| matches!(&client.state, ReaderState::Open(reader) if !reader.queue.is_empty());
-        let busy_count = self.clients.values().filter(is_busy).count().max(1) as u64;
-        let byte_limit = (MAX_TOTAL_BYTES / busy_count).clamp(MAX_TRANSFER_BYTES, MAX_READER_BYTES);
+        let busy_count = self.clients.values().filter(is_busy).count();
+        let total_busy_count = self.common.update_busy_reader_count(self.busy_count, busy_count);
+        self.busy_count = busy_count;
+        let byte_limit = (MAX_TOTAL_BYTES / total_busy_count.max(1) as u64).clamp(MAX_TRANSFER_BYTES, MAX_READER_BYTES);
         let mut deadline: Option<Timestamp> = None;
         self.clients.retain(|&client_id, client| {
             let (reader_deadline, is_query_needed) = match &mut client.state {
@@ -174,13 +192,14 @@ impl ReaderSet {
                 ReaderState::Opening { .. } => (None, true),
                 ReaderState::Open(reader) => {
                     reader.queue.byte_limit = byte_limit;
-                    (reader.advance(now, outputs), reader.is_listing_stale)
+                    (reader.send_due_reads(now, outputs), reader.is_listing_stale)
                 }
                 ReaderState::Failed(_) => (None, false),
             };
             if is_query_needed && now >= client.next_query_time {
                 client.next_query_time = now + self.timeouts.ping_interval;
-                let (request_id, name) = (client_id.0, client.volume_name.clone());
+                let request_id = client_id.0;
+                let name = client.volume_name.clone();
                 outputs.send_control(ControlRequest::ListSnapshots { request_id, name });
             }
             let query_time = is_query_needed.then_some(client.next_query_time);

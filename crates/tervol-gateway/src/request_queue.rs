@@ -12,9 +12,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use tervol_protocol::{MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, OperationOutput};
+use tervol_protocol::{
+    GuestActivity, LatencyKind, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput, Timestamp,
+};
 
-use crate::fair_share::{QueueLoad, compute_cost};
 use crate::outputs::Outputs;
 use crate::part::{Part, PartOutput, split_request};
 use crate::range_order::RangeOrder;
@@ -27,6 +28,10 @@ struct PendingRequest {
     client_id: ClientId,
     tag: u64,
     unfinished_part_count: usize,
+    /// `None` unless it is a read or a write.
+    kind: Option<LatencyKind>,
+    byte_count: u64,
+    arrival_time: Timestamp,
     /// The output so far, or the first error.
     result: Result<IoOutput, IoError>,
 }
@@ -38,6 +43,7 @@ struct PendingPart {
     predecessor_count: usize,
     successors: Vec<usize>,
     mismatch_count: u32,
+    send_time: Timestamp,
     /// The requests of the writes that this part replaced, oldest first.
     covered_request_keys: Vec<usize>,
 }
@@ -53,14 +59,14 @@ pub(crate) struct RequestQueue {
     in_flight_bytes: u64,
     /// Limit on `in_flight_bytes`.
     pub byte_limit: u64,
-    /// A lower limit than the protocol's on the length of the next parts.
-    pub part_bytes: Option<u64>,
-    load: QueueLoad,
+    /// The requests whose `arrival_time` is not set yet.
+    new_request_keys: Vec<usize>,
+    activity: GuestActivity,
 }
 
 impl RequestQueue {
-    pub fn get_load(&self) -> QueueLoad {
-        self.load
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,16 +83,16 @@ impl RequestQueue {
         outputs: &mut Outputs,
     ) {
         let request_key = self.requests.vacant_key();
+        let byte_count = range.end - range.start;
         let mut part_count = 0;
-        for part in split_request(request, range, self.part_bytes.unwrap_or(MAX_TRANSFER_BYTES)) {
+        for part in split_request(request, range) {
             part_count += 1;
-            self.load.backlog += compute_cost(part.get_transfer_bytes());
             if let Some(covered_key) = self.find_covered_write(&part) {
                 self.write_order.insert_range(part.range.clone(), covered_key, |_| {});
                 let pending = &mut self.parts[covered_key];
-                self.load.backlog -= compute_cost(pending.part.get_transfer_bytes());
                 pending.covered_request_keys.push(pending.request_key);
-                (pending.part, pending.request_key) = (part, request_key);
+                pending.part = part;
+                pending.request_key = request_key;
                 outputs.counters.overlapping_operations += 1;
                 outputs.counters.coalesced_writes += 1;
                 continue;
@@ -111,6 +117,7 @@ impl RequestQueue {
                 predecessor_count,
                 successors: Vec::new(),
                 mismatch_count: 0,
+                send_time: Timestamp::default(),
                 covered_request_keys: Vec::new(),
             });
         }
@@ -118,7 +125,32 @@ impl RequestQueue {
             IoRequest::Read { .. } => IoOutput::Data(vec![Bytes::new(); part_count]),
             _ => IoOutput::Done,
         };
-        self.requests.insert(PendingRequest { client_id, tag, unfinished_part_count: part_count, result: Ok(output) });
+        let kind = match request {
+            IoRequest::Read { .. } => Some(LatencyKind::Read),
+            IoRequest::Write { .. } | IoRequest::WriteZeros { .. } => Some(LatencyKind::Write),
+            _ => None,
+        };
+        self.requests.insert(PendingRequest {
+            client_id,
+            tag,
+            unfinished_part_count: part_count,
+            kind,
+            byte_count,
+            arrival_time: Timestamp::default(),
+            result: Ok(output),
+        });
+        self.new_request_keys.push(request_key);
+    }
+
+    /// Must precede the first `start_operation` after a `push_request`.
+    pub fn set_arrival_times(&mut self, now: Timestamp) {
+        for request_key in self.new_request_keys.drain(..) {
+            self.requests[request_key].arrival_time = now;
+        }
+    }
+
+    pub fn take_activity(&mut self) -> GuestActivity {
+        GuestActivity { pending_request_count: self.requests.len() as u64, ..std::mem::take(&mut self.activity) }
     }
 
     /// Returns the blocked write that `part` can replace. `part` must wait for nothing else, or a series of
@@ -138,9 +170,9 @@ impl RequestQueue {
     }
 
     /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.
-    pub fn start_operation(&mut self, sequence: u64) -> Option<Operation> {
+    pub fn start_operation(&mut self, now: Timestamp, sequence: u64) -> Option<Operation> {
         let part_key = *self.ready_parts.front()?;
-        let part = &self.parts[part_key].part;
+        let PendingPart { part, send_time, .. } = &mut self.parts[part_key];
         let in_flight_bytes = self.in_flight_bytes + part.get_transfer_bytes();
         if self.in_flight_parts.len() >= MAX_STREAM_REQUESTS || in_flight_bytes > self.byte_limit {
             return None;
@@ -148,12 +180,13 @@ impl RequestQueue {
         self.ready_parts.pop_front();
         self.in_flight_parts.insert(sequence, part_key);
         self.in_flight_bytes = in_flight_bytes;
-        self.load.in_flight += compute_cost(part.get_transfer_bytes());
+        *send_time = now;
         Some(part.build_operation())
     }
 
     pub fn finish_operation(
         &mut self,
+        now: Timestamp,
         sequence: u64,
         result: Result<OperationOutput, OperationError>,
         outputs: &mut Outputs,
@@ -164,9 +197,9 @@ impl RequestQueue {
         };
         let pending = &mut self.parts[part_key];
         self.in_flight_bytes -= pending.part.get_transfer_bytes();
-        let cost = compute_cost(pending.part.get_transfer_bytes());
-        self.load.in_flight -= cost;
-        self.load.completed += cost;
+        if self.requests[pending.request_key].kind.is_some() {
+            self.activity.round_trips.record_delay(now - pending.send_time);
+        }
         let verified_result = match result {
             Ok(output) => pending.part.decode_output(output).map(Ok),
             Err(OperationError::ChecksumMismatch) => None,
@@ -175,7 +208,7 @@ impl RequestQueue {
             Err(OperationError::Unreadable) => Some(Err(IoError::Unreadable)),
         };
         if let Some(result) = verified_result {
-            return self.finish_part(part_key, result, outputs);
+            return self.finish_part(now, part_key, result, outputs);
         }
         outputs.counters.checksum_mismatches += 1;
         pending.mismatch_count += 1;
@@ -183,13 +216,18 @@ impl RequestQueue {
             self.ready_parts.push_front(part_key);
         } else {
             let error = IoError::CorruptTransfer { attempt_count: MAX_TRANSFER_ATTEMPTS };
-            self.finish_part(part_key, Err(error), outputs);
+            self.finish_part(now, part_key, Err(error), outputs);
         }
     }
 
-    fn finish_part(&mut self, part_key: usize, result: Result<PartOutput, IoError>, outputs: &mut Outputs) {
+    fn finish_part(
+        &mut self,
+        now: Timestamp,
+        part_key: usize,
+        result: Result<PartOutput, IoError>,
+        outputs: &mut Outputs,
+    ) {
         let pending = self.parts.remove(part_key);
-        self.load.backlog -= compute_cost(pending.part.get_transfer_bytes());
         if pending.part.is_mutation() {
             self.write_order.remove_range(pending.part.range, part_key);
         }
@@ -202,14 +240,15 @@ impl RequestQueue {
         }
         for request_key in pending.covered_request_keys {
             let result = result.as_ref().map(|_| PartOutput::Saved).map_err(|error| *error);
-            self.record_part_result(request_key, 0, result, outputs);
+            self.record_part_result(now, request_key, 0, result, outputs);
         }
-        self.record_part_result(pending.request_key, pending.part_index, result, outputs);
+        self.record_part_result(now, pending.request_key, pending.part_index, result, outputs);
     }
 
     /// `part_index` matters only for reads.
     fn record_part_result(
         &mut self,
+        now: Timestamp,
         request_key: usize,
         part_index: usize,
         result: Result<PartOutput, IoError>,
@@ -226,6 +265,9 @@ impl RequestQueue {
         request.unfinished_part_count -= 1;
         if request.unfinished_part_count == 0 {
             let request = self.requests.remove(request_key);
+            if let Some(kind) = request.kind {
+                self.activity.record_request(kind, request.byte_count, now - request.arrival_time);
+            }
             outputs.complete_request(request.client_id, request.tag, request.result);
         }
     }
@@ -238,7 +280,7 @@ impl RequestQueue {
         for (_, part_key) in unanswered.into_iter().rev() {
             self.ready_parts.push_front(part_key);
         }
-        (self.in_flight_bytes, self.load.in_flight) = (0, 0);
+        self.in_flight_bytes = 0;
     }
 
     pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {

@@ -8,19 +8,27 @@ pub(crate) struct Timeouts {
     pub ping_interval: Duration,
     /// How long a listing or an attach waits for a controller. It covers several leader elections.
     pub control_timeout: Duration,
-    /// How long a primary may be silent about one volume while it completes the operations of others.
-    pub congestion_timeout: Duration,
+    /// How long a primary may be silent about one volume while its server is alive.
+    pub stream_timeout: Duration,
     min_retry_delay: Duration,
+    /// How long the read of a snapshot waits for the repair of its blocks.
+    pub damaged_read_timeout: Duration,
+    /// After this long without damage, `damaged_read_timeout` starts again.
+    pub damage_series_timeout: Duration,
 }
 
 impl Timeouts {
     pub fn new(failure_timeout: Duration) -> Self {
+        // A long failure timeout must not slow down retries.
+        let period = failure_timeout.min(tervol_protocol::DEFAULT_FAILURE_TIMEOUT);
         Self {
             failure_timeout,
-            ping_interval: failure_timeout / 5,
+            ping_interval: period / 5,
             control_timeout: failure_timeout * 10,
-            congestion_timeout: failure_timeout * 10,
-            min_retry_delay: failure_timeout / 100,
+            stream_timeout: failure_timeout * 10,
+            min_retry_delay: period / 100,
+            damaged_read_timeout: failure_timeout * 30,
+            damage_series_timeout: failure_timeout * 5,
         }
     }
 

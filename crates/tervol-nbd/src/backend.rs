@@ -1,11 +1,21 @@
 //! What the server needs from the storage behind it.
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use tokio::net::unix::UCred;
+use tokio::runtime::Handle;
+
+use crate::ExportMemory;
 
 pub trait Backend: Send + Sync + 'static {
     type Export: Export;
+
+    /// Returns the backend for one connection to the Unix socket.
+    fn bind_peer(self: Arc<Self>, _credentials: UCred) -> impl Future<Output = std::io::Result<Arc<Self>>> + Send {
+        async { Ok(self) }
+    }
 
     fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, ExportError>> + Send;
 
@@ -27,14 +37,27 @@ pub trait Backend: Send + Sync + 'static {
 ///
 /// A completed write must be durable and visible on all connections. That satisfies FUA and multi-conn.
 pub trait Export: Send + 'static {
+    /// As of the opening.
     fn get_size_bytes(&self) -> u64;
 
-    /// Returns whether the thread polls anyway, so that the connection may wait for a short time without a timer.
-    fn is_polling(&self) -> bool {
+    fn get_current_size_bytes(&self) -> u64 {
+        self.get_size_bytes()
+    }
+
+    /// Returns the runtime to which the connection moves after its handshake.
+    fn get_runtime(&self) -> Handle {
+        Handle::current()
+    }
+
+    /// Returns the memory from which the connection reserves that of each request.
+    fn get_memory(&self) -> Arc<ExportMemory>;
+
+    /// Whether this handle is read-only even if the export is not.
+    fn is_read_only(&self) -> bool {
         false
     }
 
-    /// Starts `command`, whose range is within the export and not empty.
+    /// Starts `command`. From an NBD connection, its range is within the export and not empty.
     fn submit_command(&mut self, tag: usize, command: Command);
 
     /// Returns each submitted command's result once, in any order. After `Pending`, the next completion wakes the

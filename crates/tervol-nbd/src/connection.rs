@@ -1,32 +1,37 @@
 //! Drives one connection through the handshake and the transmission phase.
 
+mod admission;
+mod payload_timer;
 pub(crate) mod suspension;
 
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
+use std::io::IoSlice;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::early_wakeup::EarlyWakeup;
+use self::admission::Admission;
+use self::payload_timer::PayloadTimer;
 use crate::handshake::{Handshake, Step};
+use crate::memory::{MAX_PAYLOAD_BYTES, Reservation};
 use crate::reply::ReplyQueue;
 use crate::request::{Header, Request, RequestParser};
-use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
+use crate::wire::{Negotiated, ProtocolError};
 use crate::{Backend, Command, CommandOutput, CommandResult, Export, ExportError};
 
 /// The time that a client has to read one option's replies and send the next option.
 const OPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection is not read while this many requests are in flight or have unsent replies.
-const MAX_CONNECTION_REQUESTS: usize = 1024;
+pub const MAX_CONNECTION_REQUESTS: usize = 1024;
 /// Nor while they hold more than this many bytes. The last request admitted can add one more payload.
 const MAX_CONNECTION_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
 /// After this many bytes in one direction, the connection yields to other tasks.
-const BATCH_BYTES: usize = 512 << 10;
+pub const BATCH_BYTES: usize = 512 << 10;
 const MAX_WRITE_SLICES: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,16 +44,52 @@ pub enum ConnectionError {
     Export(#[from] ExportError),
     #[error("the client sent no complete option within timeout={timeout:?}")]
     HandshakeTimeout { timeout: Duration },
+    #[error(
+        "the client sent no byte of a write's payload within timeout={timeout:?}, while others wait for that write"
+    )]
+    PayloadTimeout { timeout: Duration },
 }
 
 /// A handshake in which the server has accepted STARTTLS.
 pub struct SecuredHandshake(Handshake);
 
+impl SecuredHandshake {
+    /// Continues on the TLS session `stream`. Returns `None` if the client left without opening an export.
+    pub async fn negotiate_export<B: Backend>(
+        self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        backend: &B,
+    ) -> Result<Option<OpenExport<B::Export>>, ConnectionError> {
+        negotiate_export(stream, self.0, backend).await
+    }
+}
+
+/// The result of a handshake.
+pub struct OpenExport<E> {
+    export: E,
+    negotiated: Negotiated,
+    /// What the client has sent after its last option.
+    input: BytesMut,
+}
+
+impl<E: Export> OpenExport<E> {
+    pub fn get_export(&self) -> &E {
+        &self.export
+    }
+
+    /// Serves `stream` until the client disconnects.
+    pub async fn serve_requests(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<(), ConnectionError> {
+        let mut transmission = Transmission::new(stream, self.export, self.negotiated, self.input);
+        poll_fn(|context| transmission.poll_until_closed(context)).await
+    }
+}
+
 /// Refuses every option until the client requests TLS. Returns `None` if the client leaves instead.
 pub async fn await_starttls(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> Result<Option<SecuredHandshake>, ConnectionError> {
-    let (mut handshake, mut input) = (Handshake::require_tls(), BytesMut::new());
+    let mut handshake = Handshake::require_tls();
+    let mut input = BytesMut::new();
     loop {
         match apply_timeout(exchange_option(stream, &mut input, &mut handshake)).await? {
             Step::Continue => {}
@@ -64,45 +105,24 @@ pub async fn await_starttls(
     }
 }
 
-/// Continues `handshake` on the TLS session `stream`, and serves it until the client disconnects.
-pub async fn serve_secured_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    handshake: SecuredHandshake,
-    backend: &impl Backend,
-) -> Result<(), ConnectionError> {
-    serve_stream(stream, handshake.0, backend).await
-}
-
 /// Serves `stream`, without TLS, until the client disconnects.
 pub async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
     backend: &impl Backend,
 ) -> Result<(), ConnectionError> {
-    serve_stream(stream, Handshake::new(), backend).await
-}
-
-async fn serve_stream<S, B>(mut stream: S, handshake: Handshake, backend: &B) -> Result<(), ConnectionError>
-where
-    S: AsyncRead + AsyncWrite + Unpin,
-    B: Backend,
-{
-    let mut input = BytesMut::new();
-    let Some((export, negotiated)) = negotiate_export(&mut stream, &mut input, handshake, backend).await? else {
-        return Ok(());
-    };
-    let mut transmission = Transmission::new(stream, export, negotiated, input);
-    poll_fn(|context| transmission.poll_until_closed(context)).await
+    let Some(export) = negotiate_export(&mut stream, Handshake::new(), backend).await? else { return Ok(()) };
+    export.serve_requests(stream).await
 }
 
 /// Returns `None` if the client left without opening an export.
 async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
     stream: &mut S,
-    input: &mut BytesMut,
     mut handshake: Handshake,
     backend: &B,
-) -> Result<Option<(B::Export, Negotiated)>, ConnectionError> {
+) -> Result<Option<OpenExport<B::Export>>, ConnectionError> {
+    let mut input = BytesMut::new();
     loop {
-        match apply_timeout(exchange_option(stream, input, &mut handshake)).await? {
+        match apply_timeout(exchange_option(stream, &mut input, &mut handshake)).await? {
             Step::Continue => {}
             Step::StartTls => unreachable!("only `await_starttls` drives a handshake that requires TLS"),
             Step::Abort => {
@@ -125,10 +145,13 @@ async fn negotiate_export<S: AsyncRead + AsyncWrite + Unpin, B: Backend>(
             },
             Step::Open(query) => match backend.open_export(&query.name).await {
                 Ok(export) => {
-                    let negotiated =
-                        handshake.answer_export(&query, export.get_size_bytes(), backend.is_read_only(&query.name));
+                    let is_read_only = backend.is_read_only(&query.name) || export.is_read_only();
+                    if !is_read_only {
+                        export.get_memory().wait_for_earlier_writes().await;
+                    }
+                    let negotiated = handshake.answer_export(&query, export.get_size_bytes(), is_read_only);
                     apply_timeout(send_output(stream, &mut handshake)).await?;
-                    return Ok(Some((export, negotiated)));
+                    return Ok(Some(OpenExport { export, negotiated, input }));
                 }
                 Err(error) if query.has_error_reply() => handshake.refuse_export(&query, &error),
                 Err(error) => return Err(error.into()),
@@ -164,24 +187,36 @@ async fn exchange_option<S: AsyncRead + AsyncWrite + Unpin>(
     }
 }
 
+struct StartedRequest {
+    header: Header,
+    /// The index of the context that a BLOCK_STATUS is querying.
+    context_index: usize,
+    reservation: Option<Reservation>,
+}
+
 struct Transmission<S, E> {
     stream: S,
     export: E,
     parser: RequestParser,
     replies: ReplyQueue,
     /// The keys are the commands' tags. Cookies are only echoed, so a client that reuses one harms nothing.
-    /// Each request has the index of the context that it is querying, if it is a BLOCK_STATUS.
-    in_flight: Slab<(Header, usize)>,
+    in_flight: Slab<StartedRequest>,
+    admission: Admission,
+    /// The memory reserved for the request that is being received.
+    reservation: Option<Reservation>,
+    payload_timer: PayloadTimer,
     memory_bytes: u64,
     request_limit: usize,
     is_disconnecting: bool,
-    early_wakeup: EarlyWakeup,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     fn new(stream: S, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
         Self {
             stream,
+            admission: Admission::new(export.get_memory()),
+            reservation: None,
+            payload_timer: PayloadTimer::default(),
             export,
             replies: ReplyQueue::new(negotiated.has_structured_replies),
             parser: RequestParser::new(negotiated, input),
@@ -189,7 +224,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             memory_bytes: 0,
             request_limit: MAX_CONNECTION_REQUESTS,
             is_disconnecting: false,
-            early_wakeup: EarlyWakeup::default(),
         }
     }
 
@@ -200,7 +234,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         // Only a successful send ends backpressure. So the requests that a dead client left in the socket are never
         // executed later, when they could overwrite the writes of its next connection.
         self.send_replies(context)?;
-        self.wake_client(context)?;
         // A TLS stream buffers what its socket does not take.
         let is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         let reply_count = self.replies.get_reply_count();
@@ -209,8 +242,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
         if self.replies.get_reply_count() > reply_count {
             context.waker().wake_by_ref();
-        } else if self.early_wakeup.deadline.is_some() {
-            yield_task(context);
         }
         if self.is_disconnecting && self.get_request_count() == 0 && is_flushed {
             Poll::Ready(Ok(()))
@@ -219,29 +250,28 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         }
     }
 
-    fn wake_client(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        let Some(deadline) = self.early_wakeup.deadline else { return Ok(()) };
-        let now = Instant::now();
-        if now >= deadline {
-            self.replies.start_chunk();
-            self.send_replies(context)?;
-            self.early_wakeup.record_wakeup(now.elapsed());
-        }
-        Ok(())
-    }
-
     fn complete_command(&mut self, tag: usize, result: CommandResult) {
-        self.early_wakeup.finish_read(Instant::now);
-        let (header, context_index) = self.in_flight.remove(tag);
+        let StartedRequest { header, context_index, reservation } = self.in_flight.remove(tag);
         if let Ok(CommandOutput::Allocation(extents)) = &result {
             let contexts = &self.parser.get_negotiated().contexts;
             self.replies.push_status_chunk(header, contexts, context_index, extents);
             if let Some(next_context) = contexts.get(context_index + 1) {
-                let tag = self.in_flight.insert((header, context_index + 1));
+                let tag =
+                    self.in_flight.insert(StartedRequest { header, context_index: context_index + 1, reservation });
                 return self.export.submit_command(tag, next_context.build_command(header.offset, header.length));
             }
         }
-        self.replies.push_reply(header, result, header.get_memory_bytes());
+        self.replies.push_reply(header, result, header.get_memory_bytes(), reservation);
+    }
+
+    fn start_command(&mut self, header: Header, mut command: Command) {
+        let _guard = self.reservation.as_mut().and_then(Reservation::take_waiting_write_guard);
+        if let Command::Write { data, .. } = &mut command {
+            *data = Reservation::attach_to_data(self.reservation.take(), std::mem::take(data));
+        }
+        self.memory_bytes += header.get_memory_bytes();
+        let request = StartedRequest { header, context_index: 0, reservation: self.reservation.take() };
+        self.export.submit_command(self.in_flight.insert(request), command);
     }
 
     fn get_request_count(&self) -> usize {
@@ -263,6 +293,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 Poll::Ready(byte_count) => {
                     batch_bytes += byte_count;
                     self.memory_bytes -= self.replies.consume_bytes(byte_count);
+                    self.admission.record_send();
                 }
             }
         }
@@ -276,27 +307,31 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             && self.get_request_count() < self.request_limit
             && self.memory_bytes <= MAX_CONNECTION_BYTES
         {
+            if let Some(header) = self.parser.peek_valid_header() {
+                let is_idle = self.get_request_count() == 0;
+                let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else { break };
+                self.reservation = reservation;
+            }
             match self.parser.parse_request()? {
-                Some(Request::Valid(header, command)) => {
-                    let is_sole_read = self.get_request_count() == 0 && matches!(command, Command::Read { .. });
-                    if is_sole_read && self.parser.get_negotiated().has_structured_replies && self.export.is_polling() {
-                        self.early_wakeup.start_read(Instant::now());
-                    } else {
-                        self.early_wakeup.cancel_read();
-                    }
-                    self.memory_bytes += header.get_memory_bytes();
-                    self.export.submit_command(self.in_flight.insert((header, 0)), command);
-                }
-                Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0),
+                Some(Request::Valid(header, command)) => self.start_command(header, command),
+                Some(Request::Invalid(header, error)) => self.replies.push_reply(header, Err(error), 0, None),
                 Some(Request::Disconnect) => self.is_disconnecting = true,
                 None if batch_bytes >= BATCH_BYTES => {
                     yield_task(context);
                     break;
                 }
                 None => match pin!(self.stream.read_buf(&mut self.parser.get_receive_buffer())).poll(context)? {
-                    Poll::Pending => break,
+                    Poll::Pending => {
+                        if let Some(reservation) = &self.reservation {
+                            self.payload_timer.check_stall(context, reservation)?;
+                        }
+                        break;
+                    }
                     Poll::Ready(0) => return Ok(Poll::Ready(())),
-                    Poll::Ready(byte_count) => batch_bytes += byte_count,
+                    Poll::Ready(byte_count) => {
+                        batch_bytes += byte_count;
+                        self.payload_timer.record_receipt();
+                    }
                 },
             }
         }
@@ -305,6 +340,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
 }
 
 /// Reschedules the task after the runtime has polled its sockets, so that a backlog does not delay other connections.
-fn yield_task(context: &mut Context<'_>) {
+pub fn yield_task(context: &mut Context<'_>) {
     let _ = pin!(tokio::task::yield_now()).poll(context);
 }

@@ -53,7 +53,8 @@ fn generate_options(rng: &mut StdRng) -> Vec<u8> {
 
 #[test]
 fn handshake_is_independent_of_fragmentation() {
-    let (mut opened_count, mut error_count) = (0, 0);
+    let mut opened_count = 0;
+    let mut error_count = 0;
     for seed in 0..SEED_COUNT {
         let mut rng = StdRng::seed_from_u64(seed);
         let input = generate_options(&mut rng);
@@ -100,7 +101,8 @@ fn reply_queue_survives_partial_writes() {
     for seed in 0..SEED_COUNT {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut queue = ReplyQueue::new(false);
-        let (mut expected, mut sent) = (Vec::new(), Vec::new());
+        let mut expected = Vec::new();
+        let mut sent = Vec::new();
         let mut memory_bytes = 0;
         for request in check_requests(&generate_requests(&mut rng), usize::MAX) {
             let Request::Valid(header, command) = request else { continue };
@@ -114,7 +116,7 @@ fn reply_queue_survives_partial_writes() {
                 output = CommandOutput::Data(vec![data.into(), second_segment.into()]);
             }
             memory_bytes += header.get_memory_bytes();
-            queue.push_reply(header, Ok(output), header.get_memory_bytes());
+            queue.push_reply(header, Ok(output), header.get_memory_bytes(), None);
         }
         while queue.get_reply_count() > 0 {
             let mut slices = [IoSlice::new(&[]); 3];

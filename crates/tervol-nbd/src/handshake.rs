@@ -4,7 +4,8 @@ use bytes::{Buf, BufMut, BytesMut};
 
 use crate::constants::*;
 use crate::context::{ContextQuery, MAX_SELECTED_CONTEXT_COUNT, MetaContext};
-use crate::wire::{MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message};
+use crate::memory::MAX_PAYLOAD_BYTES;
+use crate::wire::{MAX_STRING_BYTES, Negotiated, ProtocolError, truncate_message};
 use crate::{Bitmap, ExportError};
 
 const OPTION_HEADER_BYTES: usize = 16;
@@ -123,7 +124,9 @@ impl Handshake {
 
     fn parse_option(&mut self, input: &mut BytesMut) -> Result<Option<Step>, ProtocolError> {
         let Some(mut header) = input.get(..OPTION_HEADER_BYTES) else { return Ok(None) };
-        let (magic, option, length) = (header.get_u64(), header.get_u32(), header.get_u32());
+        let magic = header.get_u64();
+        let option = header.get_u32();
+        let length = header.get_u32();
         if magic != OPTION_MAGIC {
             return Err(ProtocolError::InvalidMagic { magic, expected_magic: OPTION_MAGIC });
         }
@@ -231,10 +234,12 @@ impl Handshake {
     /// Returns what applies if the export was opened.
     pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64, is_read_only: bool) -> Negotiated {
         let write_flags = FLAG_SEND_FUA | FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO;
+        // Over TCP, a second connection of the writer cannot be told from a second writer.
+        let is_multi_conn = is_read_only || self.tls == TlsState::Unsupported;
         let flags = FLAG_HAS_FLAGS
             | FLAG_SEND_FLUSH
             | if is_read_only { FLAG_READ_ONLY } else { write_flags }
-            | FLAG_CAN_MULTI_CONN
+            | if is_multi_conn { FLAG_CAN_MULTI_CONN } else { 0 }
             | if self.has_structured_replies { FLAG_SEND_DF } else { 0 };
         let option = query.option;
         if option == OPT_EXPORT_NAME {

@@ -7,21 +7,26 @@ pub mod client;
 mod connection;
 mod constants;
 mod context;
-mod early_wakeup;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz_target;
 #[cfg(test)]
 mod fuzz_tests;
 mod handshake;
 mod listener;
+mod memory;
 mod reply;
 mod request;
 mod server;
+mod socket;
 mod wire;
 
 pub use backend::*;
 pub use connection::suspension::{ConnectionState, IdleConnection};
-pub use connection::{ConnectionError, SecuredHandshake, await_starttls, serve_connection, serve_secured_connection};
+pub use connection::{
+    BATCH_BYTES, ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls,
+    serve_connection, yield_task,
+};
 pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
+pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool, Reservation, needs_reservation};
 pub use server::Server;
-pub use wire::{MAX_PAYLOAD_BYTES, ProtocolError};
+pub use wire::ProtocolError;

@@ -1,22 +1,22 @@
 //! The owner-only Unix socket.
 
-use std::convert::Infallible;
-use std::io::{self, ErrorKind};
+use std::io;
+use std::io::ErrorKind;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::fs::Mode;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
-use crate::{Backend, Server};
-
 /// The size of `sun_path`, less its terminator.
 const MAX_SOCKET_PATH_BYTES: usize = 107;
 const LISTEN_BACKLOG: u32 = 1024;
+/// Follows a failed accept, such as for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
@@ -73,13 +73,15 @@ impl Listener {
         self.socket.as_fd()
     }
 
-    pub(crate) async fn accept_connection(&self) -> io::Result<UnixStream> {
-        Ok(self.socket.accept().await?.0)
-    }
-
-    /// Serves each connection in its own task. Dropping the future closes them all.
-    pub async fn serve_connections(self, backend: Arc<impl Backend>) -> Infallible {
-        Server::new(self, backend, Vec::new()).serve_connections().await
+    /// Cancel-safe.
+    pub async fn accept_connection(&self) -> UnixStream {
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, _)) => return stream,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
     }
 }
 

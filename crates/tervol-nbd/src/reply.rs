@@ -7,6 +7,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::constants::*;
 use crate::context::MetaContext;
+use crate::memory::Reservation;
 use crate::request::Header;
 use crate::wire::truncate_message;
 use crate::{CommandOutput, CommandResult, Extent};
@@ -18,14 +19,13 @@ struct UnsentReply {
     /// The value of `sent_bytes` once the reply is sent.
     end_position: u64,
     memory_bytes: u64,
+    _reservation: Option<Reservation>,
 }
 
 /// Every read reply is a single chunk, so DF always holds. Read data is referenced, not copied.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     is_structured: bool,
-    /// The first byte of the next chunk is already queued.
-    is_chunk_started: bool,
     segments: VecDeque<Bytes>,
     /// Encoded bytes that follow `segments`.
     tail: BytesMut,
@@ -48,20 +48,18 @@ impl ReplyQueue {
         !self.segments.is_empty() || !self.tail.is_empty()
     }
 
-    /// Queues the first byte of the next reply, whichever that is. Does nothing without structured replies.
-    pub fn start_chunk(&mut self) {
-        if self.is_structured && !std::mem::replace(&mut self.is_chunk_started, true) {
-            self.tail.put_u8(STRUCTURED_REPLY_MAGIC.to_be_bytes()[0]);
-        }
-    }
-
-    /// `consume_bytes` returns `memory_bytes` once the reply is sent.
-    pub fn push_reply(&mut self, header: Header, result: CommandResult, memory_bytes: u64) {
+    /// `consume_bytes` returns `memory_bytes` and drops `reservation` once the reply is sent.
+    pub fn push_reply(
+        &mut self,
+        header: Header,
+        result: CommandResult,
+        memory_bytes: u64,
+        reservation: Option<Reservation>,
+    ) {
         if self.tail.capacity() - self.tail.len() < 64 {
             self.tail.reserve(HEADER_BUFFER_BYTES);
         }
         match result {
-            Ok(CommandOutput::Done) if self.is_chunk_started => self.put_chunk_header(header, FLAG_DONE, TYPE_NONE, 0),
             Ok(CommandOutput::Done) => self.put_simple_header(header, 0),
             Ok(CommandOutput::Data(segments)) => {
                 let length: usize = segments.iter().map(Bytes::len).sum();
@@ -87,7 +85,7 @@ impl ReplyQueue {
             Err(error) => self.put_simple_header(header, error.code as u32),
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
-        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes });
+        self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, _reservation: reservation });
     }
 
     /// Encodes the status in `contexts[index]`. [`Self::push_reply`] must follow the last context's chunk.
@@ -107,7 +105,11 @@ impl ReplyQueue {
         if !output.is_empty() {
             self.push_tail();
             self.push_segment(output);
-            self.unsent_replies.push_back(UnsentReply { end_position: self.queued_bytes, memory_bytes: 0 });
+            self.unsent_replies.push_back(UnsentReply {
+                end_position: self.queued_bytes,
+                memory_bytes: 0,
+                _reservation: None,
+            });
         }
     }
 
@@ -149,8 +151,7 @@ impl ReplyQueue {
     }
 
     fn put_chunk_header(&mut self, header: Header, flags: u16, chunk_type: u16, length: usize) {
-        let queued_magic_bytes = usize::from(std::mem::take(&mut self.is_chunk_started));
-        self.tail.put_slice(&STRUCTURED_REPLY_MAGIC.to_be_bytes()[queued_magic_bytes..]);
+        self.tail.put_u32(STRUCTURED_REPLY_MAGIC);
         self.tail.put_u16(flags);
         self.tail.put_u16(chunk_type);
         self.tail.put_u64(header.cookie);
@@ -167,24 +168,5 @@ impl ReplyQueue {
             self.queued_bytes += segment.len() as u64;
             self.segments.push_back(segment);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn continue_a_started_chunk_with_a_reply_that_is_otherwise_simple() {
-        let (mut replies, mut header) = (ReplyQueue::new(true), Header::default());
-        header.cookie = 7;
-        replies.start_chunk();
-        replies.start_chunk();
-        assert_eq!((replies.copy_output(), replies.get_reply_count()), (Bytes::from_static(&[0x66]), 0));
-        replies.push_reply(header, Ok(CommandOutput::Done), 0);
-        replies.push_reply(header, Ok(CommandOutput::Done), 0);
-        let none_chunk = [&[0x66, 0x8e, 0x33, 0xef, 0, 1, 0, 0][..], &7_u64.to_be_bytes(), &[0; 4]].concat();
-        let simple_reply = [&[0x67, 0x44, 0x66, 0x98, 0, 0, 0, 0][..], &7_u64.to_be_bytes()].concat();
-        assert_eq!(replies.copy_output(), [none_chunk, simple_reply].concat());
     }
 }

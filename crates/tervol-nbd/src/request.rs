@@ -4,7 +4,8 @@ use bytes::{Buf, BufMut, BytesMut};
 
 use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
-use crate::wire::{MAX_PAYLOAD_BYTES, Negotiated, ProtocolError};
+use crate::memory::MAX_PAYLOAD_BYTES;
+use crate::wire::{Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode};
 
 const REQUEST_HEADER_BYTES: usize = 28;
@@ -23,6 +24,10 @@ pub(crate) struct Header {
 impl Header {
     pub fn is_one_extent_requested(&self) -> bool {
         self.flags & FLAG_REQ_ONE != 0
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self.command_type, CMD_WRITE | CMD_WRITE_ZEROES)
     }
 
     /// Returns an upper estimate of the memory that a valid request holds until its reply is sent.
@@ -114,7 +119,8 @@ impl RequestParser {
         loop {
             match std::mem::replace(&mut self.state, State::Header) {
                 State::Header => {
-                    let Some(header) = self.take_header()? else { return Ok(None) };
+                    let Some(header) = self.decode_header()? else { return Ok(None) };
+                    self.input.advance(REQUEST_HEADER_BYTES);
                     self.state = match (header.command_type, self.validate_header(header)) {
                         (CMD_DISC, _) => return Ok(Some(Request::Disconnect)),
                         (CMD_WRITE, Ok(())) => State::Payload(header, BytesMut::with_capacity(header.length as usize)),
@@ -149,8 +155,15 @@ impl RequestParser {
         }
     }
 
-    fn take_header(&mut self) -> Result<Option<Header>, ProtocolError> {
-        let input = &mut self.input;
+    /// Returns the header that the next `parse_request` will take, if it is that of a valid command.
+    pub fn peek_valid_header(&self) -> Option<Header> {
+        let State::Header = self.state else { return None };
+        let header = self.decode_header().ok()??;
+        (header.command_type != CMD_DISC && self.validate_header(header).is_ok()).then_some(header)
+    }
+
+    fn decode_header(&self) -> Result<Option<Header>, ProtocolError> {
+        let mut input = &self.input[..];
         if input.len() < REQUEST_HEADER_BYTES {
             return Ok(None);
         }

@@ -9,14 +9,12 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::connection::suspension::{IdleConnection, Phase};
-use crate::{Backend, ConnectionError, Listener};
+use crate::{Backend, ConnectionError, Export, Listener};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 1024;
 /// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
-/// Follows a failed accept, such as for lack of file descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Dropping it closes all connections.
 pub struct Server<B: Backend> {
@@ -31,6 +29,11 @@ impl<B: Backend> Server<B> {
     /// `idle_connections` are those of an earlier process.
     pub fn new(listener: Listener, backend: Arc<B>, idle_connections: Vec<IdleConnection<B::Export>>) -> Self {
         Self { listener, backend, tasks: JoinSet::new(), idle_connections, phase: watch::Sender::new(Phase::Running) }
+    }
+
+    /// Serves each connection of `listener` in its own task. Dropping the future closes them all.
+    pub async fn serve_listener(listener: Listener, backend: Arc<B>) -> Infallible {
+        Self::new(listener, backend, Vec::new()).serve_connections().await
     }
 
     pub fn get_listener(&self) -> &Listener {
@@ -69,33 +72,27 @@ impl<B: Backend> Server<B> {
         self.phase.send_replace(phase);
         loop {
             for connection in self.idle_connections.drain(..) {
-                self.tasks.spawn(log_error(connection.serve_requests(self.phase.subscribe())));
+                let runtime = connection.get_export().get_runtime();
+                self.tasks.spawn_on(log_error(connection.serve_requests(self.phase.subscribe())), &runtime);
             }
             tokio::select! {
-                result = self.listener.accept_connection(), if self.tasks.len() < MAX_CONNECTIONS => match result {
-                    Ok(stream) => _ = self.tasks.spawn(log_error(serve_stream(stream, self.backend.clone(), self.phase.subscribe()))),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an NBD connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
+                stream = self.listener.accept_connection(), if self.tasks.len() < MAX_CONNECTIONS => {
+                    self.tasks.spawn(log_error(negotiate_export(stream, self.backend.clone())));
+                }
                 Some(result) = self.tasks.join_next() => self.idle_connections.extend(result.ok().flatten()),
             }
         }
     }
 }
 
-async fn serve_stream<B: Backend>(
+async fn negotiate_export<B: Backend>(
     stream: UnixStream,
     backend: Arc<B>,
-    phases: watch::Receiver<Phase>,
 ) -> Result<Option<IdleConnection<B::Export>>, ConnectionError> {
     // The default size is only slower.
     let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
-    match IdleConnection::negotiate(stream, &*backend).await? {
-        Some(connection) => connection.serve_requests(phases).await,
-        None => Ok(None),
-    }
+    let backend = backend.bind_peer(stream.peer_cred()?).await?;
+    IdleConnection::negotiate(stream, &*backend).await
 }
 
 async fn log_error<T>(connection: impl Future<Output = Result<Option<T>, ConnectionError>>) -> Option<T> {

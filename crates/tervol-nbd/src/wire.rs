@@ -2,8 +2,6 @@
 
 use crate::context::MetaContext;
 
-/// Limit on the length of one read or write.
-pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
 /// The protocol's limit on export names and error messages.
 pub(crate) const MAX_STRING_BYTES: usize = 4096;
 

@@ -1,23 +1,117 @@
-//! Tells a volume whether it shares a node with another busy one.
+//! What gateways and servers measure of each volume's I/O. The controller joins both into the parts of its latency.
 
 use std::time::Duration;
 
-use crate::{Timestamp, VolumeId};
+use serde::{Deserialize, Serialize};
 
-/// The last two distinct volumes with guest traffic, the latest first.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RecentVolumes([Option<(VolumeId, Timestamp)>; 2]);
+use crate::{AttachmentGeneration, BootId, GatewayInstance, NbdPeer, VolumeId};
 
-impl RecentVolumes {
-    pub fn record_traffic(&mut self, now: Timestamp, volume_id: VolumeId) {
-        if let Some(previous) = self.0[0].replace((volume_id, now)).filter(|(previous_id, _)| *previous_id != volume_id)
-        {
-            self.0[1] = Some(previous);
-        }
+pub const GATEWAY_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// Limit on the volumes in one report of a gateway, and in the delays of one heartbeat. The busiest are kept.
+pub const MAX_ACTIVE_VOLUME_COUNT: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LatencyKind {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayTotal {
+    pub sample_count: u64,
+    pub microseconds: u64,
+}
+
+impl DelayTotal {
+    pub fn record_delay(&mut self, delay: Duration) {
+        self.add_samples(Self { sample_count: 1, microseconds: delay.as_micros() as u64 });
     }
 
-    /// Returns whether a volume other than `volume_id` had traffic within `duration`.
-    pub fn has_neighbor(&self, now: Timestamp, volume_id: VolumeId, duration: Duration) -> bool {
-        self.0.iter().flatten().any(|&(other_id, time)| other_id != volume_id && now - time < duration)
+    pub fn add_samples(&mut self, other: Self) {
+        self.sample_count = self.sample_count.saturating_add(other.sample_count);
+        self.microseconds = self.microseconds.saturating_add(other.microseconds);
     }
+
+    pub fn compute_mean_microseconds(self) -> Option<u64> {
+        self.microseconds.checked_div(self.sample_count)
+    }
+}
+
+/// Of one replica, since the previous heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDelays {
+    /// On the primary: from a request's arrival until it gets its LSN, or until its read starts.
+    pub queueing: DelayTotal,
+    /// From the submission of a log write until it is durable.
+    pub disk_write: DelayTotal,
+    /// Of the guest's reads, including those from memory.
+    pub disk_read: DelayTotal,
+}
+
+/// Keeps the `MAX_ACTIVE_VOLUME_COUNT` replicas with the most samples.
+pub fn truncate_replica_delays(replicas: &mut Vec<(VolumeId, ReplicaDelays)>) {
+    replicas.sort_unstable_by_key(|(volume_id, delays)| {
+        (std::cmp::Reverse(delays.disk_write.sample_count + delays.disk_read.sample_count), *volume_id)
+    });
+    replicas.truncate(MAX_ACTIVE_VOLUME_COUNT);
+}
+
+/// The reads and writes of one volume that a gateway has completed since its previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestActivity {
+    pub read_count: u64,
+    pub write_count: u64,
+    pub read_bytes: u64,
+    pub write_bytes: u64,
+    /// From a request's arrival to its result.
+    pub latency: DelayTotal,
+    /// From sending an operation to the primary's reply.
+    pub round_trips: DelayTotal,
+    /// The unanswered requests at the time of the report.
+    pub pending_request_count: u64,
+}
+
+impl GuestActivity {
+    pub fn record_request(&mut self, kind: LatencyKind, byte_count: u64, latency: Duration) {
+        let (request_count, total_bytes) = match kind {
+            LatencyKind::Read => (&mut self.read_count, &mut self.read_bytes),
+            LatencyKind::Write => (&mut self.write_count, &mut self.write_bytes),
+        };
+        *request_count += 1;
+        *total_bytes += byte_count;
+        self.latency.record_delay(latency);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    pub name: String,
+    pub boot_id: BootId,
+    pub instance: GatewayInstance,
+    pub client_count: u64,
+    /// The time that `volumes` covers.
+    pub duration: Duration,
+    /// Omits idle volumes.
+    pub volumes: Vec<(VolumeId, GuestActivity)>,
+    /// Asks for an `AttachmentList`.
+    pub needs_attachment_list: bool,
+}
+
+/// An attachment that the controllers record for a gateway, possibly for an earlier process of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedAttachment {
+    pub volume_id: VolumeId,
+    pub generation: AttachmentGeneration,
+    pub writer: Option<NbdPeer>,
+    pub is_multi_writer: bool,
+}
+
+/// Ends an attachment that an earlier process of the gateway has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub volume_id: VolumeId,
+    pub generation: AttachmentGeneration,
+    pub instance: GatewayInstance,
+    /// The only writer can never reconnect. Otherwise the release fences the gateway.
+    pub has_writer_exited: bool,
 }

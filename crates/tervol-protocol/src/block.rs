@@ -12,6 +12,10 @@ pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// A region is the unit of metadata pages, watermarks and rebuild cursors.
 pub const BLOCKS_PER_REGION: u64 = 256;
 pub const REGION_BYTES: u64 = BLOCKS_PER_REGION * BLOCK_BYTES;
+/// Limit on the length of one read or write.
+pub const MAX_TRANSFER_BYTES: u64 = 1 << 20;
+/// Limit on the length of one trim or allocation query.
+pub const MAX_RANGE_BYTES: u64 = 1 << 30;
 pub const MAX_VOLUME_BYTES: u64 = 16 << 40;
 /// Exceeds every region index. As a cursor it means "all regions".
 pub const END_REGION: u64 = MAX_VOLUME_BYTES / REGION_BYTES;

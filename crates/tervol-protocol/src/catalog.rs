@@ -17,11 +17,25 @@ pub const MAX_INTERVAL_COUNT: usize = 4096;
 /// The layer that receives writes.
 pub const HEAD_LAYER: LayerId = LayerId(Lsn(u64::MAX));
 
-/// Chosen by the controller, and unique within a volume.
+/// Chosen by the controller, and unique within a cluster.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display,
 )]
 pub struct SnapshotId(pub u64);
+
+impl SnapshotId {
+    const IMAGE_FLAG: u64 = 1 << 63;
+
+    /// Returns the ID of a clone's *image*: a hidden snapshot in which the clone keeps the content of this one. Every
+    /// replica of the clone then holds all of it, and can share it with its siblings.
+    pub fn to_image_id(self) -> Self {
+        Self(self.0 | Self::IMAGE_FLAG)
+    }
+
+    pub fn is_image(self) -> bool {
+        self.0 & Self::IMAGE_FLAG != 0
+    }
+}
 
 /// The last LSN of a layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +83,12 @@ impl StampSet {
     pub fn get_last_stamp(&self) -> Lsn {
         self.0.last().map_or(Lsn(0), |(_, last)| *last)
     }
+
+    /// Returns the stamps up to `max_stamp`.
+    pub fn limit_stamps(&self, max_stamp: Lsn) -> Self {
+        let ranges = self.0.iter().filter(|(first, _)| *first <= max_stamp);
+        Self(ranges.map(|&(first, last)| (first, last.min(max_stamp))).collect())
+    }
 }
 
 impl Default for SnapshotCatalog {
@@ -81,7 +101,37 @@ impl Default for SnapshotCatalog {
 }
 
 impl SnapshotCatalog {
-    /// Iterates in the order of creation.
+    /// Returns the catalog of a new clone that keeps `image`.
+    pub fn from_image(image: Snapshot) -> Self {
+        let mut catalog = Self::default();
+        catalog.create_snapshot(image);
+        catalog
+    }
+
+    pub fn find_image(&self) -> Option<Snapshot> {
+        self.find_root_snapshot().filter(|snapshot| snapshot.id.is_image())
+    }
+
+    /// Returns the snapshot from which all other layers descend. The live versions up to its LSN are exactly its content.
+    pub fn find_root_snapshot(&self) -> Option<Snapshot> {
+        self.layers.values().next()?.snapshot
+    }
+
+    pub fn is_in_root_layer(&self, stamp: Lsn) -> bool {
+        self.find_layer(stamp).as_ref() == self.layers.keys().next()
+    }
+
+    /// Returns the snapshot or image that has the content of the snapshot or image `id`.
+    pub fn find_content(&self, id: SnapshotId) -> Option<Snapshot> {
+        self.iter_snapshots().find(|snapshot| snapshot.id.to_image_id() == id.to_image_id())
+    }
+
+    /// Iterates over the snapshots that users see.
+    pub fn iter_named_snapshots(&self) -> impl Iterator<Item = Snapshot> {
+        self.iter_snapshots().filter(|snapshot| !snapshot.id.is_image())
+    }
+
+    /// Iterates in the order of creation, starting with the image.
     pub fn iter_snapshots(&self) -> impl Iterator<Item = Snapshot> {
         self.layers.values().filter_map(|layer| layer.snapshot)
     }
@@ -92,7 +142,7 @@ impl SnapshotCatalog {
 
     /// If false, a `CreateSnapshot` record has no effect.
     pub fn can_create_snapshot(&self) -> bool {
-        self.iter_snapshots().count() < MAX_SNAPSHOT_COUNT && self.intervals.len() < MAX_INTERVAL_COUNT
+        self.iter_named_snapshots().count() < MAX_SNAPSHOT_COUNT && self.intervals.len() < MAX_INTERVAL_COUNT
     }
 
     /// Returns `None` for a stamp whose versions are all dead.
@@ -161,7 +211,7 @@ impl SnapshotCatalog {
         self.layers.insert(layer_id, Layer { parent, snapshot: Some(snapshot) });
     }
 
-    pub(crate) fn delete_snapshot(&mut self, id: SnapshotId) {
+    pub fn delete_snapshot(&mut self, id: SnapshotId) {
         let Some(layer_id) = self.find_snapshot(id).map(|snapshot| LayerId(snapshot.lsn)) else { return };
         self.layers.entry(layer_id).and_modify(|layer| layer.snapshot = None);
         self.prune_layer(Some(layer_id));

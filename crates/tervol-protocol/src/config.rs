@@ -1,7 +1,10 @@
 //! Desired state, as the controllers publish it.
 
+mod snapshots;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::snapshots::*;
 use crate::{
     AttachmentGeneration, ClusterId, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId,
     VolumeId,
@@ -38,11 +41,28 @@ pub struct VolumeConfig {
     /// The last one. It outlasts later handoffs, because its gateway may learn of it late.
     pub takeover: Option<Takeover>,
     pub recovery: Option<crate::ForcedRecovery>,
-    pub snapshot_operation: Option<crate::SnapshotOperation>,
+    pub snapshot_operation: Option<SnapshotOperation>,
     /// The gateways that may read snapshots: the last ones that asked while they had a grant.
     pub readers: Vec<GatewayId>,
     /// Where a new replica of a clone can start from. The origin may have been deleted since.
-    pub origin: Option<crate::CloneOrigin>,
+    pub origin: Option<CloneOrigin>,
+    /// The snapshots from which the origin descends through cloning, oldest first.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub ancestor_ids: Vec<crate::SnapshotId>,
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub sharing: Sharing,
+    /// From a digest mismatch until the next promotion. The shared copy may be the damaged part, so no learner inherits one.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub has_failed_proof: bool,
+    /// Whether several clients of the holding gateway may write at once.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub is_multi_writer: bool,
+    /// Whether the volume's rebuilds start first and do not yield to guests.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub has_rebuild_priority: bool,
+    /// The client that may write through the gateway of `attachment`. It keeps that right if the gateway restarts.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub writer: Option<crate::WriterRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -96,7 +116,7 @@ pub struct Takeover {
 #[serde(deny_unknown_fields)]
 pub struct IoLimits {
     pub max_iops: Option<u64>,
-    /// Of reads and writes together.
+    /// The limit on reads and writes together.
     pub max_bytes_per_second: Option<u64>,
     /// Lets the volume saturate its servers at the cost of its neighbors' latency. See `journal/fair-sharing.md`.
     #[serde(default)]
@@ -134,6 +154,12 @@ impl VolumeConfig {
             snapshot_operation: None,
             readers: Vec::new(),
             origin: None,
+            ancestor_ids: Vec::new(),
+            sharing: Sharing::default(),
+            has_failed_proof: false,
+            is_multi_writer: false,
+            has_rebuild_priority: false,
+            writer: None,
         }
     }
 
@@ -161,6 +187,11 @@ impl VolumeConfig {
     pub fn iter_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
         let members = self.members.iter().map(|member| &member.location);
         members.chain(self.learners.iter().map(|learner| &learner.location))
+    }
+
+    /// The origin is cleared once no member inherits from it.
+    pub fn is_flattening(&self) -> bool {
+        self.sharing == Sharing::Flattened && self.origin.is_some()
     }
 
     pub fn get_max_member_count(&self) -> usize {
@@ -200,10 +231,17 @@ pub struct RebuildSettings {
     pub is_pacing_enabled: bool,
     /// Whether log lanes omit overwritten payloads.
     pub is_coalescing_enabled: bool,
+    /// Whether a running base lane may move to another member.
+    pub is_source_balancing_enabled: bool,
 }
 
 impl Default for RebuildSettings {
     fn default() -> Self {
-        Self { max_bytes_per_second: None, is_pacing_enabled: true, is_coalescing_enabled: true }
+        Self {
+            max_bytes_per_second: None,
+            is_pacing_enabled: true,
+            is_coalescing_enabled: true,
+            is_source_balancing_enabled: true,
+        }
     }
 }

@@ -9,16 +9,20 @@ use crate::{
     ReplicaId, Revision, Session, VolumeConfig, VolumeId,
 };
 
+pub const BYPASS_DURATION: std::time::Duration = std::time::Duration::from_secs(4);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// From a server, twice per failure timeout. An unregistered `boot_id` gets `RegistrationRequired`.
     Heartbeat(Heartbeat),
     Register(Registration),
     SealReport(SealReport),
-    /// From a backup or a gateway whose primary reset its connection or is silent, or from a primary that resigns.
+    /// From a backup or a gateway whose primary does not answer, or from a primary that resigns.
     SuspectPrimary {
         volume_id: VolumeId,
         epoch: Epoch,
+        /// The primary is only late or reset its connection. That counts only if the controller cannot reach it either.
+        is_provisional: bool,
     },
     /// From a replica that is missing, damaged or rolled back, while its config of `revision` gives it a vote.
     SurrenderVote {
@@ -53,6 +57,10 @@ pub enum ControlRequest {
         generation: AttachmentGeneration,
     },
     SnapshotReport(crate::SnapshotReport),
+    CloneReport {
+        volume_id: VolumeId,
+        report: crate::CloneReport,
+    },
     /// From a gateway. Answered by `SnapshotList`.
     ListSnapshots {
         request_id: u64,
@@ -68,7 +76,16 @@ pub enum ControlRequest {
         boot_id: BootId,
         request_id: u64,
         name: String,
+        /// Fences another holder, and lifts the sender's own fence.
         is_forced: bool,
+        instance: crate::GatewayInstance,
+        lock_token: Option<u64>,
+    },
+    /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
+    RecordWriter {
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+        writer: Option<crate::WriterRecord>,
     },
     /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
     Detach {
@@ -83,6 +100,12 @@ pub enum ControlRequest {
     GetRevocations {
         after_version: u64,
     },
+    /// Answers `TakeInventory`.
+    Inventory(crate::Inventory),
+    /// From a gateway, every [`crate::GATEWAY_REPORT_INTERVAL`].
+    GatewayReport(crate::GatewayReport),
+    /// From a gateway, until an `AttachmentList` omits the attachment.
+    Release(crate::Release),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +123,8 @@ pub enum ControlCommand {
         boot_id: BootId,
         revision: Revision,
         configs: Vec<VolumeConfig>,
+        /// The exceptions: replicas from before a controller recovery, which the server must keep.
+        unclaimed_ids: Vec<ReplicaId>,
     },
     HeartbeatReply {
         settings: RebuildSettings,
@@ -117,6 +142,16 @@ pub enum ControlCommand {
         volume_id: VolumeId,
         epoch: Epoch,
         target: ReplicaId,
+    },
+    /// For [`BYPASS_DURATION`], the primary lets this slow follower fall behind instead of delaying the guest.
+    BypassFollower {
+        volume_id: VolumeId,
+        replica_id: ReplicaId,
+    },
+    /// Asks for one `Echo` of this size. The next `PerformanceReport` has its rate.
+    TestLink {
+        peer_id: crate::ServerId,
+        byte_count: u64,
     },
     /// Starts a comparison of all members, or polls the one with this `verify_id`. Answered by `VerifyReport`.
     Verify {
@@ -156,20 +191,46 @@ pub enum ControlCommand {
         version: u64,
         revocations: Vec<Revocation>,
     },
-    /// Refuses `Register`: another disk, at `address` on `host`, holds replicas under the server's name.
+    /// Refuses `Register`: another process, at `address` on `host`, has the server's name.
     NameInUse {
         boot_id: BootId,
+        /// One of the two data directories is a copy of the other.
+        is_same_disk: bool,
         address: String,
         host: String,
+    },
+    /// From recovered controllers, in place of `Assignments`. The server seals all its replicas, and from then on ignores
+    /// the controllers of earlier generations.
+    TakeInventory {
+        cluster_id: ClusterId,
+        boot_id: BootId,
+        generation: u64,
+    },
+    /// The attachments that the gateway's process `boot_id` may release.
+    AttachmentList {
+        boot_id: BootId,
+        attachments: Vec<crate::RecordedAttachment>,
     },
 }
 
 impl ControlCommand {
+    /// Returns the sender's generation, for every command that can change which replicas a server runs.
+    pub fn find_generation(&self) -> Option<u64> {
+        match self {
+            Self::Assignments { revision, .. }
+            | Self::VolumeDeleted { revision, .. }
+            | Self::Volume(VolumeConfig { revision, .. }) => Some(revision.get_generation()),
+            Self::TakeInventory { generation, .. } => Some(*generation),
+            _ => None,
+        }
+    }
+
     /// Returns the sender's cluster, for every command that can register a server or change which replicas it has.
     pub fn find_cluster_id(&self) -> Option<ClusterId> {
         match self {
             Self::RegistrationRequired { cluster_id, .. }
             | Self::Assignments { cluster_id, .. }
+            | Self::TakeInventory { cluster_id, .. }
             | Self::SnapshotList { cluster_id, .. }
             | Self::VolumeDeleted { cluster_id, .. }
             | Self::NotGranted { cluster_id, .. }
@@ -192,10 +253,12 @@ pub struct Registration {
     pub boot_generation: u64,
     /// The boots that opened this disk, one per generation, from this one backward. Older ones are omitted.
     pub recent_boot_ids: Vec<BootId>,
-    /// The end of the WAL as recovered at this start. It never decreases on an intact disk.
-    pub wal_position: u64,
+    /// As recovered at this start. They never decrease on an intact disk.
+    pub wal_positions: crate::WalPositions,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub shards: crate::ShardRegistration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,15 +268,12 @@ pub struct Heartbeat {
     pub has_assignments: bool,
     /// XOR of [`VolumeConfig::compute_fingerprint`] over the configs that name the server.
     pub config_fingerprint: u64,
-    /// The durable end of the WAL.
-    pub wal_position: u64,
-    pub capacity_bytes: u64,
-    pub free_bytes: u64,
-    pub is_disk_full: bool,
+    pub holdings: crate::Holdings,
+    /// The durable end of each WAL.
+    pub wal_positions: crate::WalPositions,
+    pub space: crate::SpaceReport,
     pub is_disk_stalled: bool,
-    /// The space that each replica's data takes, ascending by volume.
-    pub used_bytes: Vec<(VolumeId, u64)>,
-    /// Only the volumes that this server leads and that are not serving, have an unreachable or slow member or rebuild.
+    /// Only the volumes that this server leads and that are not serving, are throttled, or have an unreachable member or a rebuild.
     pub volumes: Vec<VolumeReport>,
     pub telemetry: Option<Box<crate::Telemetry>>,
 }
@@ -224,9 +284,8 @@ pub struct VolumeReport {
     pub epoch: Epoch,
     pub is_serving: bool,
     pub unreachable_members: Vec<ReplicaId>,
-    /// Backups that have long been much slower than another backup.
-    pub slow_members: Vec<ReplicaId>,
     pub rebuilds: Vec<RebuildReport>,
+    pub throttle: Option<crate::Throttle>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
@@ -261,6 +320,7 @@ pub struct RebuildState {
     pub retained_log_bytes: u64,
     pub peak_retained_log_bytes: u64,
     pub is_guest_paced: bool,
+    pub bottleneck: crate::Bottleneck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -284,6 +344,9 @@ pub struct MembershipProposal {
     pub config_version: ConfigVersion,
     pub members: Vec<ReplicaId>,
     pub proof: Option<Proof>,
+    /// For the events. No decision depends on it.
+    #[serde(default)]
+    pub evictions: Vec<crate::Eviction>,
 }
 
 /// Evidence that a learner equals the primary at `target_lsn`.
@@ -314,6 +377,8 @@ pub enum SessionEndReason {
     DigestMismatch {
         regions: Range<u64>,
     },
+    /// Neither the copy nor the proof advanced, although every replica answered.
+    NoProgress,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -325,6 +390,13 @@ pub struct VerifyReport {
     pub outcome: Option<VerifyOutcome>,
 }
 
+/// `replica_id` has a bad block in `regions`, or differs there from the primary.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaDifference {
+    pub replica_id: ReplicaId,
+    pub regions: Range<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VerifyOutcome {
     Identical {
@@ -332,10 +404,9 @@ pub enum VerifyOutcome {
         lsn: Lsn,
         digest: Digest,
     },
-    /// `replica_id` has a bad block in `regions`, or differs there from the primary.
+    /// `differences` is not empty, and the first one was found at `lsn`.
     Different {
-        replica_id: ReplicaId,
-        regions: Range<u64>,
+        differences: Vec<ReplicaDifference>,
         lsn: Lsn,
     },
     /// A member failed or the in-sync set changed.
@@ -356,6 +427,15 @@ pub enum AttachError {
     AttachedElsewhere { name: String },
     #[error("volume {name:?} is not granted to this gateway: see `tervol grant add`")]
     NotGranted { name: String },
+    #[error("this gateway was fenced from volume {name:?}: stop its old clients, then run `tervol volume attach`")]
+    Fenced { name: String },
+    #[error(
+        "volume {name:?} is attached to a gateway with the same credentials on another machine or socket_path: \
+         if that one is gone, run `tervol volume detach --force`, then `tervol volume attach`"
+    )]
+    OtherInstance { name: String },
+    #[error("volume {name:?} is incomplete and locked by an import: wait for it, or delete or roll back the volume")]
+    Incomplete { name: String },
 }
 
 /// The credentials of `holder` with a serial below `min_serial` are refused.
@@ -378,7 +458,7 @@ impl ControlRequest {
     ) -> std::time::Duration {
         match self {
             Self::SealReport(_) => (age / 2).min(2 * failure_timeout),
-            // The controller forgets a suspicion after two timeouts.
+            // The controller discards a suspicion after two timeouts.
             Self::SuspectPrimary { .. } => (age / 2).min(failure_timeout * 3 / 4),
             _ => std::time::Duration::ZERO,
         }

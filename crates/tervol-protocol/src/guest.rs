@@ -5,12 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachmentGeneration, Epoch, Payload, Position, VolumeId};
+use crate::{AttachmentGeneration, Epoch, Payload, Position, VolumeConfig, VolumeId};
 
-/// Limit on the length of one read or write.
-pub const MAX_TRANSFER_BYTES: u64 = 1 << 20;
-/// Limit on the length of one trim or allocation query.
-pub const MAX_RANGE_BYTES: u64 = 1 << 30;
 /// Limits on the unanswered requests of one stream. The bytes are those read or written.
 pub const MAX_STREAM_REQUESTS: usize = 1024;
 pub const MAX_STREAM_BYTES: u64 = 32 << 20;
@@ -41,6 +37,8 @@ pub enum GuestRequestBody {
     Operation { sequence: u64, operation: Operation },
     /// Answered by `Pong`, unless a request is missing.
     Ping { request_count: u64 },
+    /// Requests queue in the gateway: for the volume's limits, or else for answers. Repeated, and not answered.
+    Backlog { is_at_limit: bool },
 }
 
 /// Offsets and lengths are in bytes and need no alignment. Lengths are not zero.
@@ -109,14 +107,14 @@ pub enum GuestReplyBody {
     Pong {
         reply_count: u64,
     },
-    /// Another volume is using one of this volume's servers. Repeated while the stream has requests.
-    Contended,
     /// The stream lost a request or was superseded.
     StreamClosed,
     /// The server is not the primary of the stream's epoch, or not yet.
     NotPrimary,
     /// A later attachment exists.
     Fenced,
+    /// From a former primary, unasked and for any stream: the config of the latest election.
+    Redirect(Box<VolumeConfig>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

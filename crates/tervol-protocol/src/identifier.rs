@@ -1,6 +1,10 @@
 //! Newtypes for identifiers and counters.
 
+mod gateway_shard;
+
 use serde::{Deserialize, Serialize};
+
+pub use self::gateway_shard::*;
 
 macro_rules! define_identifiers {
     ($($(#[$attribute:meta])* $name:ident;)*) => {$(
@@ -42,6 +46,50 @@ impl Lsn {
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
+
+    /// No log reaches this limit, so counting on from an LSN within it cannot overflow.
+    pub fn is_well_formed(self) -> bool {
+        self.0 < 1 << 62
+    }
+}
+
+/// The number of shard keys, and so the most shards that a server can use.
+pub const MAX_SHARD_COUNT: usize = 16;
+/// Volume IDs stay below 2^53, which a JSON number holds exactly.
+const KEY_SHIFT: u32 = 48;
+
+/// Part of a [`VolumeId`], so it never changes, and every message about a volume carries it. A server keeps all replicas
+/// with one key in one shard, and a clone has the key of its source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
+pub struct ShardKey(u8);
+
+impl ShardKey {
+    pub fn from_index(index: usize) -> Option<Self> {
+        (index < MAX_SHARD_COUNT).then_some(Self(index as u8))
+    }
+
+    pub fn get_index(self) -> usize {
+        self.0.into()
+    }
+
+    pub fn iter_all() -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (0..MAX_SHARD_COUNT as u8).map(Self)
+    }
+}
+
+impl VolumeId {
+    pub fn new(revision: Revision, shard_key: ShardKey) -> Self {
+        Self(u64::from(shard_key.0) << KEY_SHIFT | revision.0)
+    }
+
+    /// Returns the revision at which the volume was created.
+    pub fn get_revision(self) -> Revision {
+        Revision(self.0 % (1 << KEY_SHIFT))
+    }
+
+    pub fn get_shard_key(self) -> ShardKey {
+        ShardKey(((self.0 >> KEY_SHIFT) % MAX_SHARD_COUNT as u64) as u8)
+    }
 }
 
 fn hash_name(name: &str) -> u64 {
@@ -81,5 +129,8 @@ pub enum NodeId {
     /// The controller leader; the transport finds it.
     Controller,
     Server(ServerId),
+    /// As the controller sees it.
     Gateway(GatewayId),
+    /// A gateway as a server sees it.
+    GatewayShard(crate::GatewayShard),
 }

@@ -12,6 +12,7 @@ pub enum Mutation {
     AcknowledgeBeforeFlush,
     SkipJointMembership,
     SkipReadConfirmation,
+    SkipHedgeCatchUp,
     SkipTailTruncation,
     SkipAttachmentFencing,
     SkipOldDiskCheck,

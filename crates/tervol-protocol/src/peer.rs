@@ -29,19 +29,31 @@ pub enum PrimaryMessage {
     StartRebuild(StartRebuild),
     /// To a backup, repeatedly: send the base lane of a learner's session.
     ServeBase(Box<BaseAssignment>),
+    /// To that backup: the primary continues the base lane. If this is lost, the assignment expires.
+    StopBase,
     /// Base lane, from the primary or the assigned backup. Replies go to the sender.
     BaseChunk {
         sequence: u64,
         versions: BlockVersions,
+        flow: ChunkFlow,
     },
-    /// From the sender of the base lane: its chunks are delayed by a standing queue.
-    BaseLaneCongested,
     /// The digests of all regions before `end_region` matched.
     Verified {
         end_region: u64,
     },
     /// The barrier digests matched. The learner makes that durable and replies `RebuildCompleted`.
     CompleteRebuild,
+    /// To a backup, for a guest read that is late on the primary's disk. Answered by `HedgedBlocks`, or not at all.
+    HedgedRead(HedgedRead),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HedgedRead {
+    /// Unique within the epoch.
+    pub read_id: u64,
+    pub blocks: Range<u64>,
+    /// The backup must have applied this LSN.
+    pub commit_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +114,12 @@ pub enum FollowerMessage {
         session: Session,
         progress: Option<BaseProgress>,
     },
+    /// The blocks as of `applied_lsn`.
+    HedgedBlocks {
+        read_id: u64,
+        applied_lsn: Lsn,
+        payload: crate::Payload,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,10 +128,12 @@ pub struct Acknowledgment {
     pub durable_lsn: Lsn,
     pub probe_sequence: u64,
     pub is_disk_full: bool,
-    /// Another volume is using the follower's server.
-    pub has_neighbor: bool,
-    /// The receive window: no further append is sent while this much is unacknowledged.
+    /// The receive window: how much of the log the follower can hold, whether unacknowledged or kept for another member.
     pub window_bytes: u64,
+    /// Increases while the follower computes a digest; 0 if it computes none.
+    pub digest_step_count: u64,
+    /// The number of base lanes that the follower's server sends.
+    pub base_lane_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -125,16 +145,56 @@ pub struct BaseAssignment {
     pub limits: BaseLimits,
 }
 
-/// Lets the base lane send another chunk. The learner holds it back while its link is busy.
+/// What flow control needs to know about a chunk. No promise depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkFlow {
+    /// On the sender's monotonic clock.
+    pub send_microseconds: u64,
+    /// The lane does not yield to guests.
+    pub is_urgent: bool,
+    /// No chunk continues this one, so the learner writes it at once.
+    pub is_last_of_read: bool,
+}
+
+/// Lets the base lane send another chunk. The learner delays it while its link is busy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChunkReceipt {
     pub sequence: u64,
-    /// On the learner's monotonic clock. Only pacing uses it.
-    pub arrival_microseconds: u64,
-    pub hold_microseconds: u64,
-    /// Bytes per second, if the learner has recently found the limit of its link.
-    pub link_capacity: Option<u64>,
+    /// The chunk's `send_microseconds` plus the time for which the learner delayed the receipt.
+    pub send_microseconds: u64,
     pub has_guest_traffic: bool,
+}
+
+/// What a base lane has recently waited for most.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+    derive_more::Display,
+)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum Bottleneck {
+    #[default]
+    SourceDisk,
+    /// The capacity that guests leave between the source and the target.
+    Network,
+    TargetDisk,
+    /// The digests, which read the disks of the primary and the target.
+    Proof,
+    /// The guest's own writes to the target.
+    LogLane,
+    /// The operator's limit.
+    RateLimit,
 }
 
 /// The blocks with `watermark < stamp <= base_lsn`.
@@ -153,6 +213,7 @@ pub struct BaseProgress {
     pub sent_region_count: u64,
     pub written_bytes: u64,
     pub window_bytes: u64,
+    pub bottleneck: Bottleneck,
 }
 
 /// What the base lane must know about the log lane and the proof.
@@ -160,6 +221,8 @@ pub struct BaseProgress {
 pub struct BaseLimits {
     pub log_lane_bytes: u64,
     pub is_log_lane_congested: bool,
+    /// Guest I/O waits for this rebuild, or the operator has given it priority.
+    pub is_urgent: bool,
     /// At most `max_unverified_count` regions from `verified_region` on may be sent.
     pub verified_region: u64,
     pub max_unverified_count: u64,

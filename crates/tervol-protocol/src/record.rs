@@ -1,5 +1,7 @@
 //! Log records and the durable state of a replica. These types are part of the disk format.
 
+mod validation;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -96,7 +98,8 @@ pub struct VolumeState {
 
 impl VolumeState {
     pub fn apply_record(&mut self, record: &Record) {
-        let (lsn, size_bytes) = (record.position.lsn, self.size_bytes);
+        let lsn = record.position.lsn;
+        let size_bytes = self.size_bytes;
         match record.body {
             RecordBody::Attach { generation } => self.attachment_generation = generation,
             RecordBody::Resize { size_bytes } => self.size_bytes = size_bytes,

@@ -1,33 +1,17 @@
-//! How the controller orders snapshot operations and clones, and how a gateway reads a snapshot.
+//! What servers report about snapshots and clones, and how a gateway reads a snapshot.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Lsn, Operation, OperationError, OperationOutput, Revision, SnapshotId, VolumeConfig, VolumeId};
 
-/// A change of a volume's snapshots. It stays in the config until the current primary reports it as saved, so each
-/// new primary repeats it. Repeating any action is harmless.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SnapshotOperation {
-    /// Greater than every attachment generation that was granted before the operation.
-    pub id: Revision,
-    pub action: SnapshotAction,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum SnapshotAction {
-    Create(SnapshotId),
-    Delete(SnapshotId),
-    /// No attachment is granted while this action is in the config.
-    Rollback(SnapshotId),
-    /// Changes nothing. The report tells the controller which snapshots have survived a forced recovery.
-    Synchronize,
-}
-
-/// The snapshot that a clone starts from. Its LSN is the first of the clone's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CloneOrigin {
-    pub volume_id: VolumeId,
-    pub snapshot_id: SnapshotId,
+/// What a server has found out about its replica of a clone. It repeats a report until the config shows the effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloneReport {
+    /// Keeping the image costs more space than sharing it saves.
+    ImageOverwritten,
+    Flattened {
+        replica_id: crate::ReplicaId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,11 +61,14 @@ pub struct ReaderRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderTag {
     pub reader_id: u64,
+    /// An operation keeps it when it is resent.
     pub sequence: u64,
+    pub attempt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderReply {
+    pub volume_id: VolumeId,
     pub tag: ReaderTag,
     /// `None` if the replica is not in sync, lacks the snapshot, has too many reads in progress, or does not know the
     /// gateway as a reader.

@@ -1,10 +1,10 @@
-//! Observations that nodes report for operators. No decision depends on them.
+//! Observations that nodes report. No promise depends on them.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ServerId, Session, VolumeId};
+use crate::{LatencyKind, ServerId, Session, VolumeId};
 
 /// Inclusive upper bounds of the histogram buckets. One more bucket holds all longer latencies.
 pub const LATENCY_BOUNDS_MICROSECONDS: [u64; 25] = [
@@ -13,14 +13,31 @@ pub const LATENCY_BOUNDS_MICROSECONDS: [u64; 25] = [
 ];
 /// Limit on [`Telemetry::stale_sessions`].
 pub const MAX_STALE_SESSION_REPORTS: usize = 64;
+/// Limit on [`Telemetry::repairs`].
+pub const MAX_REPAIR_REPORTS: usize = 64;
 
 /// The part of a heartbeat that an idle server omits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Telemetry {
-    /// Of the guest requests that the server's primaries answered since the previous heartbeat.
+    /// The latency of the guest requests that the server's primaries answered since the previous heartbeat.
     pub latency: GuestLatency,
     /// Repeated in several heartbeats, because any one may be lost.
     pub stale_sessions: Vec<StaleSessionReport>,
+    pub performance: Option<crate::PerformanceReport>,
+    /// Omits idle replicas.
+    pub replica_delays: Vec<(VolumeId, crate::ReplicaDelays)>,
+    /// Repeated like `stale_sessions`.
+    pub repairs: Vec<RepairReport>,
+}
+
+/// A replica has replaced damaged blocks with a peer's copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairReport {
+    pub volume_id: VolumeId,
+    /// Differs from that of the replica's previous report.
+    pub report_id: u64,
+    /// Each repair covers at most one region.
+    pub repair_count: u64,
 }
 
 /// A replica refused a message of a session that has ended.
@@ -46,10 +63,10 @@ pub struct GuestLatency {
     pub write_latency: LatencyHistogram,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LatencyKind {
-    Read,
-    Write,
+impl std::ops::AddAssign for GuestLatency {
+    fn add_assign(&mut self, other: Self) {
+        self.add_samples(&other);
+    }
 }
 
 impl GuestLatency {
@@ -65,8 +82,8 @@ impl GuestLatency {
     }
 
     pub fn add_samples(&mut self, other: &Self) {
-        self.read_latency = self.read_latency.combine_with(&other.read_latency, u64::wrapping_add);
-        self.write_latency = self.write_latency.combine_with(&other.write_latency, u64::wrapping_add);
+        self.read_latency.add_samples(&other.read_latency);
+        self.write_latency.add_samples(&other.write_latency);
     }
 
     /// Returns the samples added since `previous` was last passed here, and updates `previous`.
@@ -87,6 +104,10 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
+    pub fn add_samples(&mut self, other: &Self) {
+        *self = self.combine_with(other, u64::wrapping_add);
+    }
+
     pub fn record_latency(&mut self, latency: Duration) {
         let microseconds = latency.as_micros() as u64;
         self.bucket_counts[LATENCY_BOUNDS_MICROSECONDS.partition_point(|bound| *bound < microseconds)] += 1;
@@ -99,13 +120,16 @@ impl LatencyHistogram {
 
     /// Interpolates within a bucket, as Prometheus does. Returns `None` without samples.
     pub fn estimate_quantile(&self, quantile: f64) -> Option<Duration> {
-        let (mut rank, mut lower_bound) = (quantile * self.count_samples() as f64, 0.0);
+        let mut rank = quantile * self.count_samples() as f64;
+        let mut lower_bound = 0.0;
         for (count, bound) in self.bucket_counts.iter().zip(LATENCY_BOUNDS_MICROSECONDS) {
-            let (count, bound) = (*count as f64, bound as f64);
+            let count = *count as f64;
+            let bound = bound as f64;
             if count > 0.0 && rank <= count {
                 return Some(Duration::from_micros((lower_bound + (bound - lower_bound) * rank / count) as u64));
             }
-            (rank, lower_bound) = (rank - count, bound);
+            rank -= count;
+            lower_bound = bound;
         }
         (self.count_samples() > 0).then(|| Duration::from_micros(lower_bound as u64))
     }
@@ -124,7 +148,8 @@ mod tests {
 
     #[test]
     fn estimate_quantiles_of_the_latest_samples() {
-        let (mut total, mut previous) = (GuestLatency::default(), GuestLatency::default());
+        let mut total = GuestLatency::default();
+        let mut previous = GuestLatency::default();
         total.record_latency(LatencyKind::Write, Duration::from_secs(3600));
         let overflow = total.take_samples_since(&mut previous);
         assert_eq!(overflow.write_latency.estimate_quantile(0.5), Some(Duration::from_secs(30)));

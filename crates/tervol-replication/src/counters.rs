@@ -1,15 +1,24 @@
 //! Event counts of one server process.
 
-use tervol_protocol::{GuestLatency, LatencyHistogram};
+use enum_map::EnumMap;
+use tervol_protocol::{EvictionCause, GuestLatency, LatencyHistogram, ThrottleCause};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, derive_more::AddAssign)]
 pub struct Counters {
     /// From a request's arrival at the primary to its reply.
     #[serde(flatten)]
+    #[add_assign(skip)]
     pub guest_latency: GuestLatency,
     /// From the submission of a log write until it is durable.
+    #[add_assign(skip)]
     pub wal_latency: LatencyHistogram,
+    /// The latency of the guests' reads that were not served from memory.
+    #[add_assign(skip)]
+    pub disk_read_latency: LatencyHistogram,
     pub guest_reads: u64,
+    pub hedged_reads: u64,
+    /// The hedged reads that the backup finished first.
+    pub hedged_read_wins: u64,
     pub guest_writes: u64,
     pub snapshot_reads: u64,
     pub cloned_replicas: u64,
@@ -25,19 +34,29 @@ pub struct Counters {
     pub stale_session_messages_at_primary: u64,
     pub foreign_cluster_commands: u64,
     pub evictions_proposed: u64,
+    #[add_assign(skip)]
+    pub eviction_causes: EnumMap<EvictionCause, u64>,
     pub single_member_sets_proposed: u64,
     pub promotions_proposed: u64,
     pub rebuilds_started: u64,
     pub rebuilds_resumed: u64,
     pub rebuilds_interrupted: u64,
+    /// Sessions that were restarted because they made no progress, without a known cause.
+    pub rebuilds_stalled: u64,
     pub failovers_during_copy: u64,
     pub failovers_during_proof: u64,
     pub failovers_during_promotion: u64,
     pub retention_overflows: u64,
+    #[add_assign(skip)]
     pub peak_retained_log_bytes: u64,
     pub paced_writes: u64,
+    /// One per throttled volume and heartbeat interval.
+    #[add_assign(skip)]
+    pub throttle_samples: EnumMap<ThrottleCause, u64>,
     pub omitted_records: u64,
     pub base_lane_takeovers: u64,
+    /// Base lanes that moved to a member whose server sent fewer.
+    pub base_lane_moves: u64,
     pub base_lane_bytes_sent: u64,
     pub base_lane_bytes_received: u64,
     pub log_lane_bytes_received: u64,
@@ -48,6 +67,20 @@ pub struct Counters {
 }
 
 impl Counters {
+    pub fn add_shard(&mut self, shard: &Self) {
+        *self += *shard;
+        self.guest_latency.add_samples(&shard.guest_latency);
+        self.wal_latency.add_samples(&shard.wal_latency);
+        self.disk_read_latency.add_samples(&shard.disk_read_latency);
+        self.eviction_causes = self.eviction_causes.map(|cause, count| count + shard.eviction_causes[cause]);
+        self.throttle_samples = self.throttle_samples.map(|cause, count| count + shard.throttle_samples[cause]);
+        self.peak_retained_log_bytes = self.peak_retained_log_bytes.max(shard.peak_retained_log_bytes);
+    }
+
+    pub fn count_base_lane_bytes(&self) -> u64 {
+        self.base_lane_bytes_sent + self.base_lane_bytes_received
+    }
+
     pub fn count_stale_messages(&self) -> u64 {
         self.stale_epoch_messages + self.stale_session_messages_at_follower + self.stale_session_messages_at_primary
     }

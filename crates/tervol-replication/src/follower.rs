@@ -1,37 +1,31 @@
 //! The role of every replica but the primary: sealing, matching logs, appending and acknowledging.
 
-use tervol_protocol::mutation::{self, Mutation};
+use std::sync::Arc;
+
+use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, Fenced, FollowerMessage, Lane, Lsn, MAX_TRANSFER_BYTES,
-    Message, NodeId, Position, PrimaryMessage, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
+    Acknowledgment, Append, ControlRequest, DigestAudience, FollowerMessage, Lsn, MAX_TRANSFER_BYTES, NodeId, Position,
+    PrimaryMessage, Record, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp, mutation,
 };
 
+use crate::hedged_reads::HedgedReads;
+use crate::local_state::LocalState;
+use crate::primary::stream::redirect_gateways;
 use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
 use crate::rebuild::learner::Learner;
-use crate::replica::LocalState;
+use crate::upstream::Upstream;
 use crate::{Context, Job, JobOutput, JobTag};
 
-/// The sender of accepted messages, and the session that replies to it carry.
-#[derive(Clone, Copy)]
-pub(crate) struct Upstream {
-    pub server_id: ServerId,
-    pub session: Session,
-}
-
-impl Upstream {
-    pub fn send(&self, local: &LocalState, context: &mut Context, body: FollowerMessage) {
-        let (volume_id, replica_id) = (local.header.volume_id, local.replica_id);
-        let message = Message::Follower(Fenced { volume_id, replica_id, session: self.session, body });
-        context.io.send_message(NodeId::Server(self.server_id), Lane::Foreground, message);
-    }
-}
+/// A primary exceeds its limits on the unapplied log and on a backup's lag by at most one record each.
+const WINDOW_EXCESS_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
 
 /// Lives for one sealed epoch.
 pub(crate) struct Follower {
     upstream: Option<Upstream>,
     learner: Option<Learner>,
     pub delegated_lane: Option<DelegatedLane>,
+    hedged_reads: HedgedReads,
     liveness: Liveness,
     is_primary_disconnected: bool,
     has_seen_primary: bool,
@@ -39,6 +33,7 @@ pub(crate) struct Follower {
     probe_sequence: u64,
     acknowledged_lsn: Lsn,
     is_reply_requested: bool,
+    running_digest_count: usize,
     heartbeat_interval: Option<u64>,
     /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
     last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
@@ -55,6 +50,7 @@ impl Follower {
             upstream: None,
             learner: None,
             delegated_lane: None,
+            hedged_reads: HedgedReads::default(),
             liveness: Liveness::new(now),
             is_primary_disconnected: false,
             has_seen_primary: false,
@@ -62,6 +58,7 @@ impl Follower {
             probe_sequence: 0,
             acknowledged_lsn: Lsn(0),
             is_reply_requested: false,
+            running_digest_count: 0,
             heartbeat_interval: None,
             last_request: None,
         }
@@ -74,13 +71,18 @@ impl Follower {
     }
 
     pub fn apply_config(&mut self, local: &LocalState, context: &mut Context) {
-        if local.config.primary.is_some() && !std::mem::replace(&mut self.has_seen_primary, true) {
+        if local.config.primary.is_some() && !self.has_seen_primary {
+            self.has_seen_primary = true;
             self.liveness = Liveness::new(context.server.now);
+            if local.led_epoch.is_some() {
+                redirect_gateways(context, &local.config);
+            }
         }
         if local.config.find_learner(local.replica_id).is_none() {
             self.learner = None;
         }
-        (self.heartbeat_interval, self.last_request) = (None, None);
+        self.heartbeat_interval = None;
+        self.last_request = None;
     }
 
     pub fn is_quiescent(&self, server: &crate::ServerState) -> bool {
@@ -89,9 +91,11 @@ impl Follower {
 
     pub fn handle_disconnect(&mut self, local: &LocalState, server_id: ServerId) {
         if local.config.find_primary_location().is_some_and(|primary| primary.server_id == server_id)
-            && !std::mem::replace(&mut self.is_primary_disconnected, true)
+            && !self.is_primary_disconnected
         {
-            (self.heartbeat_interval, self.last_request) = (None, None);
+            self.is_primary_disconnected = true;
+            self.heartbeat_interval = None;
+            self.last_request = None;
         }
     }
 
@@ -131,17 +135,19 @@ impl Follower {
                 return upstream.send(local, context, FollowerMessage::SessionUnknown);
             }
             // The sender may be a backup, so a chunk says nothing about the primary.
-            PrimaryMessage::BaseChunk { sequence, versions } if let Some(learner) = &mut self.learner => {
-                return learner.handle_base_chunk(context, server_id, sequence, versions);
-            }
-            PrimaryMessage::BaseLaneCongested => {
-                return context.server.pacer.handle_receiver_congestion(context.server.now);
+            PrimaryMessage::BaseChunk { sequence, versions, flow } if let Some(learner) = &mut self.learner => {
+                if let Some(receiver) = learner.find_receiver() {
+                    receiver.handle_chunk(local, context, server_id, sequence, versions, flow);
+                }
+                return;
             }
             PrimaryMessage::ServeBase(assignment) => {
-                DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server.now, *assignment)
+                DelegatedLane::handle_assignment(&mut self.delegated_lane, local, context.server, *assignment)
             }
+            PrimaryMessage::StopBase => self.delegated_lane = None,
             PrimaryMessage::MatchLog { .. } => self.is_reply_requested = true,
             PrimaryMessage::Append(append) => self.handle_append(local, context, upstream, append),
+            PrimaryMessage::HedgedRead(request) => self.hedged_reads.push_request(local, request),
             body => match &mut self.learner {
                 Some(learner) => learner.handle_message(local, context, body),
                 None => return upstream.send(local, context, FollowerMessage::SessionUnknown),
@@ -164,22 +170,25 @@ impl Follower {
         }
         self.is_reply_requested |= append.is_reply_requested || append.probe_sequence > self.probe_sequence;
         self.probe_sequence = self.probe_sequence.max(append.probe_sequence);
+        // A primary never sends beyond the window, but copies of its old appends can arrive in any number.
+        let is_window_full =
+            local.log.count_bytes_after(local.log.get_durable_lsn()) >= context.server.limits.window_bytes;
         if append.previous_lsn > last_lsn {
-            return upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
+            // A retransmission into a full window would be dropped, so a later append reveals the gap.
+            if !is_window_full {
+                upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
+            }
+            return;
         }
-        for record in append.records {
-            // The sender's other messages share a connection with such records, and may be seconds behind on a full link.
-            if record.get_size_bytes() >= MAX_TRANSFER_BYTES / 2 {
-                context.server.peer_backlog_times.insert(upstream.server_id, context.server.now);
-            }
-            if record.position.lsn == local.log.get_last_lsn().next() {
-                if self.learner.is_some() {
-                    context.server.counters.log_lane_bytes_received += record.get_size_bytes();
-                } else if matches!(record.body, RecordBody::Write { .. }) {
-                    context.server.record_guest_traffic(local.header.volume_id);
-                }
-                local.log.append(context, record);
-            }
+        // The commit marker must precede these records in the WAL. Otherwise a restart could recover them together with
+        // a full window of unapplied ones. Below that size, records are applied in batches.
+        if local.log.count_bytes_after(local.log.get_applied_lsn()) >= context.server.limits.window_bytes {
+            self.upstream = Some(upstream);
+            local.log.commit_through(append.commit_lsn);
+            self.apply_records(local, context);
+        }
+        if !is_window_full {
+            append.records.into_iter().for_each(|record| self.append_record(local, context, record));
         }
         // The log is a prefix of the primary's, so every record in it up to `commit_lsn` is committed.
         local.log.commit_through(append.commit_lsn);
@@ -188,17 +197,34 @@ impl Follower {
         self.released_lsn = self.released_lsn.max(append.released_lsn);
     }
 
+    /// Ignores a `record` that the log already has.
+    fn append_record(&self, local: &mut LocalState, context: &mut Context, record: Arc<Record>) {
+        if record.position.lsn != local.log.get_last_lsn().next() {
+            return;
+        }
+        if self.learner.is_some() {
+            context.server.counters.log_lane_bytes_received += record.get_size_bytes();
+        } else if matches!(record.body, RecordBody::Write { .. }) {
+            context.server.record_guest_traffic();
+        }
+        local.log.append(context, record);
+    }
+
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, self.upstream, &mut self.learner) {
             (JobTag::FollowerDigest { session, lsn }, Some(upstream), _) if session == upstream.session => {
+                self.running_digest_count = self.running_digest_count.saturating_sub(1);
                 let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
                 upstream.send(local, context, FollowerMessage::Digest { lsn, digest });
             }
-            (JobTag::BaseRead { session, region }, ..) => {
+            (tag @ JobTag::HedgedRead { .. }, Some(upstream), _) => {
+                self.hedged_reads.handle_job_result(local, context, upstream, tag, output)
+            }
+            (JobTag::BaseRead { session, first_block }, ..) => {
                 if let Some(delegated) =
                     self.delegated_lane.as_mut().filter(|delegated| delegated.lane.endpoint.session == session)
                 {
-                    delegated.lane.handle_read_result(region, output);
+                    delegated.lane.handle_read_result(first_block, output);
                 }
             }
             (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag),
@@ -207,21 +233,22 @@ impl Follower {
     }
 
     /// Returns true if either end of a base lane waits for a pacer.
-    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+    pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         self.acknowledge(local, context);
         self.apply_records(local, context);
+        self.hedged_reads.start_reads(local, context);
         // A learner's log may lack payloads, so it is never kept for another replica.
-        let is_over_budget = context.server.retained_bytes > context.server.limits.server_retention_bytes
-            || local.log.get_retained_bytes() > context.server.limits.volume_retention_bytes;
+        let is_over_budget = is_over_budget(local.log.get_retained_bytes(), context.server);
         let is_log_useful =
             local.can_vote() && !is_over_budget && local.config.find_learner(local.replica_id).is_none();
         local.log.release_through(if is_log_useful { self.released_lsn } else { Lsn(u64::MAX) });
         self.report_to_controller(local, context);
         if let Some(learner) = &mut self.learner {
-            return learner.receiver.advance(local, context);
+            learner.receiver.merge_overdue_batch(context);
+            return false;
         }
         let Some((delegated, primary)) = self.delegated_lane.as_mut().zip(self.upstream) else { return false };
-        delegated.advance(local, context, primary).unwrap_or_else(|| {
+        delegated.serve_assignment(local, context, primary).unwrap_or_else(|| {
             self.delegated_lane = None;
             false
         })
@@ -229,18 +256,35 @@ impl Follower {
 
     fn acknowledge(&mut self, local: &LocalState, context: &mut Context) {
         let Some(upstream) = self.upstream else { return };
+        // The primary's heartbeats may queue behind a large record of the log lane, and the learner must not seem silent.
+        if self.learner.is_some()
+            && local
+                .config
+                .find_learner(local.replica_id)
+                .is_some_and(|learner| learner.session_id == Some(upstream.session.id))
+        {
+            self.is_reply_requested |= context.server.poll_heartbeat(&mut self.heartbeat_interval);
+        }
         let durable_lsn = local.log.get_acknowledged_lsn();
         let is_eligible = self.learner.as_ref().map_or(local.can_vote(), Learner::is_started);
         if is_eligible
             && local.log.is_fence_durable()
             && (self.is_reply_requested || durable_lsn > self.acknowledged_lsn)
         {
-            (self.acknowledged_lsn, self.is_reply_requested) = (durable_lsn, false);
-            let (probe_sequence, is_disk_full) = (self.probe_sequence, context.server.is_disk_full);
-            let has_neighbor = context.server.has_neighbor(local.header.volume_id);
+            self.acknowledged_lsn = durable_lsn;
+            self.is_reply_requested = false;
+            let probe_sequence = self.probe_sequence;
+            let is_disk_full = context.server.is_disk_full;
             let window_bytes = context.server.get_receive_window_bytes();
-            let acknowledgment =
-                Acknowledgment { durable_lsn, probe_sequence, is_disk_full, has_neighbor, window_bytes };
+            let digest_step_count = if self.running_digest_count > 0 { context.io.count_digest_steps() } else { 0 };
+            let acknowledgment = Acknowledgment {
+                durable_lsn,
+                probe_sequence,
+                is_disk_full,
+                window_bytes,
+                digest_step_count,
+                base_lane_count: context.server.link_shaper.lanes.count_lanes(),
+            };
             upstream.send(local, context, FollowerMessage::Acknowledge(acknowledgment));
         }
     }
@@ -257,6 +301,7 @@ impl Follower {
             if is_addressed && record.position.epoch == upstream.session.epoch {
                 let tag = JobTag::FollowerDigest { session: upstream.session, lsn: record.position.lsn };
                 context.io.start_job(tag, Job::ComputeDigest(scope.clone()));
+                self.running_digest_count += 1;
                 if let Some(learner) = &mut self.learner {
                     learner.handle_digest_start(scope);
                 }
@@ -264,13 +309,20 @@ impl Follower {
         }
     }
 
-    /// Repeats, at most once per heartbeat interval, whatever a voting member owes the controller.
+    /// Repeats, at most once per heartbeat interval, the `SurrenderVote`, `SealReport` or `SuspectPrimary` that is due.
     fn report_to_controller(&mut self, local: &LocalState, context: &mut Context) {
-        let (config, replica_id) = (&local.config, local.replica_id);
-        let (volume_id, epoch) = (config.volume_id, config.epoch);
+        let config = &local.config;
+        let replica_id = local.replica_id;
+        let volume_id = config.volume_id;
+        let epoch = config.epoch;
         let is_voter = config.find_member(replica_id).is_some_and(|member| member.has_vote);
         if !is_voter || epoch != local.header.sealed_epoch {
             return;
+        }
+        if let Some(primary) = config.find_primary_location().filter(|primary| primary.replica_id != replica_id)
+            && self.liveness.is_heartbeat_overdue(context.server)
+        {
+            context.server.peers.expect_reply(context.server.now, NodeId::Server(primary.server_id));
         }
         let request = match config.find_primary_location() {
             _ if !local.can_vote() => {
@@ -284,14 +336,11 @@ impl Follower {
                 position: local.log.get_position(local.log.get_last_lsn()),
                 is_confirmed: local.is_confirmed,
             }),
-            Some(primary)
-                if primary.replica_id == replica_id
-                    || self.is_primary_disconnected
-                    || context
-                        .server
-                        .is_peer_silent(primary.server_id, self.liveness.get_primary_silence_start(context.server)) =>
-            {
-                ControlRequest::SuspectPrimary { volume_id, epoch }
+            Some(primary) if primary.replica_id == replica_id || context.server.is_peer_silent(primary.server_id) => {
+                ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional: false }
+            }
+            Some(_) if self.is_primary_disconnected => {
+                ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional: true }
             }
             _ => {
                 self.last_request = None;
@@ -301,12 +350,24 @@ impl Follower {
         let now = context.server.now;
         let (first_time, repeat_time) =
             self.last_request.as_ref().filter(|last| last.0 == request).map_or((now, now), |last| (last.1, last.2));
-        if now >= repeat_time && context.server.poll_heartbeat(&mut self.heartbeat_interval) {
-            let repeat_time = now + request.get_repeat_delay(now - first_time, context.server.failure_timeout);
+        if now < repeat_time {
+            return;
+        }
+        let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
+        if is_heartbeat {
+            let repeat_time = now + request.get_repeat_delay(now - first_time, context.server.timeouts.request_period);
             self.last_request = Some((request.clone(), first_time, repeat_time));
             context.send_to_controller(request);
         }
     }
+}
+
+/// A log within the receive window is always kept: without it, an elected backup could not catch up a member that lags.
+fn is_over_budget(retained_bytes: u64, server: &crate::ServerState) -> bool {
+    retained_bytes > server.limits.volume_retention_bytes
+        || server.memory.get_total().retained_bytes > server.limits.server_retention_bytes
+            && retained_bytes
+                > (server.get_receive_window_bytes() + WINDOW_EXCESS_BYTES).min(server.limits.window_bytes)
 }
 
 /// Makes the log a prefix of the new primary's. Returns false if the primary no longer retains a common record.

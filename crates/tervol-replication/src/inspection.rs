@@ -1,34 +1,17 @@
 //! Reads a whole replica before a forced recovery, to name the blocks that it cannot provide.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use tervol_protocol::{
-    BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Coverage, Damage, InspectionReport, LayerId, Lsn,
-    MAX_DAMAGED_RANGE_COUNT, REGION_BYTES, SnapshotId, Timestamp,
+    BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT,
+    REGION_BYTES, SnapshotId, Timestamp,
 };
 
-use crate::replica::LocalState;
-use crate::{Context, Job, JobOutput, JobTag, SnapshotQuery};
+use crate::local_state::LocalState;
+use crate::{Context, InspectionRead, Job, JobOutput, JobTag, SnapshotQuery};
 
 const MAX_READ_COUNT: usize = 4;
-/// Reading pauses when the controller has not asked for this long.
-const REQUEST_TIMEOUTS: u32 = 5;
-
-/// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.
-#[derive(Clone, Debug)]
-pub enum InspectionRead {
-    /// All versions of blocks within one region.
-    Region(Range<u64>),
-    Block(u64),
-    Snapshot(SnapshotId, Range<u64>),
-    /// Versions in a layer with several children. They stay live, and so stop every rebuild, even if no snapshot reads them.
-    BranchPoint {
-        layer_id: LayerId,
-        stamps: RangeInclusive<Lsn>,
-        blocks: Range<u64>,
-    },
-}
 
 pub(crate) struct Inspection {
     id: u64,
@@ -48,21 +31,6 @@ pub(crate) struct Inspection {
 fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotId> {
     let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
     catalog.iter_snapshots().filter(|_| !local.coverage.is_complete).map(|snapshot| snapshot.id).collect()
-}
-
-impl LocalState {
-    /// Restores the vote of the survivor of a forced recovery, because the operator has accepted whatever it lacks.
-    /// The caller then seals the config's epoch, which writes the header.
-    pub(crate) fn accept_recovery(&mut self, context: &mut Context) {
-        let is_voter = self.config.find_member(self.replica_id).is_some_and(|member| member.has_vote);
-        let Some(recovery) = self.config.recovery.as_ref().filter(|_| is_voter) else { return };
-        self.header.is_suspect &= self.header.sealed_epoch >= recovery.epoch;
-        if !self.coverage.is_complete && self.log.get_position(self.log.get_last_lsn()) == recovery.position {
-            self.coverage = Coverage { session: self.coverage.session, ..Coverage::new_complete() };
-            context.io.set_coverage(self.coverage.clone());
-            context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
-        }
-    }
 }
 
 impl Inspection {
@@ -108,7 +76,7 @@ impl Inspection {
 
     fn start_reads(&mut self, context: &mut Context) {
         let server = &*context.server;
-        if server.now - self.request_time > server.failure_timeout * REQUEST_TIMEOUTS {
+        if server.now - self.request_time > server.timeouts.inspection {
             return;
         }
         if self.damaged_blocks.len() as u64 >= MAX_DAMAGED_RANGE_COUNT as u64 * BLOCKS_PER_REGION {

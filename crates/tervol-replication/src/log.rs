@@ -48,7 +48,9 @@ impl Log {
         self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
         self.floor = base;
         self.applied_state = state;
-        (self.durable_lsn, self.commit_lsn, self.applied_lsn) = (base.lsn, base.lsn, base.lsn);
+        self.durable_lsn = base.lsn;
+        self.commit_lsn = base.lsn;
+        self.applied_lsn = base.lsn;
         self.recovered_lsn = base.lsn;
     }
 
@@ -114,6 +116,7 @@ impl Log {
 
     /// The state after the record at `lsn`, which must not be less than the applied LSN.
     pub fn compute_state(&self, lsn: Lsn) -> VolumeState {
+        assert!(lsn >= self.applied_lsn, "lsn={lsn} is less than applied_lsn={}", self.applied_lsn);
         let mut state = self.applied_state.clone();
         self.iter_records(self.applied_lsn, lsn).for_each(|record| state.apply_record(record));
         state
@@ -208,7 +211,8 @@ impl Log {
     /// Applies the committed, durable records. Stops after a digest record and returns it, so that the caller can
     /// start the digest at exactly that LSN.
     pub fn apply_until_digest(&mut self, context: &mut Context) -> Option<Arc<Record>> {
-        let (start_lsn, end_lsn) = (self.applied_lsn, self.commit_lsn.min(self.durable_lsn));
+        let start_lsn = self.applied_lsn;
+        let end_lsn = self.commit_lsn.min(self.durable_lsn);
         let mut digest_record = None;
         while self.applied_lsn < end_lsn && digest_record.is_none() {
             self.applied_lsn = self.applied_lsn.next();
@@ -219,17 +223,29 @@ impl Log {
                 digest_record = Some(record.clone());
             }
         }
+        self.assert_lsn_order();
         if self.applied_lsn > start_lsn {
             context.io.apply_through(self.applied_lsn);
         }
         digest_record
     }
 
+    fn assert_lsn_order(&self) {
+        let Self { floor, applied_lsn, commit_lsn, durable_lsn, .. } = *self;
+        let last_lsn = self.get_last_lsn();
+        assert!(
+            [floor.lsn, applied_lsn, commit_lsn.min(durable_lsn), commit_lsn.max(durable_lsn), last_lsn].is_sorted(),
+            "floor={floor:?} applied_lsn={applied_lsn} commit_lsn={commit_lsn} durable_lsn={durable_lsn} \
+             last_lsn={last_lsn} are out of order"
+        );
+    }
+
     /// Frees the applied records through `lsn`.
     pub fn release_through(&mut self, lsn: Lsn) {
         while self.floor.lsn < lsn.min(self.applied_lsn) {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
-            (self.floor, self.floor_offset) = (entry.record.position, entry.end_offset);
+            self.floor = entry.record.position;
+            self.floor_offset = entry.end_offset;
         }
     }
 }

@@ -8,12 +8,6 @@ use tervol_protocol::Timestamp;
 
 use crate::ServerState;
 
-/// The heartbeat period of a quiescent volume.
-const PERIOD_TIMEOUTS: u32 = 4;
-/// How long heartbeats must have been the only messages. A backup expects the slow period before its primary uses it.
-const PRIMARY_IDLE_TIMEOUTS: u32 = 3;
-const BACKUP_IDLE_TIMEOUTS: u32 = 1;
-
 /// When one end of a link last heard the other, and when the link last had work.
 #[derive(Clone, Copy)]
 pub(crate) struct Liveness {
@@ -37,7 +31,8 @@ impl Liveness {
 
     /// On a primary: returns to the normal period. The time without heartbeats does not count as silence.
     pub fn end_quiescence(&mut self, server: &ServerState) {
-        (self.receive_time, self.activity_time) = (self.get_backup_silence_start(server), server.now);
+        self.receive_time = self.get_backup_silence_start(server);
+        self.activity_time = server.now;
     }
 
     /// On a primary: returns whether the backup has answered in the current slow period.
@@ -52,20 +47,20 @@ impl Liveness {
     /// Returns whether both ends use the slow period, and this one has heard the other within it.
     pub fn is_quiescent(&self, server: &ServerState) -> bool {
         self.find_next_period(server).is_some()
-            && server.now - self.receive_time < server.failure_timeout * PERIOD_TIMEOUTS
+            && server.now - self.receive_time < server.timeouts.quiescent_heartbeat_interval
     }
 
-    pub fn get_primary_silence_start(&self, server: &ServerState) -> Timestamp {
-        if self.receive_time - self.activity_time <= server.failure_timeout * BACKUP_IDLE_TIMEOUTS {
-            return self.receive_time;
-        }
-        server.now.min(self.receive_time + server.failure_timeout * PERIOD_TIMEOUTS)
+    /// On a backup. A wrong guess of the primary's period costs only pings.
+    pub fn is_heartbeat_overdue(&self, server: &ServerState) -> bool {
+        let is_idle = self.receive_time - self.activity_time > server.timeouts.backup_idle;
+        let idle_period = server.timeouts.quiescent_heartbeat_interval * u32::from(is_idle);
+        server.now - self.receive_time > idle_period + server.timeouts.heartbeat
     }
 
     /// Periods are aligned, so that volumes share wake-ups.
     fn find_next_period(&self, server: &ServerState) -> Option<Timestamp> {
-        let is_quiescent = self.receive_time - self.activity_time > server.failure_timeout * PRIMARY_IDLE_TIMEOUTS;
-        let period = server.failure_timeout * PERIOD_TIMEOUTS;
+        let is_quiescent = self.receive_time - self.activity_time > server.timeouts.primary_idle;
+        let period = server.timeouts.quiescent_heartbeat_interval;
         is_quiescent.then(|| Timestamp(period.mul_f64(self.receive_time.0.div_duration_f64(period).floor() + 1.0)))
     }
 }

@@ -1,63 +1,26 @@
 //! One replica: its durable state, its role, and the epoch fence in front of both roles.
 
+#[cfg(feature = "test-util")]
+pub(crate) mod test_util;
+
 use std::ops::Range;
 
-use tervol_protocol::mutation::{self, Mutation};
+use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Coverage, Epoch, Fenced, FollowerMessage, GatewayId, GuestReplyBody, GuestRequest, Lsn, NodeId, Position,
-    PrimaryMessage, REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaHeader, ReplicaId, ServerId, Snapshot,
-    SnapshotId, StoredReplica, VolumeConfig, VolumeReport,
+    Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, InventoryEntry, NodeId, PrimaryMessage,
+    REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId, StoredReplica, VolumeConfig,
+    VolumeReport, mutation,
 };
 
 use crate::follower::Follower;
 use crate::inspection::Inspection;
+use crate::local_state::LocalState;
 use crate::log::Log;
 use crate::primary::authorization::authorize_stream;
 use crate::primary::{Primary, stream};
 use crate::repair::Repairer;
 use crate::snapshot_reads::SnapshotReads;
-use crate::{Context, JobOutput, JobTag, ServerState};
-
-/// A view of a replica for tests and diagnostics.
-#[derive(Clone, Debug)]
-pub struct ReplicaSnapshot {
-    pub replica_id: ReplicaId,
-    pub header: ReplicaHeader,
-    pub coverage: Coverage,
-    pub applied_lsn: Lsn,
-    pub commit_lsn: Lsn,
-    pub durable_lsn: Lsn,
-    pub last_position: Position,
-    pub retained_bytes: u64,
-    /// Set if the replica is a primary.
-    pub primary_report: Option<VolumeReport>,
-}
-
-/// The state that outlives a change of role.
-pub(crate) struct LocalState {
-    pub replica_id: ReplicaId,
-    pub header: ReplicaHeader,
-    pub coverage: Coverage,
-    pub config: VolumeConfig,
-    pub log: Log,
-    /// The last epoch in which this boot was the primary.
-    pub led_epoch: Option<Epoch>,
-    /// False from a restart until the replica is known to hold everything committed.
-    pub is_confirmed: bool,
-}
-
-impl LocalState {
-    pub fn can_vote(&self) -> bool {
-        self.coverage.is_complete && !self.header.is_suspect
-    }
-
-    pub fn mark_suspect(&mut self, context: &mut Context) {
-        if !self.header.is_suspect {
-            self.header.is_suspect = true;
-            self.log.write_header(context, &self.header);
-        }
-    }
-}
+use crate::{Context, JobOutput, JobTag, MemoryUsage, ServerState};
 
 enum Role {
     Follower(Box<Follower>),
@@ -70,10 +33,8 @@ pub struct Replica {
     repairer: Repairer,
     inspection: Option<Inspection>,
     snapshot_reads: SnapshotReads,
-    /// This replica's part of `ServerState::retained_bytes`.
-    accounted_bytes: u64,
-    /// Whether `ServerState::busy_follower_count` includes this replica.
-    is_busy_follower: bool,
+    /// This replica's part of `ServerState::memory`.
+    memory: MemoryUsage,
 }
 
 impl Replica {
@@ -95,8 +56,7 @@ impl Replica {
             repairer: Repairer::default(),
             inspection: None,
             snapshot_reads: SnapshotReads::default(),
-            accounted_bytes: 0,
-            is_busy_follower: false,
+            memory: MemoryUsage::default(),
         };
         replica.apply_config(context);
         replica
@@ -104,8 +64,7 @@ impl Replica {
 
     /// Returns the replica's share of the retention budget.
     pub fn close(self, server: &mut ServerState) {
-        server.retained_bytes -= self.accounted_bytes;
-        server.busy_follower_count -= u64::from(self.is_busy_follower);
+        server.memory.replace_part(self.memory, MemoryUsage::default());
     }
 
     pub fn get_id(&self) -> ReplicaId {
@@ -118,12 +77,14 @@ impl Replica {
 
     /// Returns whether the blocks on disk are exactly those of the applied LSN.
     pub fn is_readable(&self) -> bool {
-        self.local.can_vote() && !self.local.log.is_recovering()
+        self.local.is_readable()
     }
 
-    /// Returns the snapshot if the replica is complete and has applied it.
-    pub fn find_intact_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
-        self.local.log.get_applied_state().catalog.find_snapshot(id).filter(|_| self.local.can_vote())
+    /// Returns whether a clone may start from this replica's copy of the snapshot without a proof. The survivor of a forced
+    /// recovery may have yet to delete an incomplete one.
+    pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {
+        let snapshot = self.local.log.get_applied_state().catalog.find_content(id);
+        snapshot.is_some() && self.is_readable() && self.local.config.recovery.is_none()
     }
 
     /// Returns whether the replica has no timer that needs a resolution finer than a quarter of the failure timeout.
@@ -139,21 +100,6 @@ impl Replica {
         Some(primary.get_report(&self.local, server))
     }
 
-    pub fn get_snapshot(&self, server: &ServerState) -> ReplicaSnapshot {
-        let log = &self.local.log;
-        ReplicaSnapshot {
-            replica_id: self.local.replica_id,
-            header: self.local.header.clone(),
-            coverage: self.local.coverage.clone(),
-            applied_lsn: log.get_applied_lsn(),
-            commit_lsn: log.get_commit_lsn(),
-            durable_lsn: log.get_durable_lsn(),
-            last_position: log.get_position(log.get_last_lsn()),
-            retained_bytes: log.get_retained_bytes(),
-            primary_report: self.get_primary_report(server),
-        }
-    }
-
     pub fn handle_config(&mut self, context: &mut Context, config: VolumeConfig) {
         if config.revision > self.local.config.revision {
             self.local.config = config;
@@ -165,6 +111,11 @@ impl Replica {
         self.local.accept_recovery(context);
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;
+        // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.
+        if local.header.volume_name != local.config.name {
+            local.header.volume_name = local.config.name.clone();
+            local.log.write_header(context, &local.header);
+        }
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
             local.mark_suspect(context);
         }
@@ -179,6 +130,16 @@ impl Replica {
             Role::Follower(follower) => follower.apply_config(local, context),
         }
         self.resign_if_suspect(context);
+    }
+
+    /// Refuses all epochs before `generation`. Returns the replica's entry once its whole log and that seal are durable.
+    pub fn seal_generation(&mut self, context: &mut Context, generation: u64) -> Option<InventoryEntry> {
+        self.seal_epoch(context, self.local.header.sealed_epoch.with_generation(generation));
+        let LocalState { replica_id, header, coverage, config, log, .. } = &self.local;
+        let positions = log.get_position(log.get_applied_lsn())..=log.get_position(log.get_last_lsn());
+        let entry =
+            InventoryEntry::new(*replica_id, header, coverage, positions, &log.compute_state(log.get_last_lsn()));
+        log.is_flushed().then(|| InventoryEntry { config: Some(Box::new(config.clone())), ..entry })
     }
 
     /// Durably refuses all epochs before `epoch`.
@@ -220,6 +181,8 @@ impl Replica {
             return;
         }
         if let Role::Follower(follower) = &mut self.role {
+            // An append may apply earlier records.
+            self.repairer.track_overwrites(&self.local);
             follower.handle_message(&mut self.local, context, source, message.session, message.body);
         }
     }
@@ -239,26 +202,26 @@ impl Replica {
         }
     }
 
-    pub fn handle_guest_request(&mut self, context: &mut Context, gateway_id: GatewayId, request: GuestRequest) {
-        if let Err(reply) = authorize_stream(&self.local.config, gateway_id, request.stream_id) {
+    pub fn handle_guest_request(&mut self, context: &mut Context, gateway: GatewayShard, request: GuestRequest) {
+        if let Err(reply) = authorize_stream(&self.local.config, gateway.gateway_id, request.stream_id) {
             context.server.counters.fenced_guest_requests += u64::from(reply == GuestReplyBody::Fenced);
-            return stream::send_reply(context, gateway_id, request.volume_id, request.stream_id, reply);
+            return stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);
         }
         match &mut self.role {
             Role::Primary(primary) if request.stream_id.epoch == self.local.header.sealed_epoch => {
-                primary.handle_guest_request(&mut self.local, context, gateway_id, request);
+                primary.handle_guest_request(&mut self.local, context, gateway, request);
                 self.resign_if_suspect(context);
             }
             _ => {
                 let reply = GuestReplyBody::NotPrimary;
-                stream::send_reply(context, gateway_id, request.volume_id, request.stream_id, reply);
+                stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);
             }
         }
     }
 
-    pub fn handle_reader_request(&mut self, context: &mut Context, gateway_id: GatewayId, request: ReaderRequest) {
+    pub fn handle_reader_request(&mut self, context: &mut Context, gateway: GatewayShard, request: ReaderRequest) {
         let is_readable = self.is_readable();
-        self.snapshot_reads.handle_request(&self.local, context, gateway_id, request, is_readable);
+        self.snapshot_reads.handle_request(&self.local, context, gateway, request, is_readable);
     }
 
     pub fn handle_repair_message(&mut self, context: &mut Context, source: ServerId, message: RepairMessage) {
@@ -271,6 +234,12 @@ impl Replica {
             && epoch == self.local.header.sealed_epoch
         {
             primary.start_handover(context, target);
+        }
+    }
+
+    pub fn handle_bypass_request(&mut self, context: &mut Context, replica_id: ReplicaId) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.start_bypass(context.server, replica_id);
         }
     }
 
@@ -304,7 +273,12 @@ impl Replica {
         }
     }
 
-    /// The disk cannot return blocks that a peer has. A primary resigns. The replica also gives up its vote, and so
+    /// Returns whether a background scan should wait before it reports more damage.
+    pub fn is_repair_queue_busy(&self) -> bool {
+        self.repairer.is_busy()
+    }
+
+    /// The disk cannot return blocks that a peer has. A primary resigns. The replica also surrenders its vote, and so
     /// is replaced, unless the volume is degraded and needs its other blocks.
     fn handle_disk_failure(&mut self, context: &mut Context) {
         if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT {
@@ -319,11 +293,17 @@ impl Replica {
         if let JobOutput::Damaged(blocks) = &output {
             self.handle_damage(context, blocks.clone());
         }
+        if let JobTag::GuestRead { start_time, .. } | JobTag::HedgedRead { start_time, .. } = tag
+            && start_time < context.server.now
+        {
+            context.server.counters.disk_read_latency.record_latency(context.server.now - start_time);
+        }
         match (&mut self.role, tag) {
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
             (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack)) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
-                if self.repairer.read_backs.take_disk_failure(context.server.failure_timeout) {
+                let has_disk_failed = self.repairer.read_backs.take_disk_failure(context.server.timeouts.failure);
+                if has_disk_failed {
                     self.handle_disk_failure(context);
                 }
             }
@@ -339,21 +319,35 @@ impl Replica {
 
     /// Performs the work that inputs and time have made due. Returns true if work waits for a shared resource or
     /// a short timer, in which case the owner calls again within about a millisecond.
-    pub fn advance(&mut self, context: &mut Context) -> bool {
+    pub fn run_due_work(&mut self, context: &mut Context) -> bool {
         self.repairer.track_overwrites(&self.local);
         let is_waiting = match &mut self.role {
-            Role::Primary(primary) => primary.advance(&mut self.local, context),
-            Role::Follower(follower) => follower.advance(&mut self.local, context),
+            Role::Primary(primary) => primary.run_due_work(&mut self.local, context),
+            Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
         };
-        self.repairer.advance(&self.local, context);
-        let retained_bytes = self.local.log.get_retained_bytes();
-        context.server.retained_bytes = context.server.retained_bytes - self.accounted_bytes + retained_bytes;
-        self.accounted_bytes = retained_bytes;
-        context.server.busy_follower_count -= u64::from(self.is_busy_follower);
-        self.is_busy_follower = matches!(self.role, Role::Follower(_)) && !self.local.log.is_flushed();
-        context.server.busy_follower_count += u64::from(self.is_busy_follower);
+        self.repairer.drive_repairs(&self.local, context);
+        let memory = self.measure_memory();
+        context.server.memory.replace_part(self.memory, memory);
+        self.memory = memory;
         let counters = &mut context.server.counters;
-        counters.peak_retained_log_bytes = counters.peak_retained_log_bytes.max(context.server.retained_bytes);
+        counters.peak_retained_log_bytes =
+            counters.peak_retained_log_bytes.max(context.server.memory.get_total().retained_bytes);
         is_waiting
+    }
+
+    fn measure_memory(&self) -> MemoryUsage {
+        let request_bytes = self.snapshot_reads.get_byte_count();
+        let retained_bytes = self.local.log.get_retained_bytes();
+        match &self.role {
+            Role::Primary(primary) => MemoryUsage {
+                retained_bytes,
+                request_bytes: request_bytes + primary.get_request_bytes(),
+                busy_follower_count: 0,
+            },
+            Role::Follower(_) => {
+                let is_busy = !self.local.log.is_flushed() || retained_bytes >= tervol_protocol::MAX_TRANSFER_BYTES;
+                MemoryUsage { retained_bytes, request_bytes, busy_follower_count: is_busy.into() }
+            }
+        }
     }
 }

@@ -1,39 +1,64 @@
 //! Serves reads of snapshots, in any role. They need no confirmation of the epoch, because snapshots never change.
 
+use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    GatewayId, Lane, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Message, NodeId, Operation, OperationError,
-    OperationOutput, ReaderReply, ReaderRequest, ReaderTag,
+    GatewayId, GatewayShard, Lane, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Message, NodeId, Operation, OperationError,
+    OperationOutput, ReaderReply, ReaderRequest, ReaderTag, ShardIndex, VolumeId,
 };
 
+use crate::local_state::LocalState;
 use crate::primary::{get_touched_blocks, validate_operation};
-use crate::replica::LocalState;
 use crate::{Context, Job, JobOutput, JobTag, SnapshotQuery};
+
+#[derive(PartialEq, Eq, Hash)]
+struct ReadKey {
+    gateway_id: GatewayId,
+    reader_id: u64,
+    sequence: u64,
+}
+
+impl ReadKey {
+    fn new(gateway_id: GatewayId, tag: ReaderTag) -> Self {
+        Self { gateway_id, reader_id: tag.reader_id, sequence: tag.sequence }
+    }
+}
 
 /// The reads of one replica that wait for its disk.
 #[derive(Default)]
 pub(crate) struct SnapshotReads {
-    read_count: usize,
+    /// The latest attempt of each read, and the shard of its reader.
+    attempts: FxHashMap<ReadKey, (u64, ShardIndex)>,
     byte_count: u64,
 }
 
 impl SnapshotReads {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
     pub fn handle_request(
         &mut self,
         local: &LocalState,
         context: &mut Context,
-        gateway_id: GatewayId,
+        gateway: GatewayShard,
         request: ReaderRequest,
         is_readable: bool,
     ) {
-        let ReaderRequest { snapshot_id, tag, operation, .. } = request;
+        let ReaderRequest { volume_id, snapshot_id, tag, operation } = request;
+        let key = ReadKey::new(gateway.gateway_id, tag);
+        // Otherwise retries would lengthen the queue that has caused them.
+        if let Some((attempt, _)) = self.attempts.get_mut(&key) {
+            *attempt = tag.attempt.max(*attempt);
+            return;
+        }
         let is_available = is_readable
-            && local.config.readers.contains(&gateway_id)
+            && local.config.readers.contains(&gateway.gateway_id)
             && local.config.find_member(local.replica_id).is_some()
-            && self.read_count < MAX_STREAM_REQUESTS
+            && self.attempts.len() < MAX_STREAM_REQUESTS
             && self.byte_count < MAX_STREAM_BYTES;
         let catalog = &local.log.get_applied_state().catalog;
         let Some(snapshot) = catalog.find_snapshot(snapshot_id).filter(|_| is_available) else {
-            return send_reply(context, gateway_id, tag, None);
+            return send_reply(context, gateway, volume_id, tag, None);
         };
         let (offset, length) = operation.get_range();
         let (query, byte_count) = match (validate_operation(&operation, snapshot.size_bytes), operation) {
@@ -43,22 +68,26 @@ impl SnapshotReads {
             _ => {
                 return send_reply(
                     context,
-                    gateway_id,
+                    gateway,
+                    volume_id,
                     tag,
                     Some(Err(OperationError::InvalidRange { offset, length })),
                 );
             }
         };
         context.server.counters.snapshot_reads += 1;
-        self.read_count += 1;
+        self.attempts.insert(key, (tag.attempt, gateway.shard_index));
         self.byte_count += byte_count;
         let job = Job::ReadSnapshot { snapshot_id, query, blocks: get_touched_blocks(offset, length) };
-        context.io.start_job(JobTag::SnapshotRead { gateway_id, tag, byte_count }, job);
+        context.io.start_job(JobTag::SnapshotRead { gateway_id: gateway.gateway_id, volume_id, tag, byte_count }, job);
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
-        let JobTag::SnapshotRead { gateway_id, tag, byte_count } = tag else { return };
-        self.read_count -= 1;
+        let JobTag::SnapshotRead { gateway_id, volume_id, tag, byte_count } = tag else { return };
+        let (attempt, shard_index) =
+            self.attempts.remove(&ReadKey::new(gateway_id, tag)).expect("each job has an attempt");
+        let gateway = GatewayShard { gateway_id, shard_index };
+        let tag = ReaderTag { attempt, ..tag };
         self.byte_count -= byte_count;
         let result = match output {
             JobOutput::Blocks(payload) => Some(Ok(OperationOutput::Blocks(payload))),
@@ -66,15 +95,20 @@ impl SnapshotReads {
             JobOutput::Damaged(_) => Some(Err(OperationError::Unreadable)),
             _ => None,
         };
-        send_reply(context, gateway_id, tag, result);
+        send_reply(context, gateway, volume_id, tag, result);
     }
 }
 
 fn send_reply(
     context: &mut Context,
-    gateway_id: GatewayId,
+    gateway: GatewayShard,
+    volume_id: VolumeId,
     tag: ReaderTag,
     result: Option<Result<OperationOutput, OperationError>>,
 ) {
-    context.io.send_message(NodeId::Gateway(gateway_id), Lane::Base, Message::ReaderReply(ReaderReply { tag, result }));
+    context.io.send_message(
+        NodeId::GatewayShard(gateway),
+        Lane::Base,
+        Message::ReaderReply(ReaderReply { volume_id, tag, result }),
+    );
 }

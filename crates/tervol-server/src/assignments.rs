@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    ClusterId, Coverage, NetworkOutput, NodeId, Position, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica,
-    VolumeConfig, VolumeId, VolumeState,
+    ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, NetworkOutput, NodeId,
+    Position, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
-use crate::clones::clone_stored_replica;
+use crate::clones::{clone_stored_replica, iter_origin_holders};
 use crate::effects::ReplicaKey;
+use crate::inventory::{describe_displaced_replica, describe_stored_replica, seal_replicas};
 use crate::replicas::ReplicaSet;
 
 pub(crate) struct Assignments {
@@ -20,30 +21,54 @@ pub(crate) struct Assignments {
     refused_cluster_id: Option<ClusterId>,
     /// Replicas found on disk. None runs before the controller has sent the current epochs.
     recovered: BTreeMap<ReplicaId, StoredReplica>,
+    /// The replicas in `recovered` through this ID have been removed from their volumes.
+    max_removed_id: ReplicaId,
     /// New clones whose origin the local replica has yet to apply.
     waiting_clones: BTreeMap<VolumeId, VolumeConfig>,
     /// Configs up to this revision are ignored: that of the newest full list or removal. `None` before the first list.
     revision: Option<Revision>,
+    /// The highest revision of which the disk or a controller has given evidence.
+    max_revision: Revision,
+    /// The replicas that must be kept although no config names them.
+    unclaimed_ids: BTreeSet<ReplicaId>,
+    /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
+    displaced: BTreeMap<ReplicaId, InventoryEntry>,
 }
 
 impl Assignments {
     pub fn new(server_id: ServerId, recovered: Vec<StoredReplica>) -> Self {
         let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
+        let max_revision = recovered.iter().map(find_max_revision).max().unwrap_or_default();
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
         Self {
             server_id,
             cluster_id,
             refused_cluster_id: None,
             recovered,
+            max_removed_id: ReplicaId(0),
             waiting_clones: BTreeMap::new(),
             revision: None,
+            max_revision,
+            unclaimed_ids: BTreeSet::new(),
+            displaced: BTreeMap::new(),
         }
+    }
+
+    /// Returns false for the controllers of another cluster, and for those that a recovery has replaced.
+    pub fn accept_sender(&mut self, set: &ReplicaSet, command: &ControlCommand) -> bool {
+        // An empty server may have joined the new controllers before they took the ID of the cluster that they recover.
+        if matches!(command, ControlCommand::TakeInventory { .. }) && self.iter_replica_ids(set).next().is_none() {
+            self.cluster_id = None;
+        }
+        command.find_cluster_id().is_none_or(|cluster_id| self.accept_cluster(cluster_id))
+            && command.find_generation().is_none_or(|generation| generation >= self.max_revision.get_generation())
     }
 
     /// Returns false for the controllers of another cluster, whose IDs name other replicas.
     pub fn accept_cluster(&mut self, cluster_id: ClusterId) -> bool {
         let expected_cluster_id = *self.cluster_id.get_or_insert(cluster_id);
-        if cluster_id != expected_cluster_id && self.refused_cluster_id.replace(cluster_id) != Some(cluster_id) {
+        if cluster_id != expected_cluster_id && self.refused_cluster_id != Some(cluster_id) {
+            self.refused_cluster_id = Some(cluster_id);
             tracing::error!(
                 %cluster_id, %expected_cluster_id,
                 "refusing the controllers of another cluster; to join it, restart on an empty data directory",
@@ -56,49 +81,122 @@ impl Assignments {
         self.revision.is_some()
     }
 
-    pub fn apply_full_list(&mut self, set: &mut ReplicaSet, revision: Revision, configs: Vec<VolumeConfig>) {
+    fn iter_replica_ids(&self, set: &ReplicaSet) -> impl Iterator<Item = ReplicaId> {
+        set.replicas.values().map(Replica::get_id).chain(self.recovered.keys().chain(self.displaced.keys()).copied())
+    }
+
+    pub fn describe_holdings(&self, set: &ReplicaSet) -> Holdings {
+        let max_replica_id = self.iter_replica_ids(set).max();
+        Holdings {
+            cluster_id: max_replica_id.and(self.cluster_id),
+            revision: self.max_revision,
+            max_replica_id: max_replica_id.unwrap_or_default(),
+            unclaimed_replica_count: self.unclaimed_ids.len(),
+        }
+    }
+
+    /// An unclaimed replica keeps the config of an earlier generation, which the controllers do not have.
+    pub fn compute_fingerprint(&self, set: &ReplicaSet) -> u64 {
+        let configs = set.replicas.values().map(Replica::get_config);
+        let current = configs.filter(|config| config.revision.get_generation() == self.max_revision.get_generation());
+        current.fold(0, |fingerprint, config| fingerprint ^ config.compute_fingerprint())
+    }
+
+    /// Sends nothing while the seals are being written. The controller repeats its request.
+    pub fn send_inventory(&mut self, set: &mut ReplicaSet, generation: u64) {
+        if generation == 0 || self.revision >= Some(Revision::from_generation(generation)) {
+            return;
+        }
+        self.revision = None;
+        self.max_revision = self.max_revision.max(Revision::from_generation(generation - 1));
+        self.waiting_clones.clear();
+        if let Some(mut replicas) = seal_replicas(set, self.recovered.values_mut(), generation - 1) {
+            replicas.extend(self.displaced.values().cloned());
+            replicas.retain(|entry| entry.replica_id.0 < Revision::from_generation(generation).0);
+            let inventory = Inventory { boot_id: set.server.boot_id, generation, replicas };
+            set.effects.send_to_controller(ControlRequest::Inventory(inventory));
+        }
+    }
+
+    pub fn apply_full_list(
+        &mut self,
+        set: &mut ReplicaSet,
+        revision: Revision,
+        configs: Vec<VolumeConfig>,
+        unclaimed_ids: Vec<ReplicaId>,
+    ) {
         if self.revision > Some(revision) {
             return;
         }
+        self.max_revision = self.max_revision.max(revision);
+        self.unclaimed_ids = unclaimed_ids.into_iter().collect();
         self.waiting_clones.retain(|_, config| config.revision > revision);
         let listed: BTreeSet<VolumeId> = configs.iter().map(|config| config.volume_id).collect();
         let is_removed = |config: &&VolumeConfig| config.revision <= revision && !listed.contains(&config.volume_id);
+        let claimed_replicas = set.replicas.values().filter(|replica| !self.unclaimed_ids.contains(&replica.get_id()));
         let removed: Vec<_> =
-            set.replicas.values().map(Replica::get_config).filter(is_removed).map(|config| config.volume_id).collect();
-        removed.into_iter().for_each(|volume_id| delete_replica(set, volume_id));
+            claimed_replicas.map(Replica::get_config).filter(is_removed).map(|config| config.volume_id).collect();
+        removed.into_iter().for_each(|volume_id| self.delete_replica(set, volume_id));
         configs.into_iter().for_each(|config| self.install_config(set, config));
         // A replica with a later ID is unknown to this controller state, so its data is not ours to delete.
-        for (replica_id, _) in self.recovered.extract_if(..=ReplicaId(revision.0), |_, _| true) {
-            set.effects.store.delete_replica(replica_id);
-        }
+        self.delete_recovered(set, ReplicaId(revision.0));
         self.revision = Some(revision);
     }
 
     pub fn apply_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
         if self.revision.is_some_and(|revision| config.revision > revision) {
+            self.max_revision = self.max_revision.max(config.revision);
             self.install_config(set, config);
+            self.delete_recovered(set, self.max_removed_id);
+        }
+    }
+
+    /// Deletes the replicas through `max_id` that no config names. One whose volume has a successor here but no primary
+    /// stays: the successors may have been built in wrong directories, and an export may then need this copy.
+    fn delete_recovered(&mut self, set: &ReplicaSet, max_id: ReplicaId) {
+        self.max_removed_id = max_id;
+        let is_obsolete = |replica_id: &ReplicaId, stored: &mut StoredReplica| {
+            !self.unclaimed_ids.contains(replica_id)
+                && set
+                    .replicas
+                    .get(&stored.header.volume_id)
+                    .is_none_or(|successor| successor.get_config().primary.is_some())
+        };
+        let obsolete_ids = self.recovered.extract_if(..=max_id, is_obsolete).map(|(replica_id, _)| replica_id);
+        let discarded_ids = self.displaced.extract_if(.., |id, _| !self.unclaimed_ids.contains(id)).map(|(id, _)| id);
+        for replica_id in obsolete_ids.chain(discarded_ids) {
+            set.effects.store.delete_replica(replica_id);
         }
     }
 
     pub fn apply_deletion(&mut self, set: &mut ReplicaSet, volume_id: VolumeId, revision: Revision) {
-        if self.waiting_clones.remove(&volume_id).is_some() || set.replicas.contains_key(&volume_id) {
-            delete_replica(set, volume_id);
+        if !self.is_received() {
+            return;
+        }
+        let waiting_clone = self.waiting_clones.remove(&volume_id);
+        if waiting_clone.is_some() || set.replicas.contains_key(&volume_id) {
+            self.delete_replica(set, volume_id);
             self.revision = self.revision.max(Some(revision));
         }
     }
 
     pub fn install_waiting_clones(&mut self, set: &mut ReplicaSet) {
-        let is_ready = |_: &VolumeId, config: &mut VolumeConfig| {
-            config.origin.is_some_and(|origin| {
-                let source = set.replicas.get(&origin.volume_id);
-                source.is_some_and(|source| {
-                    source.is_readable() && source.find_intact_snapshot(origin.snapshot_id).is_some()
-                })
-            })
-        };
+        let is_ready = |_: &VolumeId, config: &mut VolumeConfig| iter_origin_holders(set, config).next().is_some();
         for (_, config) in self.waiting_clones.extract_if(.., is_ready).collect::<Vec<_>>() {
             self.install_config(set, config);
         }
+    }
+
+    /// Only stops a replica that is unclaimed.
+    fn delete_replica(&mut self, set: &mut ReplicaSet, volume_id: VolumeId) {
+        let Some(replica) = set.replicas.remove(&volume_id) else { return };
+        if self.unclaimed_ids.contains(&replica.get_id()) {
+            self.displaced.insert(replica.get_id(), describe_displaced_replica(&replica));
+        } else {
+            tracing::info!(volume = replica.get_config().name, replica_id = %replica.get_id(), "replica deleted");
+            set.effects.store.delete_replica(replica.get_id());
+        }
+        replica.close(&mut set.server);
     }
 
     fn install_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
@@ -115,15 +213,16 @@ impl Assignments {
             .find(|location| location.server_id == self.server_id)
             .map(|location| location.replica_id);
         if existing_id != assigned_id {
-            delete_replica(set, volume_id);
+            self.delete_replica(set, volume_id);
         }
         if existing_id.is_some() && assigned_id.is_none() {
             // A delayed older config would otherwise recreate the replica without its sealed epoch.
             self.revision = self.revision.max(Some(config.revision));
         }
-        let Some(replica_id) = assigned_id else { return };
+        let Some(replica_id) = assigned_id.filter(|id| !self.displaced.contains_key(id)) else { return };
         for peer in config.iter_locations().filter(|location| location.server_id != self.server_id) {
-            let (node_id, address) = (NodeId::Server(peer.server_id), peer.address.clone());
+            let node_id = NodeId::Server(peer.server_id);
+            let address = peer.address.clone();
             set.effects.outputs.push_back(NetworkOutput::SetAddress { node_id, address });
         }
         tracing::info!(
@@ -163,8 +262,8 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
         ..ReplicaHeader::default()
     };
     let is_complete = config.is_new && config.find_member(replica_id).is_some();
-    let clone = clone_stored_replica(set, replica_id, config, &header);
-    if clone.is_some() || is_complete && config.origin.is_some() {
+    if is_complete && config.origin.is_some() {
+        let clone = clone_stored_replica(set, replica_id, config, header);
         set.server.counters.cloned_replicas += u64::from(clone.is_some());
         return clone;
     }
@@ -174,10 +273,9 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
     Some(StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() })
 }
 
-fn delete_replica(set: &mut ReplicaSet, volume_id: VolumeId) {
-    if let Some(replica) = set.replicas.remove(&volume_id) {
-        tracing::info!(volume = replica.get_config().name, replica_id = %replica.get_id(), "replica deleted");
-        set.effects.store.delete_replica(replica.get_id());
-        replica.close(&mut set.server);
-    }
+/// Replica IDs, session IDs and attachment generations are all drawn from the revision counter.
+fn find_max_revision(stored: &StoredReplica) -> Revision {
+    let attachment_generation = describe_stored_replica(stored).attachment_generation;
+    let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(attachment_generation.0);
+    Revision(max_id).max(Revision::from_generation(stored.header.sealed_epoch.get_generation()))
 }

@@ -1,29 +1,134 @@
-//! Starts the replica of a clone from the snapshot that this server already holds.
+//! The server's work for clones: starting members from a local snapshot, flattening, and measuring orphaned images.
 
-use tervol_protocol::{Coverage, END_REGION, ReplicaHeader, ReplicaId, StoredReplica, VolumeConfig, Watermark};
+use std::collections::BTreeMap;
 
+use tervol_protocol::{
+    CloneReport, ControlRequest, Coverage, ReplicaHeader, ReplicaId, Sharing, StoredReplica, Timestamp, VolumeConfig,
+};
+use tervol_replication::Replica;
+use tervol_storage::ReadError;
+
+use crate::effects::ReplicaKey;
 use crate::replicas::ReplicaSet;
+use crate::tasks::TaskSet;
 
-/// Returns `None` unless an intact local replica of the origin has applied the snapshot.
-///
-/// Only a member of a clone that has had no primary is complete. A learner gets the snapshot's LSN as its watermark,
-/// so its rebuild copies only what the clone has written, and its proof checks the stamps and checksums of the rest.
+/// Below this, an orphaned image wastes less than a clone still reads of it. Above it, a rebuild that shares nothing
+/// copies less of the image than of the clone's own data. So either way the cost is at most twice the optimum.
+const MAX_OVERWRITTEN_FRACTION: f64 = 0.5;
+
+/// Yields the local replicas from which a member of the clone can start.
+pub(crate) fn iter_origin_holders<'a>(
+    set: &'a ReplicaSet,
+    config: &'a VolumeConfig,
+) -> impl Iterator<Item = &'a Replica> {
+    set.replicas
+        .values()
+        .filter(|replica| config.origin.is_some_and(|origin| replica.has_intact_snapshot(origin.snapshot_id)))
+}
+
+/// Creates a member of a clone that has had no primary. Returns `None` unless a local replica has its origin.
 pub(crate) fn clone_stored_replica(
     set: &ReplicaSet,
     replica_id: ReplicaId,
     config: &VolumeConfig,
-    header: &ReplicaHeader,
+    header: ReplicaHeader,
 ) -> Option<StoredReplica> {
-    let origin = config.origin?;
-    let source = set.replicas.get(&origin.volume_id)?;
-    let lsn = source.find_intact_snapshot(origin.snapshot_id)?.lsn;
-    let coverage = match config.find_member(replica_id) {
-        // The blocks of a recovering source may be ahead of its log, and a member gets no proof.
-        Some(_) => (config.is_new && source.is_readable()).then(Coverage::new_complete)?,
-        None => Coverage { watermarks: vec![Watermark { end_region: END_REGION, lsn }], ..Coverage::default() },
-    };
-    let (store, header) = (&set.effects.store, header.clone());
-    let (_, applied, state) =
-        store.clone_replica(replica_id, header.clone(), source.get_id(), origin.snapshot_id, coverage.clone()).ok()?;
+    let origin_id = config.origin?.snapshot_id;
+    let snapshot_id = if config.sharing.keeps_image() { origin_id.to_image_id() } else { origin_id };
+    let coverage = Coverage::new_complete();
+    let (_, applied, state) = iter_origin_holders(set, config).find_map(|holder| {
+        set.effects.store.clone_replica(replica_id, header.clone(), holder.get_id(), snapshot_id, coverage.clone()).ok()
+    })?;
     Some(StoredReplica { replica_id, header, coverage, applied, state, unapplied: Vec::new() })
+}
+
+/// Runs one storage task at a time, in turn for each clone that needs one.
+pub(crate) struct CloneTasks {
+    task: TaskSet<(ReplicaKey, Result<Option<CloneReport>, ReadError>)>,
+    is_running: bool,
+    next_poll_time: Timestamp,
+    /// When the last task of each replica started, by the config's `sharing` at that time.
+    start_times: BTreeMap<(ReplicaId, Sharing), Timestamp>,
+}
+
+impl CloneTasks {
+    pub fn new() -> Self {
+        Self {
+            task: TaskSet::new(),
+            is_running: false,
+            next_poll_time: Timestamp::default(),
+            start_times: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether it must be called again at once.
+    pub fn poll_tasks(&mut self, set: &mut ReplicaSet) -> bool {
+        if set.server.now >= self.next_poll_time {
+            self.next_poll_time = set.server.now + set.server.timeouts.clone_poll_interval;
+            report_flattened_replicas(set);
+            if !self.is_running {
+                self.start_task(set);
+            }
+        }
+        if let Some((key, result)) = self.task.poll_output() {
+            self.is_running = false;
+            self.next_poll_time = set.server.now;
+            match result {
+                Ok(Some(report)) => {
+                    set.effects.send_to_controller(ControlRequest::CloneReport { volume_id: key.volume_id, report })
+                }
+                Err(ReadError::Damaged { blocks }) => {
+                    set.deliver_to_key(key, |replica, context| replica.handle_damage(context, blocks))
+                }
+                Ok(None) | Err(_) => {}
+            }
+        }
+        self.task.is_runnable()
+    }
+
+    fn start_task(&mut self, set: &ReplicaSet) {
+        let store = set.effects.store.clone();
+        let needs_task = |replica: &&Replica| match replica.get_config().sharing {
+            Sharing::Image | Sharing::NoImage => false,
+            Sharing::OrphanedImage => {
+                replica.get_config().primary.is_some_and(|primary| primary.replica_id == replica.get_id())
+            }
+            Sharing::Flattened => store.has_inherited_blocks(replica.get_id()),
+        };
+        let replicas = set.replicas.values().filter(needs_task).filter(|replica| replica.is_readable());
+        let volume_ids: BTreeMap<_, _> = replicas
+            .map(|replica| ((replica.get_id(), replica.get_config().sharing), replica.get_config().volume_id))
+            .collect();
+        self.start_times.retain(|task_id, _| volume_ids.contains_key(task_id));
+        let Some((&task_id, &volume_id)) = volume_ids.iter().min_by_key(|(task_id, _)| self.start_times.get(task_id))
+        else {
+            return;
+        };
+        let interval = set.server.timeouts.clone_task_interval;
+        if self.start_times.get(&task_id).is_some_and(|time| set.server.now - *time < interval) {
+            return;
+        }
+        self.start_times.insert(task_id, set.server.now);
+        self.is_running = true;
+        let (replica_id, sharing) = task_id;
+        self.task.spawn(async move {
+            let result = if sharing == Sharing::Flattened {
+                store.flatten_replica(replica_id).await.map(|()| None)
+            } else {
+                let fraction = store.estimate_overwritten_fraction(replica_id).await;
+                fraction.map(|fraction| (fraction >= MAX_OVERWRITTEN_FRACTION).then_some(CloneReport::ImageOverwritten))
+            };
+            (ReplicaKey { volume_id, replica_id }, result)
+        });
+    }
+}
+
+fn report_flattened_replicas(set: &mut ReplicaSet) {
+    for (&volume_id, replica) in &set.replicas {
+        let replica_id = replica.get_id();
+        if replica.get_config().is_flattening() && !set.effects.store.has_inherited_blocks(replica_id) {
+            let report = CloneReport::Flattened { replica_id };
+            set.effects.send_to_controller(ControlRequest::CloneReport { volume_id, report });
+        }
+    }
 }

@@ -1,32 +1,26 @@
-//! The server's event handling: recovery, registration, timers and disk stalls.
+//! The event handling of one shard: recovery, registration, timers and disk stalls.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tervol_protocol::{ControlCommand, Message, NetworkOutput, Node, NodeId, ServerId, Timestamp};
-use tervol_replication::{Counters, ReplicaSnapshot, ServerState};
-use tervol_storage::{DiskQueue, Recovery, Store, StoreError};
+use tervol_replication::{Counters, ServerState, Timeouts};
+use tervol_storage::{DiskQueue, Recovery, Store, StoreError, StoreOptions};
 
-use crate::ServerOptions;
 use crate::assignments::Assignments;
+use crate::clones::CloneTasks;
 use crate::effects::Effects;
-use crate::registration::{self, DiskHistory};
+use crate::metrics::{Gauges, collect_gauges};
+use crate::performance::{PerformanceMonitor, build_echo, build_echo_output};
+use crate::registration::DiskHistory;
 use crate::replicas::ReplicaSet;
 use crate::scrub::Scrubber;
+use crate::shared_resources::{ShardLoad, SharedResources};
 use crate::tasks::TaskSet;
-use crate::telemetry::{Gauges, collect_gauges};
+use crate::{ServerError, ServerOptions, ShardContent, ShardInput, registration};
 
-#[derive(Debug, thiserror::Error)]
-pub enum ServerError {
-    #[error("cannot open the data directory: {0}")]
-    Open(StoreError),
-    #[error("the disk failed: {0}")]
-    Disk(StoreError),
-    #[error(
-        "name={name} has replicas on another disk, at address={address} on host={host}: issue credentials with a new \
-         name. If that server is gone, run `tervol server remove {name}` or wait for the replacement delay"
-    )]
-    NameInUse { name: String, address: String, host: String },
-}
+/// For replicas that wait for a shared resource or a short timer.
+const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Everything that exists once the store is open.
 struct RunningServer {
@@ -34,23 +28,92 @@ struct RunningServer {
     assignments: Assignments,
     history: DiskHistory,
     scrubber: Scrubber,
+    clone_tasks: CloneTasks,
+    performance: PerformanceMonitor,
     store_task: TaskSet<StoreError>,
     next_tick_time: Timestamp,
-    next_heartbeat_time: Timestamp,
+    is_heartbeat_due: bool,
+    is_store_stalled: bool,
+    /// As of the last heartbeat.
+    is_stall_reported: bool,
 }
 
-pub struct ServerCore {
+pub struct ShardCore {
     options: ServerOptions,
+    shard: usize,
+    shard_count: usize,
+    resources: SharedResources,
+    /// From the end of recovery until the driver takes it.
+    content: Option<ShardContent>,
+    controller_messages: VecDeque<Message>,
     open_task: TaskSet<Result<(Store, Recovery), StoreError>>,
     running: Option<RunningServer>,
     fatal_error: Option<ServerError>,
 }
 
-impl ServerCore {
-    pub fn new(options: ServerOptions, disk: DiskQueue) -> Self {
+impl ShardCore {
+    pub fn new(options: ServerOptions, shard: usize, resources: SharedResources, disk: DiskQueue) -> Self {
+        // The disk ID salts every checksum of a store, so no shard accepts a frame of another one.
+        let new_disk_id = tervol_protocol::DiskId(options.new_disk_id.0.wrapping_add(shard as u64));
         let mut open_task = TaskSet::new();
-        open_task.spawn(Store::open(disk, options.store.clone(), options.new_disk_id, options.boot_id));
-        Self { options, open_task, running: None, fatal_error: None }
+        let store_options = StoreOptions { wal_bytes: options.get_shard_wal_bytes(shard), ..options.store.clone() };
+        open_task.spawn(Store::open(disk, store_options, new_disk_id, options.boot_id));
+        Self {
+            options,
+            shard,
+            shard_count: 0,
+            resources,
+            content: None,
+            controller_messages: VecDeque::new(),
+            open_task,
+            running: None,
+            fatal_error: None,
+        }
+    }
+
+    /// Returns a value once, when the store has been opened.
+    pub fn take_content(&mut self) -> Option<ShardContent> {
+        self.content.take()
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, input: ShardInput) {
+        let Some((running, _)) = self.get_running(now) else { return };
+        match input {
+            ShardInput::Start { cluster_id, shard_count, .. } => {
+                if let Some(cluster_id) = cluster_id {
+                    running.assignments.accept_cluster(cluster_id);
+                }
+                self.shard_count = shard_count;
+            }
+            ShardInput::HeartbeatDue => running.is_heartbeat_due = true,
+            ShardInput::FromController(message) => self.handle_message(now, NodeId::Controller, message),
+        }
+    }
+
+    /// [`Node::poll_network_output`] sets these messages aside, because only the coordinator reaches the controller.
+    pub fn poll_controller_message(&mut self) -> Option<Message> {
+        self.controller_messages.pop_front()
+    }
+
+    fn start_running(&mut self, store: Store, recovery: Recovery, now: Timestamp) {
+        let headers = recovery.replicas.iter().map(|replica| &replica.header);
+        self.content = Some(ShardContent {
+            cluster_id: headers.clone().next().map(|header| header.cluster_id),
+            keys: headers.map(|header| header.volume_id.get_shard_key()).collect(),
+        });
+        store.share_disk_limits(&self.resources.disk_limits, self.shard);
+        let running = self.running.insert(RunningServer::new(&self.options, store, recovery, now));
+        running.set.server.share_link_limits(&self.resources.link_limits, self.shard);
+    }
+
+    /// Returns `None` unless the store is open.
+    fn advance_running(&mut self, now: Timestamp) -> Option<Result<Timestamp, StoreError>> {
+        let other_load = self.resources.sum_other_loads(self.shard, self.shard_count);
+        let (running, _) = self.get_running(now)?;
+        let result = running.run_due_work(now, &other_load);
+        let load = running.get_load();
+        self.resources.publish_load(self.shard, load);
+        Some(result)
     }
 
     /// Once set, the server does nothing more and the process must exit.
@@ -75,19 +138,22 @@ impl ServerCore {
         self.running.as_ref().map_or(0, |running| running.set.server.get_retained_bytes())
     }
 
-    pub fn inspect_replicas(&self) -> Vec<ReplicaSnapshot> {
+    /// The driver calls this after `advance`. `take_counts` returns the segments sent to a peer since it was last asked.
+    pub fn sample_segments(&mut self, take_counts: impl FnMut(ServerId) -> Option<tervol_transport::SegmentCounts>) {
+        if let Some(running) = &mut self.running {
+            running.performance.sample_segments(take_counts);
+        }
+    }
+
+    #[cfg(feature = "test-util")]
+    pub fn inspect_replicas(&self) -> Vec<crate::ReplicaSnapshot> {
         let Some(RunningServer { set, .. }) = &self.running else { return Vec::new() };
         set.replicas.values().map(|replica| replica.get_snapshot(&set.server)).collect()
     }
 
     fn get_running(&mut self, now: Timestamp) -> Option<(&mut RunningServer, &ServerOptions)> {
         let running = self.running.as_mut().filter(|_| self.fatal_error.is_none())?;
-        let server = &mut running.set.server;
-        // A gap this long between events means that the process was paused.
-        if now - server.now > server.failure_timeout / 2 {
-            server.responsive_since = now;
-        }
-        server.now = now;
+        running.set.server.set_time(now);
         Some((running, &self.options))
     }
 }
@@ -97,7 +163,8 @@ impl RunningServer {
         let Recovery { disk_id, boot_generation, recent_boot_ids, wal_position, replicas } = recovery;
         tracing::info!(%disk_id, boot_generation, wal_position, replica_count = replicas.len(), "store opened");
         let mut server = ServerState::new(options.boot_id, options.failure_timeout, options.limits);
-        (server.now, server.responsive_since) = (now, now);
+        server.set_time(now);
+        server.record_own_stall();
         let mut store_task = TaskSet::new();
         store_task.spawn(store.run());
         Self {
@@ -105,14 +172,18 @@ impl RunningServer {
             assignments: Assignments::new(ServerId::from_name(&options.name), replicas),
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
+            clone_tasks: CloneTasks::new(),
+            performance: PerformanceMonitor::default(),
             store_task,
             next_tick_time: now,
-            next_heartbeat_time: now,
+            is_heartbeat_due: false,
+            is_store_stalled: false,
+            is_stall_reported: false,
         }
     }
 
     fn handle_command(&mut self, options: &ServerOptions, command: ControlCommand) {
-        if command.find_cluster_id().is_some_and(|cluster_id| !self.assignments.accept_cluster(cluster_id)) {
+        if !self.assignments.accept_sender(&self.set, &command) {
             self.set.server.counters.foreign_cluster_commands += 1;
             return;
         }
@@ -120,44 +191,79 @@ impl RunningServer {
             ControlCommand::RegistrationRequired { boot_id, nonce, .. } if boot_id == options.boot_id => {
                 registration::send_registration(&mut self.set, options, &self.history, nonce);
             }
-            ControlCommand::Assignments { boot_id, revision, configs, .. } if boot_id == options.boot_id => {
-                self.assignments.apply_full_list(&mut self.set, revision, configs);
+            ControlCommand::Assignments { boot_id, revision, configs, unclaimed_ids, .. }
+                if boot_id == options.boot_id =>
+            {
+                self.assignments.apply_full_list(&mut self.set, revision, configs, unclaimed_ids);
+            }
+            ControlCommand::TakeInventory { boot_id, generation, .. } if boot_id == options.boot_id => {
+                self.assignments.send_inventory(&mut self.set, generation);
             }
             ControlCommand::Volume(config) => self.assignments.apply_config(&mut self.set, config),
             ControlCommand::VolumeDeleted { volume_id, revision, .. } => {
                 self.assignments.apply_deletion(&mut self.set, volume_id, revision)
             }
+            ControlCommand::TestLink { peer_id, byte_count } => {
+                self.set.effects.outputs.push_back(build_echo(self.set.server.now, peer_id, byte_count))
+            }
+            ControlCommand::BypassFollower { volume_id, replica_id } => {
+                self.set.deliver(volume_id, |replica, context| replica.handle_bypass_request(context, replica_id));
+            }
             command => self.set.handle_command(command),
         }
     }
 
-    fn advance(&mut self, now: Timestamp) -> Result<Timestamp, StoreError> {
-        let timeout = self.set.server.failure_timeout;
+    /// Must precede the computation of the deadline, because it may schedule an echo.
+    fn record_sent_messages(&mut self) {
+        for output in &self.set.effects.outputs {
+            if let NetworkOutput::Send { message, .. } = output {
+                self.set.server.record_sent_message(message);
+                self.performance.record_sent_message(self.set.server.now, message);
+            }
+        }
+    }
+
+    fn get_load(&self) -> ShardLoad {
+        ShardLoad {
+            is_disk_stalled: self.is_store_stalled,
+            occupied_shard_count: u64::from(!self.set.replicas.is_empty()),
+            base_lane_bytes: self.set.server.counters.count_base_lane_bytes(),
+            replication: self.set.server.get_load(),
+            store: self.set.effects.store.get_load(),
+        }
+    }
+
+    /// `other_load` is that of the other shards.
+    fn run_due_work(&mut self, now: Timestamp, other_load: &ShardLoad) -> Result<Timestamp, StoreError> {
+        self.set.server.set_other_load(other_load.replication);
+        self.set.effects.store.set_other_load(other_load.store);
+        let Timeouts { disk_stall, tick_interval, .. } = self.set.server.timeouts;
         self.set.effects.store.set_time(now);
-        self.set
-            .effects
-            .store
-            .set_pacing(self.set.server.settings.is_pacing_enabled && self.set.server.has_guest_traffic());
+        self.set.effects.store.set_pacing(self.set.server.is_disk_paced());
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
-        (self.set.server.is_disk_full, self.set.server.wal_backlog_bytes) = (status.is_disk_full, status.backlog_bytes);
-        self.set.server.is_disk_read_throttled = status.is_read_throttled;
-        let is_disk_stalled = status.stall_duration > timeout / 2;
+        self.set.server.set_disk_full(status.is_disk_full);
+        self.is_store_stalled = status.stall_duration > disk_stall;
+        let is_disk_stalled = self.is_store_stalled || other_load.is_disk_stalled;
         if now >= self.next_tick_time {
-            self.next_tick_time = now + timeout / 20;
+            self.next_tick_time = now + tick_interval;
             self.set.schedule_tick();
         }
-        if now >= self.next_heartbeat_time {
-            let has_assignments = self.assignments.is_received();
-            self.next_heartbeat_time = now + if has_assignments { timeout / 2 } else { timeout / 10 };
-            registration::send_heartbeat(&mut self.set, has_assignments, is_disk_stalled);
+        // The controller would take the silence of an unreported stall for a cut path.
+        if self.is_heartbeat_due || is_disk_stalled != self.is_stall_reported {
+            self.is_stall_reported = is_disk_stalled;
+            self.is_heartbeat_due = false;
+            let performance = self.performance.take_report(&self.set);
+            registration::send_heartbeat(&mut self.set, &self.assignments, is_disk_stalled, performance);
         }
         self.set.deliver_completions();
         self.assignments.install_waiting_clones(&mut self.set);
-        let scrub_time = self.scrubber.advance(&mut self.set);
+        let is_clone_task_runnable = self.clone_tasks.poll_tasks(&mut self.set);
+        let scrub_time = self.scrubber.poll_reads(&mut self.set, other_load);
+        let mut bulk_time = None;
         if is_disk_stalled {
             // Peers and gateways must see silence, and this server must not suspect them while it cannot work.
-            self.set.server.responsive_since = now;
+            self.set.server.record_own_stall();
             let is_for_peer = |output: &NetworkOutput| matches!(output, NetworkOutput::Send { destination, .. } if *destination != NodeId::Controller);
             self.set.effects.outputs.retain(|output| !is_for_peer(output));
         } else {
@@ -166,30 +272,62 @@ impl RunningServer {
             // Starts the new jobs. Those served from memory finish at once.
             self.set.deliver_completions();
             self.set.advance_scheduled();
+            bulk_time = self.set.server.send_bulk_messages(|output| self.set.effects.outputs.push_back(output));
+            self.set.monitor_peers();
+            self.performance.send_due_echoes(&mut self.set);
         }
-        self.set.effects.store.advance(now);
+        self.record_sent_messages();
+        self.set.effects.store.start_due_work(now);
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let is_runnable = self.store_task.is_runnable()
+            || is_clone_task_runnable
             || self.set.effects.jobs.is_runnable()
             || self.set.has_scheduled() && !is_disk_stalled;
-        let wait_time = self.set.has_waiting().then_some(now + (timeout / 1000).max(Duration::from_millis(1)));
-        let deadlines = [is_runnable.then_some(now), wait_time, scrub_time, self.set.effects.store.get_deadline()];
+        let wait_time = self.set.has_waiting().then_some(now + WAIT_POLL_INTERVAL);
+        let deadlines = [
+            is_runnable.then_some(now),
+            wait_time,
+            bulk_time,
+            scrub_time,
+            self.performance.get_deadline().filter(|_| !is_disk_stalled),
+            self.set.server.peers.get_deadline(),
+            self.set.effects.store.get_deadline(),
+        ];
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_time, Timestamp::min))
     }
 }
 
-impl Node for ServerCore {
+impl Node for ShardCore {
     fn handle_message(&mut self, now: Timestamp, source: NodeId, message: Message) {
         let Some((running, options)) = self.get_running(now) else { return };
-        running.set.server.record_received_message(&message);
+        running.set.effects.outputs.extend(running.set.server.record_received_message(source, &message));
+        running.performance.record_received_message(now, &message);
+        running.set.server.peers.record_receipt(now, source);
         match (source, message) {
             (NodeId::Controller, Message::ControlCommand(command)) => match *command {
-                ControlCommand::NameInUse { boot_id, address, host } if boot_id == options.boot_id => {
-                    self.fatal_error = Some(ServerError::NameInUse { name: options.name.clone(), address, host });
+                ControlCommand::NameInUse { boot_id, is_same_disk, address, host } if boot_id == options.boot_id => {
+                    let name = options.name.clone();
+                    self.fatal_error = Some(match is_same_disk {
+                        true => ServerError::CopiedDirectory { name, address, host },
+                        false => ServerError::NameInUse { name, address, host },
+                    });
                 }
                 command => running.handle_command(options, command),
             },
+            (NodeId::Server(_), Message::Echo { send_time, padding }) => running.set.effects.outputs.push_back(
+                build_echo_output(source, Message::EchoReply { send_time, padding_bytes: padding.data.len() as u64 }),
+            ),
+            (NodeId::Server(peer), Message::EchoReply { send_time, padding_bytes }) => {
+                running.performance.record_round_trip(peer, now - Timestamp(send_time), padding_bytes)
+            }
+            (_, Message::QueueProbe { .. } | Message::QueueProbeReply { .. }) => {}
             (source, message) => running.set.handle_message(source, message),
+        }
+    }
+
+    fn handle_partial_message(&mut self, now: Timestamp, source: NodeId) {
+        if let Some((running, _)) = self.get_running(now) {
+            running.set.server.peers.record_receipt(now, source);
         }
     }
 
@@ -201,12 +339,12 @@ impl Node for ServerCore {
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {
         match self.open_task.poll_output() {
-            Some(Ok((store, recovery))) => self.running = Some(RunningServer::new(&self.options, store, recovery, now)),
+            Some(Ok((store, recovery))) => self.start_running(store, recovery, now),
             Some(Err(error)) => self.fatal_error = Some(ServerError::Open(error)),
             None if self.open_task.is_runnable() => return now,
             None => {}
         }
-        match self.get_running(now).map(|(running, _)| running.advance(now)) {
+        match self.advance_running(now) {
             Some(Ok(deadline)) => return deadline,
             Some(Err(error)) => self.fatal_error = Some(ServerError::Disk(error)),
             None => {}
@@ -215,11 +353,15 @@ impl Node for ServerCore {
     }
 
     fn poll_network_output(&mut self) -> Option<NetworkOutput> {
-        let set = &mut self.running.as_mut().filter(|_| self.fatal_error.is_none())?.set;
-        let output = set.effects.outputs.pop_front()?;
-        if let NetworkOutput::Send { message, .. } = &output {
-            set.server.record_sent_message(message);
+        let RunningServer { set, .. } = self.running.as_mut().filter(|_| self.fatal_error.is_none())?;
+        loop {
+            let output = set.effects.outputs.pop_front()?;
+            match output {
+                NetworkOutput::Send { destination: NodeId::Controller, message, .. } => {
+                    self.controller_messages.push_back(message)
+                }
+                output => return Some(output),
+            }
         }
-        Some(output)
     }
 }

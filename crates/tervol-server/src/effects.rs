@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
 use tervol_protocol::{
     ControlRequest, Coverage, Lane, Lsn, Message, NetworkOutput, NodeId, Position, ReplicaId, Timestamp, VolumeId,
     VolumeState,
 };
 use tervol_replication::{Job, JobOutput, JobTag, LogWrite, ReplicaIo, SnapshotQuery};
-use tervol_storage::{ReadError, Store, WalTicket};
+use tervol_storage::{ReadError, Store, WriteTicket};
 
 use crate::tasks::TaskSet;
 
@@ -24,23 +25,27 @@ pub(crate) type JobResult = Option<(ReplicaKey, JobTag, JobOutput)>;
 pub(crate) struct Effects {
     pub store: Store,
     pub outputs: VecDeque<NetworkOutput>,
-    /// Log writes that are not yet durable, in ticket order, with their start times.
-    pub pending_writes: VecDeque<(WalTicket, ReplicaKey, Timestamp)>,
+    /// Log writes that are not yet durable, with their start times.
+    pub pending_writes: FxHashMap<WriteTicket, (ReplicaKey, Timestamp)>,
     pub jobs: TaskSet<JobResult>,
+    /// Since the last heartbeat.
+    pub replica_delays: FxHashMap<VolumeId, tervol_protocol::ReplicaDelays>,
 }
 
 impl Effects {
     pub fn new(store: Store) -> Self {
-        Self { store, outputs: VecDeque::new(), pending_writes: VecDeque::new(), jobs: TaskSet::new() }
+        Self {
+            store,
+            outputs: VecDeque::new(),
+            pending_writes: FxHashMap::default(),
+            jobs: TaskSet::new(),
+            replica_delays: FxHashMap::default(),
+        }
     }
 
     pub fn send_to_controller(&mut self, request: ControlRequest) {
         let message = Message::ControlRequest(Box::new(request));
-        self.outputs.push_back(NetworkOutput::Send {
-            destination: NodeId::Controller,
-            lane: Lane::Foreground,
-            message,
-        });
+        self.outputs.push_back(NetworkOutput::Send { destination: NodeId::Controller, lane: Lane::Control, message });
     }
 }
 
@@ -75,14 +80,19 @@ impl ReplicaIo for ReplicaEffects<'_> {
         self.effects.outputs.push_back(NetworkOutput::Send { destination, lane, message });
     }
 
+    fn discard_messages(&mut self, destination: NodeId) {
+        self.effects.outputs.push_back(NetworkOutput::Discard { destination, volume_id: self.key.volume_id });
+    }
+
     fn write_log(&mut self, write: LogWrite) {
-        let (store, id) = (&self.effects.store, self.key.replica_id);
+        let store = &self.effects.store;
+        let id = self.key.replica_id;
         let ticket = match write {
             LogWrite::Append(record) => store.append(id, record),
             LogWrite::Truncate { last_lsn } => store.truncate(id, last_lsn),
             LogWrite::Header(header) => store.write_header(id, header),
         };
-        self.effects.pending_writes.push_back((ticket, self.key, self.now));
+        self.effects.pending_writes.insert(ticket, (self.key, self.now));
     }
 
     fn apply_through(&mut self, lsn: Lsn) {
@@ -93,12 +103,17 @@ impl ReplicaIo for ReplicaEffects<'_> {
         self.effects.store.reset_replica(self.key.replica_id, base, state, coverage);
     }
 
+    fn inherit_snapshot(&mut self, snapshot_id: tervol_protocol::SnapshotId) -> Option<Lsn> {
+        self.effects.store.inherit_snapshot(self.key.replica_id, snapshot_id)
+    }
+
     fn set_coverage(&mut self, coverage: Coverage) {
         self.effects.store.set_coverage(self.key.replica_id, coverage);
     }
 
     fn start_job(&mut self, tag: JobTag, job: Job) {
-        let (store, id) = (self.effects.store.clone(), self.key.replica_id);
+        let store = self.effects.store.clone();
+        let id = self.key.replica_id;
         match job {
             Job::ReadBlocks(blocks) => self.spawn_job(tag, store.read_blocks(id, blocks), JobOutput::Blocks),
             Job::ReadAllocation(blocks) => {
@@ -135,12 +150,20 @@ impl ReplicaIo for ReplicaEffects<'_> {
         }
     }
 
+    fn record_queueing_delay(&mut self, delay: std::time::Duration) {
+        self.effects.replica_delays.entry(self.key.volume_id).or_default().queueing.record_delay(delay);
+    }
+
     fn find_changed_region(&self, regions: std::ops::Range<u64>, watermark: Lsn) -> (Option<u64>, u64) {
         self.effects.store.find_changed_region(self.key.replica_id, regions, watermark)
     }
 
     fn find_allocated_region(&self, first_region: u64) -> Option<u64> {
         self.effects.store.find_allocated_region(self.key.replica_id, first_region)
+    }
+
+    fn count_digest_steps(&self) -> u64 {
+        self.effects.store.count_digest_steps(self.key.replica_id)
     }
 
     fn count_allocated_regions(&self) -> u64 {

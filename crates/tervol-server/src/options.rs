@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use tervol_protocol::{BootId, DiskId};
+use tervol_protocol::{BootId, DiskId, ShardOptions};
 use tervol_replication::ReplicationLimits;
 use tervol_storage::StoreOptions;
+
+const MIN_SHARD_WAL_BYTES: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct ServerOptions {
@@ -21,6 +23,15 @@ pub struct ServerOptions {
     pub store: StoreOptions,
     pub limits: ReplicationLimits,
     pub scrub: ScrubOptions,
+    pub shards: ShardOptions,
+}
+
+impl ServerOptions {
+    /// Shard 0 carries a lightly loaded server alone, so it has the whole WAL size. The others have a quarter, in whole MiB.
+    pub(crate) fn get_shard_wal_bytes(&self, shard: usize) -> u64 {
+        let wal_bytes = self.store.wal_bytes;
+        if shard == 0 { wal_bytes } else { (wal_bytes >> 22 << 20).max(MIN_SHARD_WAL_BYTES).min(wal_bytes) }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

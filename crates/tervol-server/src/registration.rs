@@ -1,8 +1,11 @@
 //! What a server tells the controller about itself.
 
-use tervol_protocol::{BootId, ControlRequest, DiskId, Heartbeat, Registration, VolumeReport};
+use tervol_protocol::{
+    BootId, ControlRequest, DiskId, Heartbeat, PerformanceReport, Registration, ReplicaSpace, SpaceReport, VolumeReport,
+};
 
 use crate::ServerOptions;
+use crate::assignments::Assignments;
 use crate::replicas::ReplicaSet;
 
 /// The identity and age of the disk as recovery found it. The controller compares them with its record.
@@ -25,40 +28,61 @@ pub(crate) fn send_registration(set: &mut ReplicaSet, options: &ServerOptions, h
         disk_id: history.disk_id,
         boot_generation: history.boot_generation,
         recent_boot_ids: history.recent_boot_ids.clone(),
-        wal_position: history.wal_position,
+        wal_positions: history.wal_position.into(),
         capacity_bytes: status.capacity_bytes,
         free_bytes: status.free_bytes,
+        shards: tervol_protocol::ShardRegistration { options: options.shards, further_boots: Vec::new() },
     }));
 }
 
-pub(crate) fn send_heartbeat(set: &mut ReplicaSet, has_assignments: bool, is_disk_stalled: bool) {
+pub(crate) fn send_heartbeat(
+    set: &mut ReplicaSet,
+    assignments: &Assignments,
+    is_disk_stalled: bool,
+    performance: Option<PerformanceReport>,
+) {
     let status = set.effects.store.get_status();
     let is_abnormal = |report: &VolumeReport| {
         !report.is_serving
             || !report.unreachable_members.is_empty()
-            || !report.slow_members.is_empty()
+            || report.throttle.is_some()
             || !report.rebuilds.is_empty()
     };
     let reports = set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server));
-    let store = &set.effects.store;
-    let mut used_bytes: Vec<_> =
-        set.replicas.iter().map(|(volume_id, replica)| (*volume_id, store.get_used_bytes(replica.get_id()))).collect();
-    used_bytes.sort_unstable();
     let heartbeat = Heartbeat {
         boot_id: set.server.boot_id,
-        has_assignments,
-        config_fingerprint: set
-            .replicas
-            .values()
-            .fold(0, |sum, replica| sum ^ replica.get_config().compute_fingerprint()),
-        wal_position: status.wal_position,
-        capacity_bytes: status.capacity_bytes,
-        free_bytes: status.free_bytes,
-        is_disk_full: status.is_disk_full,
+        has_assignments: assignments.is_received(),
+        config_fingerprint: assignments.compute_fingerprint(set),
+        holdings: assignments.describe_holdings(set),
+        wal_positions: status.wal_position.into(),
+        space: build_space_report(set),
         is_disk_stalled,
-        used_bytes,
-        telemetry: set.telemetry.take_telemetry(&set.server),
+        telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
+}
+
+fn build_space_report(set: &ReplicaSet) -> SpaceReport {
+    let store = &set.effects.store;
+    let mut replicas: Vec<_> = (set.replicas.iter())
+        .map(|(&volume_id, replica)| {
+            let replica_id = replica.get_id();
+            let mut snapshot_bytes = store.list_snapshot_bytes(replica_id);
+            snapshot_bytes.retain(|(_, size_bytes)| *size_bytes > 0);
+            let inherited_bytes = store.get_inherited_bytes(replica_id);
+            ReplicaSpace { volume_id, usage: store.get_replica_usage(replica_id), inherited_bytes, snapshot_bytes }
+        })
+        .collect();
+    replicas.sort_unstable_by_key(|replica| replica.volume_id);
+    let status = store.get_status();
+    SpaceReport {
+        capacity_bytes: status.capacity_bytes,
+        free_bytes: status.free_bytes,
+        min_free_bytes: status.reserved_bytes,
+        is_full: status.is_disk_full,
+        is_out_of_resources: !status.can_create_replica,
+        usage: store.get_space_usage(),
+        replicas,
+    }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{ControlCommand, Fenced, Message, NodeId, RepairMessage, ServerId, VolumeId};
-use tervol_replication::{Context, JobOutput, Replica, ServerState};
+use tervol_protocol::{ControlCommand, Fenced, Message, NetworkOutput, NodeId, RepairMessage, ServerId, VolumeId};
+use tervol_replication::{Context, JobOutput, JobTag, Replica, ServerState};
 
 use crate::effects::{Effects, ReplicaEffects, ReplicaKey};
 use crate::telemetry::TelemetryCollector;
@@ -17,6 +17,8 @@ pub(crate) struct ReplicaSet {
     pub effects: Effects,
     pub telemetry: TelemetryCollector,
     pub replicas: FxHashMap<VolumeId, Replica>,
+    /// The first block of each damaged range that a job has found since the scrubber last took them.
+    pub damaged_blocks: Vec<(VolumeId, u64)>,
     /// Replicas with an input since their last `advance`.
     scheduled: BTreeSet<VolumeId>,
     /// Replicas that wait for a shared resource or a short timer.
@@ -33,6 +35,7 @@ impl ReplicaSet {
             effects,
             telemetry: TelemetryCollector::default(),
             replicas: FxHashMap::default(),
+            damaged_blocks: Vec::new(),
             scheduled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             active: Vec::new(),
@@ -82,8 +85,9 @@ impl ReplicaSet {
         message: Fenced<Body>,
         handle_message: impl FnOnce(&mut Replica, &mut Context, ServerId, Fenced<Body>),
     ) {
-        let (volume_id, session, stale_count) =
-            (message.volume_id, message.session, self.server.counters.count_stale_messages());
+        let volume_id = message.volume_id;
+        let session = message.session;
+        let stale_count = self.server.counters.count_stale_messages();
         self.deliver(volume_id, |replica, context| handle_message(replica, context, sender, message));
         if self.server.counters.count_stale_messages() != stale_count {
             self.telemetry.record_refusal(&self.server, &self.replicas[&volume_id], sender, session);
@@ -95,18 +99,16 @@ impl ReplicaSet {
             self.server.counters.malformed_messages += 1;
             return;
         }
-        if let NodeId::Server(server_id) = source {
-            self.server.peer_receive_times.insert(server_id, self.server.now);
-        }
         match (source, message) {
-            (NodeId::Gateway(gateway_id), Message::GuestRequest(request)) => {
+            (_, Message::Ping) => self.effects.outputs.push_back(NetworkOutput::build_pong(source)),
+            (NodeId::GatewayShard(gateway), Message::GuestRequest(request)) => {
                 self.deliver(request.volume_id, |replica, context| {
-                    replica.handle_guest_request(context, gateway_id, request)
+                    replica.handle_guest_request(context, gateway, request)
                 });
             }
-            (NodeId::Gateway(gateway_id), Message::ReaderRequest(request)) => {
+            (NodeId::GatewayShard(gateway), Message::ReaderRequest(request)) => {
                 self.deliver(request.volume_id, |replica, context| {
-                    replica.handle_reader_request(context, gateway_id, request)
+                    replica.handle_reader_request(context, gateway, request)
                 });
             }
             (NodeId::Server(server_id), Message::Primary(message)) => {
@@ -125,7 +127,7 @@ impl ReplicaSet {
 
     pub fn handle_command(&mut self, command: ControlCommand) {
         match command {
-            ControlCommand::HeartbeatReply { settings } => self.server.settings = settings,
+            ControlCommand::HeartbeatReply { settings } => self.server.set_rebuild_settings(settings),
             ControlCommand::PrepareHandover { volume_id, epoch, target } => {
                 self.deliver(volume_id, |replica, context| replica.handle_handover_request(context, epoch, target));
             }
@@ -147,19 +149,42 @@ impl ReplicaSet {
 
     /// Delivers finished log writes and storage jobs.
     pub fn deliver_completions(&mut self) {
-        let durable_ticket = self.effects.store.get_durable_ticket();
-        while let Some((_, key, start_time)) =
-            self.effects.pending_writes.pop_front_if(|write| write.0 <= durable_ticket)
-        {
-            self.server.counters.wal_latency.record_latency(self.server.now - start_time);
+        while let Some(ticket) = self.effects.store.poll_durable_ticket() {
+            // No replica waits for its creation or deletion.
+            let Some((key, start_time)) = self.effects.pending_writes.remove(&ticket) else { continue };
+            let latency = self.server.now - start_time;
+            self.server.counters.wal_latency.record_latency(latency);
+            self.effects.replica_delays.entry(key.volume_id).or_default().disk_write.record_delay(latency);
             self.deliver_to_key(key, |replica, _| replica.handle_write_completion());
         }
         while let Some(result) = self.effects.jobs.poll_output() {
             let Some((key, tag, output)) = result else { continue };
             if let JobOutput::Damaged(blocks) = &output {
                 tracing::warn!(volume_id = %key.volume_id, ?blocks, "blocks fail their checksums");
+                self.damaged_blocks.push((key.volume_id, blocks.start));
+            }
+            match (&tag, &output) {
+                (JobTag::GuestRead { start_time, .. }, _) => {
+                    let delays = self.effects.replica_delays.entry(key.volume_id).or_default();
+                    delays.disk_read.record_delay(self.server.now - *start_time);
+                }
+                (JobTag::RepairWrite { .. }, JobOutput::Done) => self.telemetry.record_repair(key.volume_id),
+                _ => {}
             }
             self.deliver_to_key(key, |replica, context| replica.handle_job_result(context, tag, output));
+        }
+    }
+
+    /// Followers answer their primaries, so this server waits for every peer to which a primary is about to send.
+    pub fn monitor_peers(&mut self) {
+        for output in &self.effects.outputs {
+            if let NetworkOutput::Send { destination, message: Message::Primary(_), .. } = output {
+                self.server.peers.expect_reply(self.server.now, *destination);
+            }
+        }
+        let has_changed = self.server.peers.send_due_pings(self.server.now, &mut self.effects.outputs);
+        if has_changed {
+            self.scheduled.extend(&self.active);
         }
     }
 
@@ -191,7 +216,7 @@ impl ReplicaSet {
 
     pub fn advance_scheduled(&mut self) {
         while let Some(volume_id) = self.scheduled.pop_first() {
-            if self.call_replica(volume_id, Replica::advance) == Some(true) {
+            if self.call_replica(volume_id, Replica::run_due_work) == Some(true) {
                 self.waiting.insert(volume_id);
             }
         }

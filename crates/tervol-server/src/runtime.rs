@@ -1,22 +1,22 @@
-//! Drives a [`ServerCore`] with real sockets, files and time, all on the calling thread.
+//! Drives each [`ShardCore`] with real sockets, files and time, on a thread of its own.
+
+mod coordinator;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::path::Path;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
-use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, Operation, Timestamp};
-use tervol_storage::{DiskQueue, FileDisk, StoreError};
-use tervol_transport::{MetricsEndpoint, Network, NetworkEvent};
-use tokio::time::{Instant, sleep, sleep_until};
+use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, NodeId, Operation, Timestamp};
+use tervol_storage::{DataDirectory, DiskQueue, FileDisk, StoreError};
+use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
-use crate::{ServerCore, ServerOptions};
+pub use self::coordinator::run_server;
+use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput, SharedResources};
 
-/// The kernel releases a killed predecessor's lock only after its disk requests have completed.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Without a limit, all requests of a guest move through the gateway, this thread and the disk as one batch, and only
 /// one of those works at a time.
 const MAX_BATCH_READ_COUNT: usize = 16;
@@ -28,28 +28,71 @@ pub enum RuntimeError {
     /// The text of the core's error, which the core owns.
     #[error("{0}")]
     Fatal(String),
+    #[error("cannot start the thread of shard={shard}: {source}")]
+    Thread { shard: usize, source: std::io::Error },
 }
 
-/// Runs until a fatal error. There is no orderly shutdown, because everything acknowledged is already durable.
-pub async fn run_server(
+enum ShardRequest {
+    Input(ShardInput),
+    Metrics(oneshot::Sender<(Counters, Gauges)>),
+}
+
+enum ShardEvent {
+    Opened(ShardContent),
+    ToController(Message),
+    Failed(RuntimeError),
+}
+
+/// What the thread of a shard starts with.
+struct ShardThread {
+    shard: usize,
     options: ServerOptions,
-    data_directory: &Path,
-    mut network: Network,
-    mut metrics: MetricsEndpoint,
-) -> Result<Infallible, RuntimeError> {
-    let mut disk = open_disk(data_directory).await?;
+    directory: DataDirectory,
+    resources: SharedResources,
+    /// Of the timestamps of all shards.
+    origin: Instant,
+    acceptor: ShardAcceptor,
+    configure_network: Arc<dyn Fn(&mut Network) + Send + Sync>,
+    requests: mpsc::Receiver<ShardRequest>,
+    event_sender: mpsc::Sender<(usize, ShardEvent)>,
+}
+
+impl ShardThread {
+    fn spawn(self) -> std::io::Result<()> {
+        let shard = self.shard;
+        let event_sender = self.event_sender.clone();
+        let report_error =
+            move |error| drop(futures::executor::block_on(event_sender.send((shard, ShardEvent::Failed(error)))));
+        let run_thread = move || match tokio::runtime::LocalRuntime::new() {
+            // Waking a spawned task needs no system call, unlike waking the future that the runtime blocks on.
+            Ok(runtime) => match runtime.block_on(runtime.spawn_local(run_shard(self))) {
+                Ok(Err(error)) => report_error(error),
+                Err(panic) => report_error(RuntimeError::Fatal(panic.to_string())),
+            },
+            Err(source) => report_error(RuntimeError::Thread { shard, source }),
+        };
+        std::thread::Builder::new().name(format!("tervol-shard-{shard}")).spawn(run_thread).map(drop)
+    }
+}
+
+async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
+    let ShardThread { shard, origin, mut requests, event_sender, .. } = thread;
+    let mut network = Network::start_shard(thread.acceptor);
+    (thread.configure_network)(&mut network);
+    let mut disk = FileDisk::open_shard(thread.directory, shard);
     let queue = DiskQueue::new();
-    let mut core = ServerCore::new(options, queue.clone());
-    let origin = Instant::now();
+    let mut core = ShardCore::new(thread.options, shard, thread.resources, queue.clone());
+    let mut received_requests = Vec::new();
     let mut timer = pin!(sleep_until(origin));
     let mut events = Vec::<NetworkEvent>::new();
     let mut has_waited = true;
     loop {
         let now = Timestamp(origin.elapsed());
+        received_requests.drain(..).for_each(|request| handle_request(&mut core, &mut network, now, request));
         events.drain(..count_batch_events(&events)).for_each(|event| event.deliver_to(&mut core, now));
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
-            return Err(RuntimeError::Fatal(error.to_string()));
+            return Err(RuntimeError::Fatal(error.format_message(shard)));
         }
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.
         if !queue.has_queued_durable_write() {
@@ -58,22 +101,26 @@ pub async fn run_server(
         network.send_outputs(&mut core);
         disk.submit_requests(&queue);
 
+        let content = core.take_content().map(ShardEvent::Opened);
+        let messages = std::iter::from_fn(|| core.poll_controller_message()).map(ShardEvent::ToController);
+        // The queue is empty while the shards open. Later, it may lose a message like the network.
+        content.into_iter().chain(messages).for_each(|event| drop(event_sender.try_send((shard, event))));
+        core.sample_segments(|peer| network.take_segment_counts(NodeId::Server(peer)));
+
         // An early wake-up is harmless, so the timer is not moved for every later deadline.
         if timer.is_elapsed() || origin + deadline.0 < timer.deadline() {
             timer.as_mut().reset(origin + deadline.0);
         }
         // Tokio polls sockets only while this task waits, so an input that is always ready would starve the others.
-        if !std::mem::take(&mut has_waited) {
+        if !has_waited {
             tokio::task::yield_now().await;
         }
+        has_waited = false;
         poll_fn(|context| {
-            // An answered scrape signals readiness, so scrapes wait until recovery has succeeded.
-            while core.get_store().is_some()
-                && let Poll::Ready(scrape) = metrics.poll_scrape(context)
-            {
-                scrape.send_metrics(&core.get_counters(), &core.get_gauges());
-            }
             let has_events = !events.is_empty() || network.poll_events(context, &mut events).is_ready();
+            // After the network, because the first connection follows `ShardInput::Start`.
+            let _ = requests.poll_recv_many(context, &mut received_requests, usize::MAX);
+            let has_events = has_events || !received_requests.is_empty();
             let has_completions = disk.poll_completions(context, &queue).is_ready();
             if has_events || has_completions || deadline <= now || timer.as_mut().poll(context).is_ready() {
                 return Poll::Ready(());
@@ -103,12 +150,14 @@ fn count_batch_events(events: &[NetworkEvent]) -> usize {
     read_indexes.nth(MAX_BATCH_READ_COUNT).unwrap_or(events.len())
 }
 
-async fn open_disk(data_directory: &Path) -> Result<FileDisk, StoreError> {
-    let start = Instant::now();
-    loop {
-        match FileDisk::open(data_directory) {
-            Err(StoreError::DirectoryLocked { .. }) if start.elapsed() < LOCK_TIMEOUT => sleep(LOCK_RETRY_DELAY).await,
-            result => return result,
+fn handle_request(core: &mut ShardCore, network: &mut Network, now: Timestamp, request: ShardRequest) {
+    match request {
+        ShardRequest::Input(input) => {
+            if let ShardInput::Start { first_key: Some(shard_key), .. } = input {
+                network.set_default_shard_key(shard_key);
+            }
+            core.handle_input(now, input);
         }
+        ShardRequest::Metrics(sender) => drop(sender.send((core.get_counters(), core.get_gauges()))),
     }
 }

@@ -1,13 +1,20 @@
 //! Reads every stored block in the background, so that damage is repaired before a second copy fails.
+//!
+//! A repair can be dropped, or overtaken by a write. So a region with damage is read again until it has none.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, Lsn, Timestamp, VolumeId};
-use tervol_storage::ReadError;
+use futures::FutureExt;
+use roaring::RoaringBitmap;
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, Lsn, ReplicaId, Timestamp, VolumeId};
+use tervol_replication::Replica;
+use tervol_storage::{ReadError, Store};
 
 use crate::ScrubOptions;
 use crate::effects::ReplicaKey;
 use crate::replicas::ReplicaSet;
+use crate::shared_resources::ShardLoad;
 use crate::tasks::TaskSet;
 
 /// Short reads keep the scrub out of the guests' latency.
@@ -18,97 +25,185 @@ const REBUILD_SLOWDOWN: u64 = 16;
 /// The versions of a prefix of the blocks, and its end.
 type ReadResult = Result<(BlockVersions, u64), ReadError>;
 
+/// One traversal of a replica.
+struct Scan {
+    volume_id: VolumeId,
+    /// `None` for all regions.
+    damaged_regions: Option<RoaringBitmap>,
+    /// `None` until the metadata has been checked.
+    next_block: Option<u64>,
+}
+
+/// The regions of a replica in which damage was found since its last rescan started.
+struct Rescan {
+    regions: RoaringBitmap,
+    due_time: Timestamp,
+    /// Doubles with each rescan that finds damage again.
+    backoff: Duration,
+}
+
 pub(crate) struct Scrubber {
     options: ScrubOptions,
-    /// The volumes that the current pass has yet to finish; the last one is in progress.
-    volumes: Vec<VolumeId>,
-    next_block: u64,
+    /// The first one whose replica is readable is in progress. Rescans precede the scans of the current pass.
+    scans: VecDeque<Scan>,
+    rescans: BTreeMap<VolumeId, Rescan>,
     next_read_time: Timestamp,
     next_pass_time: Timestamp,
-    read: TaskSet<(ReplicaKey, u64, ReadResult)>,
+    read: TaskSet<(Scan, ReplicaId, ReadResult)>,
     is_reading: bool,
+    /// The last read found damage in this volume. The next waits until this time while its repair queue is busy.
+    repair_wait: Option<(VolumeId, Timestamp)>,
     /// Sent and received by the end of the last read.
     base_lane_bytes: u64,
+}
+
+impl Scan {
+    fn find_region(&self, store: &Store, replica_id: ReplicaId, first_region: u64) -> Option<u64> {
+        match &self.damaged_regions {
+            Some(regions) => regions.range(first_region as u32..).next().map(u64::from),
+            None => store.find_allocated_region(replica_id, first_region),
+        }
+    }
 }
 
 impl Scrubber {
     pub fn new(options: ScrubOptions, now: Timestamp) -> Self {
         Self {
             options,
-            volumes: Vec::new(),
-            next_block: 0,
+            scans: VecDeque::new(),
+            rescans: BTreeMap::new(),
             next_read_time: now,
             next_pass_time: now + options.initial_delay,
             read: TaskSet::new(),
             is_reading: false,
+            repair_wait: None,
             base_lane_bytes: 0,
         }
     }
 
-    /// Returns when the next read is due, if a pass is in progress.
-    pub fn advance(&mut self, set: &mut ReplicaSet) -> Option<Timestamp> {
-        let now = set.server.now;
-        if self.volumes.is_empty() {
-            if now < self.next_pass_time || self.options.bytes_per_second == 0 {
-                return None;
-            }
-            self.next_pass_time = now + self.options.interval;
-            self.volumes = set.replicas.keys().copied().collect();
-            // Each boot starts elsewhere, so frequent restarts do not leave the same replicas unread.
-            let first_index = set.server.boot_id.0 % self.volumes.len().max(1) as u64;
-            self.volumes.rotate_left(first_index as usize);
+    /// Returns when the next read may be due.
+    pub fn poll_reads(&mut self, set: &mut ReplicaSet, other_load: &ShardLoad) -> Option<Timestamp> {
+        let damaged_blocks = std::mem::take(&mut set.damaged_blocks);
+        if self.options.bytes_per_second == 0 {
+            return None;
         }
+        for (volume_id, block) in damaged_blocks {
+            self.schedule_rescan(set, volume_id, block);
+        }
+        let now = set.server.now;
+        if let Some((volume_id, deadline)) = self.repair_wait
+            && now < deadline
+            && set.replicas.get(&volume_id).is_some_and(Replica::is_repair_queue_busy)
+        {
+            return Some(deadline);
+        }
+        self.repair_wait = None;
         if !self.is_reading && now >= self.next_read_time {
+            self.queue_due_scans(set);
             self.start_read(set);
         }
-        if let Some((key, end_block, result)) = self.read.poll_output() {
-            self.finish_read(set, key, end_block, result);
+        if let Some((scan, replica_id, result)) = self.read.poll_output() {
+            self.finish_read(set, other_load, scan, replica_id, result);
         }
         if self.read.is_runnable() { Some(now) } else { (!self.is_reading).then_some(self.next_read_time) }
     }
 
-    fn start_read(&mut self, set: &ReplicaSet) {
-        while let Some(&volume_id) = self.volumes.last() {
-            let store = &set.effects.store;
-            if let Some(replica) = set.replicas.get(&volume_id).filter(|replica| replica.is_readable())
-                && let Some(region) = store.find_allocated_region(replica.get_id(), self.next_block / BLOCKS_PER_REGION)
-            {
-                let key = ReplicaKey { volume_id, replica_id: replica.get_id() };
-                let first_block = self.next_block.max(region * BLOCKS_PER_REGION);
-                let end_block = (first_block + 1).next_multiple_of(BLOCKS_PER_READ);
-                let stamps = Lsn(0)..=Lsn(u64::MAX);
-                let read =
-                    store.read_version_prefix(key.replica_id, first_block..end_block, stamps, BLOCKS_PER_READ as usize);
-                self.read.spawn(async move { (key, end_block, read.await) });
-                self.is_reading = true;
-                return;
-            }
-            self.volumes.pop();
-            self.next_block = 0;
+    fn schedule_rescan(&mut self, set: &ReplicaSet, volume_id: VolumeId, block: u64) -> &mut Rescan {
+        let backoff = set.server.timeouts.scrub_retry_delay;
+        let create_rescan = || Rescan { regions: RoaringBitmap::new(), due_time: set.server.now + backoff, backoff };
+        let rescan = self.rescans.entry(volume_id).or_insert_with(create_rescan);
+        rescan.regions.insert((block / BLOCKS_PER_REGION) as u32);
+        rescan
+    }
+
+    /// The scan of a replica that is catching up waits, because a catch-up reads only the regions that have changed.
+    fn find_readable_scan(&self, set: &ReplicaSet) -> Option<usize> {
+        self.scans.iter().position(|scan| set.replicas.get(&scan.volume_id).is_some_and(Replica::is_readable))
+    }
+
+    fn queue_due_scans(&mut self, set: &ReplicaSet) {
+        let now = set.server.now;
+        if now >= self.next_pass_time && self.find_readable_scan(set).is_none() {
+            self.next_pass_time = now + self.options.interval;
+            let create_scan = |&volume_id| Scan { volume_id, damaged_regions: None, next_block: None };
+            self.scans = set.replicas.keys().map(create_scan).collect();
+            // Each boot starts elsewhere, so frequent restarts do not leave the same replicas unread.
+            let first_index = set.server.boot_id.0 % self.scans.len().max(1) as u64;
+            self.scans.rotate_left(first_index as usize);
+        }
+        let is_due = |volume_id: &VolumeId, rescan: &mut Rescan| {
+            let mut running_rescans = self.scans.iter().filter(|scan| scan.damaged_regions.is_some());
+            now >= rescan.due_time && running_rescans.all(|scan| scan.volume_id != *volume_id)
+        };
+        let due_rescans = self.rescans.extract_if(.., is_due).filter(|(_, rescan)| !rescan.regions.is_empty());
+        for (volume_id, Rescan { regions, backoff, .. }) in due_rescans.collect::<Vec<_>>() {
+            self.scans.push_front(Scan { volume_id, damaged_regions: Some(regions), next_block: Some(0) });
+            let backoff = (2 * backoff).min(self.options.interval.max(set.server.timeouts.scrub_retry_delay));
+            self.rescans.insert(volume_id, Rescan { regions: RoaringBitmap::new(), due_time: now + backoff, backoff });
         }
     }
 
-    fn finish_read(&mut self, set: &mut ReplicaSet, key: ReplicaKey, end_block: u64, result: ReadResult) {
-        (self.is_reading, self.next_block) = (false, end_block);
+    fn start_read(&mut self, set: &ReplicaSet) {
+        let store = &set.effects.store;
+        while let Some(index) = self.find_readable_scan(set) {
+            let scan = self.scans.remove(index).expect("the index was just found");
+            let replica_id = set.replicas[&scan.volume_id].get_id();
+            let read = match scan.next_block {
+                None => store.scrub_metadata(replica_id).map(|()| Ok((BlockVersions::default(), 0))).left_future(),
+                Some(next_block) => {
+                    let Some(region) = scan.find_region(store, replica_id, next_block / BLOCKS_PER_REGION) else {
+                        continue;
+                    };
+                    let first_block = next_block.max(region * BLOCKS_PER_REGION);
+                    let blocks = first_block..(first_block + 1).next_multiple_of(BLOCKS_PER_READ);
+                    let stamps = Lsn(0)..=Lsn(u64::MAX);
+                    store.read_version_prefix(replica_id, blocks, stamps, BLOCKS_PER_READ as usize).right_future()
+                }
+            };
+            self.read.spawn(async move { (scan, replica_id, read.await) });
+            self.is_reading = true;
+            return;
+        }
+        self.next_read_time = set.server.now + set.server.timeouts.scrub_retry_delay;
+    }
+
+    fn finish_read(
+        &mut self,
+        set: &mut ReplicaSet,
+        other_load: &ShardLoad,
+        mut scan: Scan,
+        replica_id: ReplicaId,
+        result: ReadResult,
+    ) {
+        self.is_reading = false;
+        let now = set.server.now;
+        let volume_id = scan.volume_id;
         let mut byte_count = BLOCK_BYTES;
-        match result {
-            Ok((versions, prefix_end)) => {
+        let end_block = match result {
+            Ok((versions, end_block)) => {
                 byte_count += versions.payload.data.len() as u64;
-                self.next_block = prefix_end;
+                end_block
             }
             Err(ReadError::Damaged { blocks }) => {
-                tracing::warn!(volume_id = %key.volume_id, ?blocks, "scrub found blocks that fail their checksums");
-                self.next_block = blocks.end;
-                set.deliver_to_key(key, |replica, context| replica.handle_damage(context, blocks));
+                tracing::warn!(%volume_id, ?blocks, "scrub found blocks that fail their checksums");
+                let rescan = self.schedule_rescan(set, volume_id, blocks.start);
+                rescan.due_time = now + rescan.backoff;
+                self.repair_wait = Some((volume_id, now + set.server.timeouts.scrub_retry_delay));
+                let key = ReplicaKey { volume_id, replica_id };
+                set.deliver_to_key(key, |replica, context| replica.handle_damage(context, blocks.clone()));
+                blocks.end
             }
-            Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => {}
-        }
-        set.server.counters.scrubbed_regions += u64::from(self.next_block.is_multiple_of(BLOCKS_PER_REGION));
-        let base_lane_bytes = set.server.counters.base_lane_bytes_sent + set.server.counters.base_lane_bytes_received;
-        if std::mem::replace(&mut self.base_lane_bytes, base_lane_bytes) != base_lane_bytes {
+            Err(ReadError::Deleted | ReadError::UnknownSnapshot { .. }) => return,
+        };
+        set.server.counters.scrubbed_regions += u64::from(end_block > 0 && end_block.is_multiple_of(BLOCKS_PER_REGION));
+        scan.next_block = Some(end_block);
+        self.scans.push_front(scan);
+        byte_count *= 1 + other_load.occupied_shard_count;
+        let base_lane_bytes = set.server.counters.count_base_lane_bytes() + other_load.base_lane_bytes;
+        if self.base_lane_bytes != base_lane_bytes {
+            self.base_lane_bytes = base_lane_bytes;
             byte_count *= REBUILD_SLOWDOWN;
         }
-        self.next_read_time =
-            set.server.now + Duration::from_secs_f64(byte_count as f64 / self.options.bytes_per_second as f64);
+        self.next_read_time = now + Duration::from_secs_f64(byte_count as f64 / self.options.bytes_per_second as f64);
     }
 }

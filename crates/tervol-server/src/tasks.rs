@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
-use futures::StreamExt;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 #[derive(Default)]
 struct WakeFlag(AtomicBool);
@@ -18,15 +18,18 @@ impl Wake for WakeFlag {
 }
 
 pub(crate) struct TaskSet<Output> {
+    /// Includes one task that never wakes. `FuturesUnordered` wakes itself whenever one poll has visited all its tasks,
+    /// which would cost the event loop an empty iteration per request.
     tasks: FuturesUnordered<LocalBoxFuture<'static, Output>>,
     flag: Arc<WakeFlag>,
     waker: Waker,
 }
 
-impl<Output> TaskSet<Output> {
+impl<Output: 'static> TaskSet<Output> {
     pub fn new() -> Self {
         let flag = Arc::new(WakeFlag::default());
-        Self { tasks: FuturesUnordered::new(), waker: Waker::from(flag.clone()), flag }
+        let tasks = FuturesUnordered::from_iter([std::future::pending().boxed_local()]);
+        Self { tasks, waker: Waker::from(flag.clone()), flag }
     }
 
     pub fn spawn(&mut self, task: impl Future<Output = Output> + 'static) {
@@ -42,9 +45,35 @@ impl<Output> TaskSet<Output> {
     /// Runs the woken tasks until one finishes.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flag.0.store(false, Ordering::Relaxed);
+        // Even an idle `FuturesUnordered` registers the waker, which takes two atomic operations.
+        if self.tasks.len() == 1 {
+            return None;
+        }
         match self.tasks.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
             Poll::Ready(output) => output,
             Poll::Pending => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn become_runnable_only_when_a_task_is_woken() {
+        let mut tasks = TaskSet::new();
+        for round in 0..3 {
+            let (sender, receiver) = oneshot::channel();
+            tasks.spawn(receiver);
+            assert_eq!(tasks.poll_output(), None);
+            // The first poll also visits the task that never wakes.
+            assert!(round == 0 || !tasks.is_runnable());
+            sender.send(round).unwrap();
+            assert!(tasks.is_runnable());
+            assert_eq!(tasks.poll_output(), Some(Ok(round)));
         }
     }
 }

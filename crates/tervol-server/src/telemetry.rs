@@ -1,29 +1,30 @@
 //! What a server reports for operators: telemetry in its heartbeats, and gauges for its metrics.
 
-use serde::Serialize;
+use std::collections::BTreeMap;
+
 use tervol_protocol::{
-    GuestLatency, MAX_STALE_SESSION_REPORTS, ReplicaRole, ServerId, Session, SessionId, StaleSessionReport, Telemetry,
-    Timestamp, VolumeConfig,
+    GuestLatency, MAX_REPAIR_REPORTS, MAX_STALE_SESSION_REPORTS, PerformanceReport, RepairReport, ReplicaDelays,
+    ReplicaRole, ServerId, Session, SessionId, StaleSessionReport, Telemetry, Timestamp, VolumeConfig, VolumeId,
+    truncate_replica_delays,
 };
 use tervol_replication::{Replica, ServerState};
-
-use crate::replicas::ReplicaSet;
-
-/// How long a report is repeated. It outlasts a change of the controller leader.
-const REPORT_TIMEOUTS: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct TelemetryCollector {
     reported_latency: GuestLatency,
-    /// Each with its expiry time.
+    /// Each report with its expiry time.
     stale_sessions: Vec<(StaleSessionReport, Timestamp)>,
+    /// Each report with its expiry time. A volume has at most one, which limits the rate of its events.
+    repair_reports: Vec<(RepairReport, Timestamp)>,
+    unreported_repair_counts: BTreeMap<VolumeId, u64>,
 }
 
 impl TelemetryCollector {
     /// Records that `replica` refused a message. A message may also be refused because it overtook the start of its
     /// session, which is not reported.
     pub fn record_refusal(&mut self, server: &ServerState, replica: &Replica, sender: ServerId, session: Session) {
-        let (config, replica_id) = (replica.get_config(), replica.get_id());
+        let config = replica.get_config();
+        let replica_id = replica.get_id();
         let receiver_role = match config.primary {
             Some(primary) if primary.replica_id == replica_id => ReplicaRole::Primary,
             _ if config.find_member(replica_id).is_some() => ReplicaRole::Backup,
@@ -34,15 +35,43 @@ impl TelemetryCollector {
             && self.stale_sessions.len() < MAX_STALE_SESSION_REPORTS
             && self.stale_sessions.iter().all(|(pending, _)| *pending != report)
         {
-            self.stale_sessions.push((report, server.now + server.failure_timeout * REPORT_TIMEOUTS));
+            self.stale_sessions.push((report, server.now + server.timeouts.stale_session_report));
         }
     }
 
-    pub fn take_telemetry(&mut self, server: &ServerState) -> Option<Box<Telemetry>> {
+    pub fn record_repair(&mut self, volume_id: VolumeId) {
+        *self.unreported_repair_counts.entry(volume_id).or_default() += 1;
+    }
+
+    fn update_repair_reports(&mut self, server: &ServerState) {
+        self.repair_reports.retain(|(_, expiry_time)| *expiry_time > server.now);
+        for (volume_id, repair_count) in std::mem::take(&mut self.unreported_repair_counts) {
+            let has_report = self.repair_reports.iter().any(|(report, _)| report.volume_id == volume_id);
+            if has_report || self.repair_reports.len() == MAX_REPAIR_REPORTS {
+                self.unreported_repair_counts.insert(volume_id, repair_count);
+                continue;
+            }
+            let report_id = server.boot_id.0.wrapping_add(server.now.0.as_micros() as u64);
+            let expiry_time = server.now + server.timeouts.stale_session_report;
+            self.repair_reports.push((RepairReport { volume_id, report_id, repair_count }, expiry_time));
+        }
+    }
+
+    pub fn take_telemetry(
+        &mut self,
+        server: &ServerState,
+        performance: Option<PerformanceReport>,
+        mut replica_delays: Vec<(VolumeId, ReplicaDelays)>,
+    ) -> Option<Box<Telemetry>> {
+        truncate_replica_delays(&mut replica_delays);
+        self.update_repair_reports(server);
         self.stale_sessions.retain(|(_, expiry_time)| *expiry_time > server.now);
         let telemetry = Telemetry {
             latency: server.counters.guest_latency.take_samples_since(&mut self.reported_latency),
             stale_sessions: self.stale_sessions.iter().map(|(report, _)| *report).collect(),
+            performance,
+            replica_delays,
+            repairs: self.repair_reports.iter().map(|(report, _)| *report).collect(),
         };
         (telemetry != Telemetry::default()).then(|| Box::new(telemetry))
     }
@@ -54,30 +83,4 @@ fn has_session_ended(config: &VolumeConfig, session: Session) -> bool {
         && session.id.0 < config.revision.0
         && config.learners.iter().all(|learner| learner.session_id != Some(session.id));
     session.epoch < config.epoch || session.epoch == config.epoch && is_past_rebuild
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Gauges {
-    replicas: usize,
-    primaries: usize,
-    capacity_bytes: u64,
-    free_bytes: u64,
-    is_disk_full: bool,
-    disk_stall_seconds: f64,
-    wal_backlog_bytes: u64,
-    retained_log_bytes: u64,
-}
-
-pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
-    let status = set.effects.store.get_status();
-    Gauges {
-        replicas: set.replicas.len(),
-        primaries: set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server)).count(),
-        capacity_bytes: status.capacity_bytes,
-        free_bytes: status.free_bytes,
-        is_disk_full: status.is_disk_full,
-        disk_stall_seconds: status.stall_duration.as_secs_f64(),
-        wal_backlog_bytes: status.backlog_bytes,
-        retained_log_bytes: set.server.get_retained_bytes(),
-    }
 }

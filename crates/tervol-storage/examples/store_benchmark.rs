@@ -106,7 +106,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let region = copy_count % (4 * VOLUME_BYTES / REGION_BYTES);
                 copies.push(copy_region(store.clone(), region, Lsn(copy_count), region_payload.clone()));
             }
-            store.advance(Timestamp(now - origin));
+            store.start_due_work(Timestamp(now - origin));
             if let Poll::Ready(error) = futures::poll!(&mut run) {
                 return Err(error.into());
             }

@@ -4,9 +4,13 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
+use rustix::io::Errno;
 use tervol_protocol::SnapshotId;
 
-use crate::FileName;
+use crate::file_name::FileName;
+
+/// Reads of metadata before it counts as unreadable.
+pub(crate) const MAX_READ_ATTEMPT_COUNT: usize = 4;
 
 /// After any of these the store must not be used again.
 #[derive(Debug, thiserror::Error)]
@@ -28,9 +32,9 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Also true if inodes or descriptors have run out.
     pub fn is_out_of_space(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Io { source, .. } if is_resource_exhausted(source))
     }
 }
 
@@ -68,12 +72,23 @@ pub enum ExportError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Read(#[from] ReadError),
+    /// Other shards can be opened.
+    #[error("cannot open {shard_description}: {error}")]
+    Shard { shard_description: String, error: Box<StoreError> },
     #[error("no replica has volume_name={volume_name:?}; available_names={available_names:?}")]
     UnknownVolume { volume_name: String, available_names: Vec<String> },
     #[error("no snapshot has snapshot_id={snapshot_id}; available_ids={available_ids:?}")]
     UnknownSnapshot { snapshot_id: SnapshotId, available_ids: Vec<u64> },
-    #[error("the replica of volume_name={volume_name:?} is incomplete: its rebuild has not finished")]
+    #[error(
+        "the replica of volume_name={volume_name:?} is incomplete: its rebuild has not finished, or its index is damaged"
+    )]
     Incomplete { volume_name: String },
     #[error("cannot write output={}: {source}", output.display())]
     Output { output: PathBuf, source: io::Error },
+}
+
+/// Returns whether `error` ends once space, an inode or a descriptor is freed.
+pub(crate) fn is_resource_exhausted(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }

@@ -5,8 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
 
-use crate::FormatError;
 use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
+use crate::error::FormatError;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
@@ -99,4 +99,17 @@ pub(crate) fn compute_encoded_size(value: &impl Serialize) -> usize {
 
 pub(crate) fn get_padded_size(body_size: usize) -> usize {
     (HEADER_SIZE + body_size).next_multiple_of(PAGE_SIZE)
+}
+
+/// The bytes of a packed frame in an index file.
+#[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
+pub(crate) struct FrameLocation {
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl FrameLocation {
+    pub fn get_end(self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
 }

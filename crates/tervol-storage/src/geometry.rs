@@ -78,6 +78,10 @@ impl Extent {
             Self::Slot(slot) => FIRST_SLOT_ADDRESS + u64::from(slot),
         }
     }
+
+    pub fn get_addresses(self) -> Range<Address> {
+        self.get_address(0)..self.get_address(REGION_BLOCK_COUNT - 1) + 1
+    }
 }
 
 /// Covers the ascending `pages` with ranges of at most `max_length` that bridge gaps of at most `max_gap`. No range
@@ -104,9 +108,11 @@ pub(crate) fn coalesce_pages(pages: impl IntoIterator<Item = u64>, max_gap: u64,
 /// boundary, so it touches one or two cache lines of a full slice, where a binary search misses eight.
 pub(crate) fn count_indexes_before<T>(items: &[T], end: usize, get_index: impl Fn(&T) -> u8) -> usize {
     let is_before = |item: &T| usize::from(get_index(item)) < end;
-    let (estimate, mut distance) = (items.len() * end.min(256) / 256, 0);
+    let estimate = items.len() * end.min(256) / 256;
+    let mut distance = 0;
     loop {
-        let (low, high) = (estimate.saturating_sub(distance), items.len().min(estimate + distance));
+        let low = estimate.saturating_sub(distance);
+        let high = items.len().min(estimate + distance);
         if items[..low].last().is_none_or(is_before) && !items.get(high).is_some_and(is_before) {
             return low + items[low..high].partition_point(is_before);
         }

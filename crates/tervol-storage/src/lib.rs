@@ -1,55 +1,71 @@
-//! The storage engine of one server: a shared WAL, and per replica data files, a block table and an index log.
+//! The storage engine of one shard of a server: a shared WAL, and per replica data files, a block table and an index log.
 //!
 //! The engine is single-threaded and deterministic. It performs I/O only through a [`DiskQueue`], which a
-//! [`FileDisk`] or a [`MemoryDisk`] executes. `docs/disk-format.md` describes the files.
+//! [`FileDisk`] or, in tests, a `MemoryDisk` executes. `docs/development/disk-format.md` describes the files.
+//!
+//! A module depends only on those in later rows:
+//!
+//! | Module | Owner types | Responsibility |
+//! |---|---|---|
+//! | `store` | [`Store`] | The public interface |
+//! | `recovery` | `LoadedStore` | Formatting, and the start from checkpoints and the WAL |
+//! | `engine` | `Engine` | Builds the components below, and runs their periodic tasks |
+//! | `maintenance` | `MapLimiter`, `MetadataScrubber` | Memory limits and scrubs of the block maps |
+//! | `clone` | `Cloner`, `Pruner` | Sharing, flattening and pruning |
+//! | `lifecycle` | `Lifecycle` | Creation, quarantine and deletion of replicas |
+//! | `reclamation` | `SpaceMeter`, `Reclaimer`, `Compactor` | Dead space |
+//! | `merge` | `TableMerger`, `VersionMerger` | Deltas into table pages; versions from peers |
+//! | `checkpoint` | `Checkpointer` | Moves state out of the WAL |
+//! | `manifest` | `ManifestWriter` | The root of the stored state |
+//! | `write` | `Appender`, `LogWriter` | The write path up to the durable WAL |
+//! | `read` | `BlockReader`, `View` | The read path |
+//! | `index` | `IndexWriter`, `GroupCache`, `IndexReader` | The stored form of the block maps |
+//! | `io` | `Io`, `Throttle`, `HolePuncher` | Scheduling, pacing and error policy |
+//! | `replica` | `ReplicaRegistry`, `DiskReplica` | The state of each replica in memory |
+//! | `wal` | `Wal` | Entries, batches and positions |
+//! | `map` | `BlockMap`, `MapBudget` | Where the versions of a replica are stored |
+//! | `space` | `SpaceAccount`, `Allocator` | Allocation, and the budget of dead space |
+//! | `table` | `VersionSet`, `PageCache` | The versions of one region |
+//! | `memory` | `MemoryBudget` | The store's share of the server's memory |
+//! | `runtime` | `Runtime` | Clock and tasks |
+//! | `disk` | [`DiskQueue`] | Executes I/O |
 
-mod allocator;
-mod apply;
-mod block_map;
 mod checkpoint;
 mod clone;
-
-mod digest;
+mod context;
 mod disk;
 mod engine;
 mod error;
-mod export;
-mod file_view;
+mod file_name;
 mod frame;
 mod geometry;
-mod group;
-mod group_cache;
-mod index_log;
-mod index_rewrite;
+mod index;
+mod io;
+mod lifecycle;
+mod maintenance;
 mod manifest;
-mod map_budget;
+mod map;
+mod memory;
+mod merge;
+mod metadata;
 mod options;
-mod pacer;
-mod page_cache;
-mod puncher;
 mod read;
-mod reclaim;
+mod reclamation;
 mod recovery;
-mod redirect;
-mod region;
-mod region_map;
 mod replica;
-mod scheduler;
-mod sequential;
-mod signal;
-mod slot_pager;
+mod runtime;
+mod space;
 mod store;
 mod table;
-mod table_merge;
-mod version_merge;
-mod view;
 mod wal;
-mod wal_reader;
-mod writeback;
+mod write;
 
 pub use disk::*;
 pub use error::*;
-pub use export::{ExportSummary, export_replica};
+pub use file_name::FileName;
+pub use io::DiskLimits;
 pub use options::StoreOptions;
+pub use replica::WriteTicket;
 pub use store::*;
-pub use wal::{WalEntry, WalTicket, decode_wal_frame};
+#[cfg(feature = "test-util")]
+pub use wal::WalEntry;

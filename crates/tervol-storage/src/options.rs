@@ -4,16 +4,20 @@ use std::time::Duration;
 
 use tervol_protocol::REGION_BYTES;
 
+use crate::map::MapChange;
+use crate::memory::{MemoryBudget, MemoryKind};
+use crate::table::DataVersion;
+
 /// The memory of one delta.
-const DELTA_BYTES: u64 = size_of::<crate::table::DataVersion>() as u64;
+const DELTA_BYTES: u64 = size_of::<DataVersion>() as u64;
 /// The memory of one change: in its group, and until the next checkpoint also in the queue for that.
-pub(crate) const CHANGE_BYTES: u64 = 2 * size_of::<(u32, crate::group::MapChange)>() as u64;
+pub(crate) const CHANGE_BYTES: u64 = 2 * size_of::<(u32, MapChange)>() as u64;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// Size of the WAL ring, fixed when the directory is formatted. Every record must fit in half of it.
     pub wal_bytes: u64,
-    /// The disk counts as full when its free space is less than the WAL size plus this margin.
+    /// The disk counts as full when its free and reclaimable space is less than the WAL size plus this margin.
     pub reserve_margin_bytes: u64,
     /// Capacity of the table page cache. A full region takes 6 KiB, and more with snapshots.
     pub cache_bytes: usize,
@@ -38,6 +42,8 @@ pub struct StoreOptions {
     /// is written twice; below, large random writes fragment the volume. See `journal/block-layout.md`.
     /// Once a sequential stream has this size, its writes of at least an eighth of it bypass the WAL too.
     pub min_redirect_bytes: u64,
+    /// A region is compacted if that removes this many discontinuities between its blocks.
+    pub min_fragment_count: usize,
 }
 
 impl Default for StoreOptions {
@@ -64,7 +70,30 @@ impl StoreOptions {
             index_rewrite_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(30),
             min_redirect_bytes: REGION_BYTES,
+            min_fragment_count: 32,
         }
+    }
+
+    /// `wal_bytes` is the size of the formatted WAL.
+    pub(crate) fn create_memory_budget(&self, wal_bytes: u64) -> MemoryBudget {
+        MemoryBudget::new(|kind| match kind {
+            MemoryKind::WalBytes => wal_bytes as usize,
+            MemoryKind::CacheBytes => self.cache_bytes,
+            MemoryKind::MapBytes => self.map_bytes,
+            MemoryKind::ChangeCount => self.tail_change_limit,
+            MemoryKind::DeltaCost => self.total_delta_limit,
+        })
+    }
+
+    /// A replica that has not changed for this long returns all its dead space.
+    pub(crate) fn get_idle_timeout(&self) -> Duration {
+        self.checkpoint_interval / 8
+    }
+
+    /// The index logs count toward the space that a server may use beyond its data, which is one WAL.
+    pub fn set_wal_bytes(&mut self, wal_bytes: u64) {
+        self.wal_bytes = wal_bytes;
+        self.index_rewrite_bytes = self.index_rewrite_bytes.min(wal_bytes / 32);
     }
 
     pub fn set_delta_bytes(&mut self, delta_bytes: u64) {
@@ -72,8 +101,9 @@ impl StoreOptions {
         self.replica_delta_limit = self.total_delta_limit;
     }
 
-    /// Limits so low that a short test wraps the WAL, evicts pages and groups, merges deltas, rewrites index logs and redirects
-    /// writes.
+    /// Limits so low that a short test wraps the WAL, evicts pages and groups, merges deltas, rewrites index logs, redirects
+    /// writes and compacts regions.
+    #[cfg(feature = "test-util")]
     pub fn new_tiny() -> Self {
         Self {
             wal_bytes: 256 << 10,
@@ -87,6 +117,7 @@ impl StoreOptions {
             index_rewrite_bytes: 32 << 10,
             checkpoint_interval: Duration::from_secs(2),
             min_redirect_bytes: 16 << 10,
+            min_fragment_count: 2,
         }
     }
 }

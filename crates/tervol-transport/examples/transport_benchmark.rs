@@ -22,7 +22,7 @@ const PHASES: [&[Stream]; 5] = [
 
 fn build_message(stream_index: usize, payload: Payload) -> Message {
     let versions = BlockVersions { runs: Vec::new(), payload };
-    let body = PrimaryMessage::BaseChunk { sequence: 0, versions };
+    let body = PrimaryMessage::BaseChunk { sequence: 0, versions, flow: Default::default() };
     let replica_id = ReplicaId(stream_index as u64);
     Message::Primary(Fenced { volume_id: VolumeId(1), replica_id, session: Session::default(), body })
 }

@@ -1,42 +1,18 @@
-//! Credentials, mutual TLS, the message network between nodes, and the metrics endpoint.
+//! Credentials, mutual TLS, and the message network between nodes. Each module depends only on those before it:
+//! `accept`, `pki`, `tls`, `network`.
 
 mod accept;
-mod access;
-mod authority;
-mod authorization;
-mod certificate;
-mod connection;
-mod credentials;
-mod dial;
-mod frame;
-mod frame_reader;
-mod handshake;
-mod identity;
-mod link;
-mod listener;
-mod metrics;
 mod network;
-mod offload;
-mod polling;
-mod receive_pipeline;
-mod receiver;
-mod record;
-mod send_pipeline;
-mod send_queue;
-mod sender;
-mod standby;
+mod pki;
 mod tls;
-mod tls_stream;
-mod trust;
-mod wakeups;
 
 pub use accept::serve_tcp_connections;
-pub use authority::{CertificateAuthority, IssueRequest, MAX_VALIDITY, get_current_serial};
-pub use certificate::{CertificateInfo, find_authority_name};
-pub use credentials::{Credentials, CredentialsError, PemParts};
-pub use frame::MAX_FRAME_BYTES;
-pub use identity::{Identity, Role};
-pub use metrics::{MetricsEndpoint, Scrape};
-pub use network::{Network, NetworkError, NetworkEvent, NetworkOptions};
+pub use network::{
+    FrameDecoder, FrameError, MAX_FRAME_BYTES, Network, NetworkError, NetworkEvent, NetworkOptions, SegmentCounts,
+    ShardAcceptor,
+};
+pub use pki::{
+    CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,
+    PemParts, Role, TrustError, find_authority_name, get_current_serial,
+};
 pub use rustls;
-pub use trust::TrustError;

@@ -1,18 +1,17 @@
 //! Networks on loopback sockets, polled together by the test's task.
 
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::task::Poll;
 use std::time::Duration;
 
 use tervol_protocol::*;
 use tervol_transport::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct TestNode {
     id: NodeId,
+    credentials: Credentials,
     network: Network,
     events: Vec<NetworkEvent>,
 }
@@ -20,14 +19,20 @@ struct TestNode {
 impl TestNode {
     async fn start(authority: &CertificateAuthority, name: &str, role: Role, controllers: &[&TestNode]) -> Self {
         let identity = Identity::new(name, role);
+        let credentials = authority.issue_credentials(&identity, &[]).unwrap();
         let options = NetworkOptions {
-            credentials: authority.issue_credentials(&identity, &[]).unwrap(),
+            credentials: credentials.clone(),
             listen_address: Some(([127, 0, 0, 1], 0).into()),
             source_ip: None,
             controller_addresses: controllers.iter().map(|controller| controller.get_address()).collect(),
             failure_timeout: Duration::from_secs(1),
         };
-        Self { id: identity.get_node_id().unwrap(), network: Network::start(options).await.unwrap(), events: vec![] }
+        Self {
+            id: identity.get_node_id().unwrap(),
+            credentials,
+            network: Network::start(options).await.unwrap(),
+            events: vec![],
+        }
     }
 
     fn get_address(&self) -> String {
@@ -49,6 +54,7 @@ async fn run_until<const N: usize>(mut nodes: [&mut TestNode; N], is_done: impl 
     let polling = poll_fn(|context| {
         for node in &mut nodes {
             while node.network.poll_events(context, &mut node.events).is_ready() {}
+            node.events.retain(|event| !matches!(event, NetworkEvent::PartialMessage { .. }));
         }
         if is_done(&nodes) { Poll::Ready(()) } else { Poll::Pending }
     });
@@ -58,8 +64,13 @@ async fn run_until<const N: usize>(mut nodes: [&mut TestNode; N], is_done: impl 
 fn build_chunk(sequence: u64, size_bytes: usize) -> Message {
     let data: Vec<u8> = (0..size_bytes).map(|index| (index as u64 % 251 + sequence) as u8).collect();
     let versions = BlockVersions { runs: vec![], payload: Payload::new(data.into()) };
-    let body = PrimaryMessage::BaseChunk { sequence, versions };
+    let body = PrimaryMessage::BaseChunk { sequence, versions, flow: Default::default() };
     Message::Primary(Fenced { volume_id: VolumeId(1), replica_id: ReplicaId(2), session: Session::default(), body })
+}
+
+fn move_to_volume(message: Message, volume_id: u64) -> Message {
+    let Message::Primary(fenced) = message else { panic!("the message is no chunk") };
+    Message::Primary(Fenced { volume_id: VolumeId(volume_id), ..fenced })
 }
 
 fn build_control_request(volume_id: u64) -> Message {
@@ -91,6 +102,39 @@ async fn preserve_order_after_simultaneous_dials() {
             assert!(node.events.iter().cloned().eq(expected), "lane={lane:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn route_each_shard_key_to_its_shard_in_both_directions() {
+    let (_, mut peer, mut server) = start_servers().await;
+    let [mut even, mut odd] = [(); 2].map(|()| TestNode {
+        id: server.id,
+        credentials: server.credentials.clone(),
+        network: Network::start_shard(server.network.add_shard()),
+        events: vec![],
+    });
+    server.network.set_shard_owners(std::array::from_fn(|key_index| key_index % 2));
+    let build_message = |key_index| {
+        move_to_volume(build_chunk(0, 0), VolumeId::new(Revision(9), ShardKey::from_index(key_index).unwrap()).0)
+    };
+    // The shards dial for keys 0 and 1, and the peer for keys 2 and 3.
+    even.send_to(&peer, Lane::Foreground, build_message(0));
+    odd.send_to(&peer, Lane::Foreground, build_message(1));
+    run_until([&mut peer, &mut even, &mut odd], |[peer, ..]| peer.events.len() == 2).await;
+    (0..4).for_each(|key_index| peer.send_to(&server, Lane::Foreground, build_message(key_index)));
+    run_until([&mut even, &mut odd, &mut peer, &mut server], |[even, odd, ..]| {
+        even.events.len() + odd.events.len() == 4
+    })
+    .await;
+    for key_index in 0..4 {
+        assert!([&even, &odd][key_index % 2].has_received(peer.id, build_message(key_index)), "key_index={key_index}");
+    }
+    peer.send_to(&server, Lane::Control, Message::Pong);
+    run_until([&mut even, &mut odd, &mut peer, &mut server], |[even, odd, peer, _]| {
+        [even, odd].iter().all(|shard| shard.has_received(peer.id, Message::Pong))
+    })
+    .await;
+    assert_eq!((peer.events.len(), server.events), (2, vec![]));
 }
 
 #[tokio::test]
@@ -151,7 +195,7 @@ async fn refuse_wrong_name_authority_and_message_kind() {
     let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[]).await;
     gateway.send_to(&second, Lane::Foreground, build_chunk(1, 10));
     run_until([&mut gateway, &mut second], |[gateway, _]| !gateway.events.is_empty()).await;
-    assert_eq!(second.events, [NetworkEvent::Disconnect { peer: gateway.id }]);
+    assert_eq!(second.events, [NetworkEvent::Disconnect { peer: gateway.id.with_gateway_shard(Default::default()) }]);
 }
 
 #[tokio::test]
@@ -166,14 +210,38 @@ async fn issue_valid_credentials_from_reloaded_authority() {
 }
 
 #[tokio::test]
-async fn close_link_on_queue_overflow() {
+async fn drop_only_the_messages_of_a_volume_that_overflows_its_queue() {
     let (_, mut first, mut second) = start_servers().await;
     let message = build_chunk(1, 8 << 20);
-    (0..64).for_each(|_| first.send_to(&second, Lane::Foreground, message.clone()));
+    first.send_to(&second, Lane::Foreground, move_to_volume(build_chunk(3, 10), 2));
+    (0..16).for_each(|_| first.send_to(&second, Lane::Foreground, message.clone()));
     first.send_to(&second, Lane::Foreground, build_chunk(2, 10));
+    run_until([&mut first, &mut second], |[_, second]| second.events.len() >= 2).await;
+    assert_eq!(first.events, []);
+    let expected = [move_to_volume(build_chunk(3, 10), 2), build_chunk(2, 10)];
+    assert!(second.events == expected.map(|message| NetworkEvent::Message { source: first.id, message }));
+}
+
+#[tokio::test]
+async fn deliver_a_light_volume_ahead_of_a_backlog_of_one_gibibyte() {
+    let (_, mut first, mut second) = start_servers().await;
+    let message = build_chunk(1, 8 << 20);
+    (0..128).for_each(|index| first.send_to(&second, Lane::Foreground, move_to_volume(message.clone(), 2 + index / 4)));
+    first.send_to(&second, Lane::Foreground, build_chunk(2, 100_000));
     run_until([&mut first, &mut second], |[_, second]| !second.events.is_empty()).await;
-    assert_eq!(first.events, [NetworkEvent::Disconnect { peer: second.id }]);
-    assert!(second.events == [NetworkEvent::Message { source: first.id, message: build_chunk(2, 10) }]);
+    assert_eq!(first.events, []);
+    assert!(second.events == [NetworkEvent::Message { source: first.id, message: build_chunk(2, 100_000) }]);
+}
+
+#[tokio::test]
+async fn keep_the_connection_of_a_peer_that_reads_nothing_for_two_failure_timeouts() {
+    let (_, mut first, mut second) = start_servers().await;
+    let message = build_chunk(1, 4 << 20);
+    (0..12).for_each(|_| first.send_to(&second, Lane::Foreground, message.clone()));
+    run_until([&mut first, &mut second], |[_, second]| !second.events.is_empty()).await;
+    let _ = tokio::time::timeout(Duration::from_millis(2500), run_until([&mut first], |_| false)).await;
+    assert_eq!(first.events, []);
+    run_until([&mut first, &mut second], |[_, second]| second.events.len() == 12).await;
 }
 
 #[tokio::test]
@@ -209,6 +277,21 @@ async fn follow_leader_when_deposed_or_silent() {
 }
 
 #[tokio::test]
+async fn show_leader_credentials_rotated_during_handshake() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    leader.network.set_leader_term(Some(1));
+    // `gateway` is never polled, so its connection stays outside its table of links.
+    let _ = tokio::time::timeout(Duration::from_millis(500), run_until([&mut leader], |_| false)).await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("gateway.pem");
+    authority.rotate_credentials(&gateway.credentials, Duration::from_secs(3600)).unwrap().save(&path).unwrap();
+    gateway.credentials.reload_file(&path).unwrap();
+    run_until([&mut leader], |[leader]| !leader.credentials.list_replacements().is_empty()).await;
+}
+
+#[tokio::test]
 async fn dial_from_own_ip() {
     let authority = CertificateAuthority::generate().unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -225,29 +308,10 @@ async fn dial_from_own_ip() {
 }
 
 #[tokio::test]
-async fn serve_only_numbers_as_metrics() {
-    let free_port = std::net::TcpListener::bind("127.0.0.10:0").unwrap().local_addr().unwrap().port();
-    let address = SocketAddr::from(([127, 0, 0, 10], free_port));
-    let mut endpoint = MetricsEndpoint::start(Some(address), "node").await.unwrap();
-    let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
-    client.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
-    let counters = serde_json::json!({"disk_flushes": 3, "name": "db"});
-    endpoint.receive_scrape().await.send_metrics(&counters, &());
-    let mut response = String::new();
-    client.read_to_string(&mut response).await.unwrap();
-    let expected = "\n# TYPE node_disk_flushes_total counter\nnode_disk_flushes_total 3\n";
-    assert!(!response.contains("node_name"), "{response}");
-    assert!(response.ends_with(expected), "{response}");
-}
-
-#[tokio::test]
-async fn preserve_order_between_the_node_and_its_send_threads() {
+async fn preserve_order_of_large_and_small_messages() {
     let (_, mut first, mut second) = start_servers().await;
-    first.network.enable_send_threads(Some(2));
-    second.network.enable_send_threads(Some(2));
     let mut expected = Vec::new();
     for sequence in 0..300 {
-        // Large messages go to a thread. The small ones that follow join it or, once it is done, are sent directly.
         let message = build_chunk(sequence, if sequence % 7 < 2 { 900_000 } else { sequence as usize * 100 });
         first.send_to(&second, Lane::Foreground, message.clone());
         first.network.flush();
@@ -262,8 +326,6 @@ async fn preserve_order_between_the_node_and_its_send_threads() {
 #[tokio::test]
 async fn deliver_a_prefix_and_a_disconnect_when_the_sender_closes_during_large_frames() {
     let (_, mut first, mut second) = start_servers().await;
-    first.network.enable_send_threads(Some(4));
-    second.network.enable_send_threads(Some(4));
     let (source, messages) = (first.id, Vec::from_iter((0..40).map(|sequence| build_chunk(sequence, 2 << 20))));
     messages.iter().for_each(|message| first.send_to(&second, Lane::Foreground, message.clone()));
     run_until([&mut first, &mut second], |[_, second]| second.events.len() >= 3).await;

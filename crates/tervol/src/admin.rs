@@ -2,15 +2,20 @@
 
 mod attachment;
 mod client;
+mod controller_recovery;
 mod events;
+mod gateway;
 mod grant;
 mod image;
 mod limits;
 mod rebuild;
 mod recovery;
+mod retention;
 mod server;
 mod snapshot;
+mod space;
 mod status;
+mod top;
 mod uri;
 mod volume;
 mod web;
@@ -18,6 +23,7 @@ mod web;
 use anyhow::Result;
 
 pub use self::client::{Client, ClientConfig};
+pub use self::gateway::GatewayCommand;
 pub use self::server::ServerCommand;
 pub use self::status::format_rebuild;
 pub use self::uri::TlsGateway;
@@ -28,6 +34,8 @@ use crate::output::Format;
 pub enum AdminCommand {
     /// Show cluster health, degraded volumes and rebuild progress
     Status(Format),
+    /// Show the busiest or slowest volumes and servers
+    Top(top::TopCommand),
     /// Create, inspect and delete volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
@@ -46,17 +54,30 @@ pub enum AdminCommand {
     /// Control rebuilds
     #[command(subcommand)]
     Rebuild(rebuild::RebuildCommand),
+    /// List and purge the deleted volumes and the rollbacks that can be undone
+    #[command(subcommand)]
+    Retention(retention::RetentionCommand),
+    /// Recover a cluster that has lost most or all of its controllers' data directories
+    #[command(subcommand)]
+    Recovery(controller_recovery::ControllerRecoveryCommand),
+    /// Control over-commit
+    #[command(subcommand)]
+    Space(space::SpaceCommand),
 }
 
 impl AdminCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         match self {
             Self::Status(format) => format.print_value(&client.api.get_status().await?, status::format_status),
+            Self::Top(command) => command.run_command(client).await,
             Self::Volume(command) => command.run_command(client).await,
             Self::Snapshot(command) => command.run_command(client).await,
             Self::Grant(command) => command.run_command(client).await,
             Self::Events(command) => command.run_command(client).await,
             Self::Web(command) => command.run_command(client).await,
+            Self::Retention(command) => command.run_command(client).await,
+            Self::Recovery(command) => command.run_command(client).await,
+            Self::Space(command) => command.run_command(client).await,
             Self::Rebalance => server::rebalance_cluster(client).await,
             Self::Rebuild(command) => command.run_command(client).await,
         }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
@@ -35,6 +35,18 @@ pub fn load_config<T: Config>(path: &Path) -> Result<(T, &Path)> {
     }
     let config = parse_config(&text, &overrides).with_context(|| format!("invalid configuration in {path:?}"))?;
     Ok((config, path.parent().unwrap_or(Path::new("."))))
+}
+
+/// Resolves `path`, the value of `key`, against the `directory` of its configuration file.
+pub fn resolve_path(directory: &Path, key: &str, path: &Path) -> Result<PathBuf> {
+    let text = path.to_string_lossy();
+    ensure!(!text.is_empty(), "{key} is empty");
+    ensure!(text.trim() == text, "{key}={path:?} starts or ends with white space");
+    ensure!(
+        !text.starts_with('~') && !text.split('/').any(|component| component.starts_with('$')),
+        "{key}={path:?} needs a shell to expand it: write the full path"
+    );
+    Ok(directory.join(path))
 }
 
 /// Each override is a variable's name, the top-level key that it replaces, and its value.

@@ -7,13 +7,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tervol_controller::api::RevocationEntry;
+use tervol_controller::api::{ApiError, RevocationEntry};
+use tervol_controller::client::ClientError;
 use tervol_transport::{
     CertificateAuthority, Credentials, Identity, IssueRequest, Role, find_authority_name, get_current_serial,
 };
 
 use crate::admin::Client;
-use crate::local::replace_file;
+use crate::files::replace_file;
 use crate::output::{Format, format_table, print_line};
 
 #[derive(clap::Subcommand)]
@@ -21,7 +22,7 @@ pub enum CredentialsCommand {
     /// Create the certificate authority of a new cluster, or the successor of one
     CreateAuthority {
         /// The new file. No node needs it, and its holder can issue any credential
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", value_parser = parse_output_path)]
         output: PathBuf,
     },
     /// Issue the credentials of one node or client
@@ -38,7 +39,7 @@ pub enum CredentialsCommand {
         /// Revoke all earlier credentials of this name and role when the new ones are first used
         #[arg(long)]
         replace: bool,
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", value_parser = parse_output_path)]
         output: PathBuf,
     },
     /// Give files a new key and certificate. The old ones are revoked when the new ones are first used
@@ -66,7 +67,7 @@ pub enum CredentialsCommand {
     /// Write ca-cert.pem, client-cert.pem and client-key.pem, as QEMU and libnbd expect them
     Export {
         file: PathBuf,
-        #[arg(long, value_name = "DIRECTORY")]
+        #[arg(long, value_name = "DIRECTORY", value_parser = parse_output_path)]
         output_directory: PathBuf,
     },
     /// Revoke all credentials of a name and role that were issued until now, and close their connections
@@ -77,6 +78,10 @@ pub enum CredentialsCommand {
         /// Revoke only those that are older than this file
         #[arg(long, value_name = "FILE")]
         older_than: Option<PathBuf>,
+        /// Accept a name that the controllers do not know, such as that of an nbd-client or of unused credentials,
+        /// and a gateway or server that running guests depend on
+        #[arg(long)]
+        force: bool,
     },
     /// List the cluster's revocations
     ListRevoked(Format),
@@ -111,7 +116,8 @@ impl CredentialsCommand {
         match self {
             Self::CreateAuthority { output } => Ok(CertificateAuthority::generate()?.save(&output)?),
             Self::Issue { name, role, issuer, hosts, replace, output } => {
-                let (identity, validity) = (Identity { name, role }, issuer.valid_for);
+                let identity = Identity { name, role };
+                let validity = issuer.valid_for;
                 let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
                 Ok(CertificateAuthority::load(&issuer.authority)?.execute_request(&request)?.save(&output)?)
             }
@@ -133,11 +139,19 @@ impl CredentialsCommand {
             }
             Self::Show { files, format } => show_files(files, format),
             Self::Export { file, output_directory } => export_file(&file, &output_directory),
-            Self::Revoke { name, role, older_than } => {
+            Self::Revoke { name, role, older_than, force } => {
+                let has_file = older_than.is_some();
                 let identity = Identity { name, role };
                 let min_serial = older_than.map_or(Ok(get_current_serial()), |path| read_serial(&path, &identity))?;
                 let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
-                load_client()?.api.revoke_credentials(&entry).await?;
+                let api = load_client()?.api;
+                match api.revoke_credentials(&entry, force).await {
+                    // The file proves that the name exists, and no guest depends on an unknown one.
+                    Err(ClientError::Api(ApiError::UnknownHolder { .. })) if has_file => {
+                        api.revoke_credentials(&entry, true).await?
+                    }
+                    result => result?,
+                }
                 print_line(format_args!(
                     "Revoked the credentials of {identity} issued before {}",
                     format_serial(min_serial)
@@ -151,6 +165,11 @@ impl CredentialsCommand {
             }),
         }
     }
+}
+
+fn parse_output_path(text: &str) -> Result<PathBuf> {
+    anyhow::ensure!(text != "-", "a private key is not written to the standard output: name a file or directory");
+    Ok(text.into())
 }
 
 fn format_serial(serial: u64) -> impl std::fmt::Display {
@@ -193,7 +212,8 @@ fn show_files(files: Vec<PathBuf>, format: Format) -> Result<()> {
     format.print_value(&files.into_iter().map(describe_file).collect::<Result<Vec<_>>>()?, |descriptions| {
         let format_row = |row: &CredentialsDescription| {
             let CredentialsDescription { name, role, expires_at, authority, .. } = row;
-            let (file, trusted_count) = (row.file.display(), row.trusted_authorities.len());
+            let file = row.file.display();
+            let trusted_count = row.trusted_authorities.len();
             format!("{file}\t{name}\t{role}\t{expires_at}\t{authority}\t{trusted_count}")
         };
         format_table("FILE\tNAME\tROLE\tEXPIRES\tISSUER\tTRUSTED AUTHORITIES", descriptions.iter().map(format_row))

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 use self::guest::Guest;
 use crate::admin::{Client, format_rebuild, verify_volume};
 use crate::local::{Lifetime, LocalCluster, Settings};
-use crate::node::watch_termination;
 use crate::output::{Format, format_bytes, print_line};
+use crate::signals::watch_termination;
 
 const VOLUME_NAME: &str = "demo";
 const VOLUME_BYTES: u64 = 256 << 20;
@@ -85,7 +85,8 @@ async fn replace_primary(cluster: &LocalCluster, client: &Client) -> Result<Stri
     let primary = primary.context("the volume has no primary")?;
     print_line(format_args!("Killing the primary, {}, during random 4 KiB writes", primary.name))?;
     primary.find_running_process().context("the primary has already exited")?.send_signal(Signal::KILL)?;
-    let (start, mut previous_text) = (Instant::now(), String::new());
+    let start = Instant::now();
+    let mut previous_text = String::new();
     loop {
         sleep(STATUS_INTERVAL).await;
         let volume = client.api.get_volume(VOLUME_NAME).await?;

@@ -13,7 +13,6 @@ use std::time::Duration;
 use anyhow::Result;
 
 pub use self::cluster::LocalCluster;
-pub use self::files::replace_file;
 pub use self::process::Lifetime;
 pub use self::state::Settings;
 use crate::output::{create_spinner, print_verbatim};

@@ -1,15 +1,18 @@
 //! The `tervol` binary: the three node types, the local cluster and the administration commands.
 
+mod address;
 mod admin;
 mod command_tree;
 mod config_file;
 mod credentials;
 mod demo;
+mod files;
 mod local;
 mod logging;
 mod node;
 mod output;
 mod replica;
+mod signals;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -50,6 +53,8 @@ enum Command {
     Credentials(credentials::CredentialsCommand),
     /// Print the completion script for a shell
     Completions { shell: clap_complete::Shell },
+    /// Give a stopped node's files to another user, as its systemd unit does
+    AdoptFiles(node::ownership::AdoptCommand),
     /// Run a controller
     Controller,
     /// Run a storage server, or manage the cluster's servers
@@ -57,14 +62,18 @@ enum Command {
         #[command(subcommand)]
         command: Option<admin::ServerCommand>,
     },
-    /// Run an NBD gateway
-    Gateway,
+    /// Run an NBD gateway, or list the cluster's gateways
+    Gateway {
+        #[command(subcommand)]
+        command: Option<admin::GatewayCommand>,
+    },
 }
 
 async fn execute_command(Arguments { config, command }: Arguments) -> Result<()> {
     let load_client = || admin::Client::load(&resolve_config_path::<admin::ClientConfig>(config.clone())?);
     match command {
         Command::Completions { shell } => command_tree::print_completions(shell),
+        Command::AdoptFiles(command) => command.run_command(config),
         Command::Demo => demo::run_demo().await,
         Command::Cluster(command) => command.run_command().await,
         Command::Admin(command) => command.run_command(&load_client()?).await,
@@ -75,7 +84,10 @@ async fn execute_command(Arguments { config, command }: Arguments) -> Result<()>
             node::run_server(&resolve_config_path::<node::ServerConfig>(config)?).await
         }
         Command::Server { command: Some(command) } => command.run_command(&load_client()?).await,
-        Command::Gateway => node::run_gateway(&resolve_config_path::<node::GatewayConfig>(config)?).await,
+        Command::Gateway { command: Some(command) } => command.run_command(&load_client()?).await,
+        Command::Gateway { command: None } => {
+            node::run_gateway(&resolve_config_path::<node::GatewayConfig>(config)?).await
+        }
     }
 }
 

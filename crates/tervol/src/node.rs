@@ -2,8 +2,10 @@
 
 mod config;
 mod data_directory;
+mod gateway_metrics;
+pub mod ownership;
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -13,16 +15,20 @@ use bytesize::ByteSize;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tervol_controller::ControllerOptions;
 use tervol_gateway::GatewayOptions;
-use tervol_protocol::{BootId, DiskId};
+use tervol_metrics::MetricsEndpoint;
+use tervol_protocol::{BootId, DiskId, MAX_SHARD_COUNT, ShardOptions};
 use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::StoreOptions;
-use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkOptions, Role};
+use tervol_transport::{Credentials, Network, NetworkOptions, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::config::*;
-use self::data_directory::claim_data_directory;
-use crate::config_file::load_config;
+use self::data_directory::{claim_data_directory, resolve_data_directory};
+use crate::address::{resolve_address, validate_address, validate_controllers};
+use crate::config_file::{load_config, resolve_path};
 use crate::logging::start_logging;
+use crate::signals::{STOP_SIGNALS, watch_signals};
+
+pub use self::config::*;
 
 /// Takes 128 KiB of kernel memory.
 const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
@@ -32,19 +38,22 @@ const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=D
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const FIXED_MEMORY: ByteSize = ByteSize::mib(176);
+/// A machine may run a server for each of several disks, and the kernel needs cores for their I/O.
+const CORES_PER_DEFAULT_SHARD: usize = 4;
+const MAX_DEFAULT_SHARD_COUNT: usize = 4;
 const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ControllerConfig>(config_path)?;
     let _log_guard = start_logging()?;
-    let credentials = initialize_node(&directory.join(config.credentials), Role::Controller)?;
+    let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Controller)?;
     let runtime_config = tervol_controller::runtime::RuntimeConfig {
         options: ControllerOptions {
             failure_timeout: resolve_failure_timeout(config.failure_timeout)?,
             replacement_delay: config.replacement_delay.unwrap_or(DEFAULT_REPLACEMENT_DELAY),
         },
         credentials,
-        data_directory: directory.join(config.data_directory),
+        data_directory: resolve_data_directory(directory, &config.data_directory)?,
         listen_address: resolve_address(&config.listen_address)?,
         api_listen_address: resolve_address(&config.api_listen_address)?,
         metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
@@ -52,20 +61,27 @@ pub async fn run_controller(config_path: &Path) -> Result<()> {
     };
     validate_controllers(runtime_config.members.values().cloned().collect())?;
     claim_data_directory(&runtime_config.data_directory, runtime_config.credentials.get_identity())?;
-    Ok(tervol_controller::runtime::run(runtime_config, watch_termination()?).await?)
+    Ok(tervol_controller::runtime::run(runtime_config, watch_signals(&STOP_SIGNALS)?).await?)
 }
 
 pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
     let (store, limits) = resolve_storage_settings(&config)?;
+    let shards = resolve_shard_options(&config)?;
     let _log_guard = start_logging()?;
-    let credentials = initialize_node(&directory.join(config.credentials), Role::Server)?;
+    let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let listen_address = resolve_address(&config.listen_address)?;
     ensure!(
         config.advertised_address.is_some() || !listen_address.ip().is_unspecified(),
         "advertised_address is required, because other nodes cannot dial listen_address={listen_address}"
     );
+    let advertised_address = config.advertised_address.as_ref().and_then(|address| address.parse::<SocketAddr>().ok());
+    if let Some(address) = advertised_address {
+        ensure!(!address.ip().is_unspecified(), "other nodes cannot dial advertised_address={address}");
+    }
+    config.metrics_address.as_deref().map(resolve_address).transpose()?;
+    let controller_addresses = validate_controllers(config.controllers)?;
     let host = config.host.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into());
 
     let options = ServerOptions {
@@ -79,10 +95,9 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         store,
         limits,
         scrub: Default::default(),
+        shards,
     };
-    let controller_addresses = validate_controllers(config.controllers)?;
-    let data_directory = directory.join(config.data_directory);
-    claim_data_directory(&data_directory, credentials.get_identity())?;
+    let data_directory = resolve_data_directory(directory, &config.data_directory)?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: Some(listen_address),
@@ -90,18 +105,24 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         controller_addresses,
         failure_timeout,
     });
-    let mut network = network.await?;
-    network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
-    network.enable_send_threads(config.send_threads);
-    let metrics = start_metrics(config.metrics_address, "tervol_server").await?.with_credentials(credentials);
-    let Err(error) = tervol_server::runtime::run_server(options, &data_directory, network, metrics).await;
+    let network = network.await?;
+    let configure_network = move |network: &mut Network| {
+        network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
+    };
+    let metrics = start_metrics(config.metrics_address, "tervol_server")
+        .await?
+        .with_credentials(credentials.clone())
+        .with_readiness_notification();
+    claim_data_directory(&data_directory, credentials.get_identity())?;
+    let Err(error) =
+        tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics).await;
     Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
 }
 
 pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<GatewayConfig>(config_path)?;
     let _log_guard = start_logging()?;
-    let credentials = initialize_node(&directory.join(config.credentials), Role::Gateway)?;
+    let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
     let tls = config.tls_listen_address.as_deref().map(resolve_address).transpose()?.map(|listen_address| {
@@ -112,15 +133,29 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
             is_closed_by_reload: config.reload_closes_tls,
         }
     });
+    let memory_limit = validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?;
+    let socket_path = resolve_path(directory, "socket_path", &config.socket_path)?;
+    let instance = tervol_protocol::GatewayInstance {
+        installation_id: compute_installation_id(&socket_path)?,
+        kernel_boot_id: tervol_gateway::runtime::get_kernel_boot_id(),
+    };
     let runtime_config = tervol_gateway::runtime::RuntimeConfig {
-        options: GatewayOptions { name, boot_id: BootId(rand::random()), failure_timeout },
-        socket_path: directory.join(config.socket_path),
+        options: GatewayOptions { name, boot_id: BootId(rand::random()), instance, failure_timeout },
+        socket_path,
+        shard_count: resolve_gateway_shard_count(config.shard_count)?,
+        poll_duration: config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION),
+        // The rest is for the connections' buffers, and for freed memory that the allocator has not yet returned.
+        request_memory_bytes: (memory_limit.0 / 8 * 3) as usize,
         has_group_access: config.socket_group_access,
+        is_user_isolated: config.socket_isolates_users,
         tls,
+        metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
         is_attach_forced: config.force_attach,
     };
     let controller_addresses = validate_controllers(config.controllers)?;
-    config.metrics_address.as_deref().map(resolve_address).transpose()?;
+    if let Some(source_ip) = config.source_ip {
+        std::net::TcpListener::bind((source_ip, 0)).with_context(|| format!("cannot bind source_ip={source_ip}"))?;
+    }
     let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
         return Ok(());
     };
@@ -131,29 +166,49 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         controller_addresses,
         failure_timeout,
     });
-    let mut network = network.await?;
-    network.enable_polling(config.poll_duration.unwrap_or(DEFAULT_POLL_DURATION));
-    network.enable_send_threads(config.send_threads);
-    let mut metrics = start_metrics(config.metrics_address, "tervol_gateway").await?.with_credentials(credentials);
-    let (counter_sender, counters) = tokio::sync::watch::channel(Default::default());
-    tokio::task::spawn_local(async move {
-        loop {
-            metrics.receive_scrape().await.send_metrics(&*counters.borrow(), &());
-        }
-    });
-    Ok(tervol_gateway::runtime::run(runtime_config, Some(restarter), network, counter_sender, watch_termination()?)
+    let network = network.await?;
+    let metrics = start_metrics(config.metrics_address, "tervol_gateway").await;
+    let shards = tervol_gateway::runtime::Shards::start(&runtime_config).await.context("cannot start the shards")?;
+    if let Some(metrics) = tervol_gateway::runtime::tolerate_error(restarter.is_successor(), metrics)? {
+        let mut metrics = metrics.with_credentials(credentials);
+        let shards = shards.clone();
+        tokio::task::spawn_local(async move {
+            loop {
+                let scrape = metrics.receive_scrape().await;
+                scrape.send_metrics(|metrics| gateway_metrics::add_gateway_metrics(metrics, shards.sum_counters()));
+            }
+        });
+    }
+    Ok(tervol_gateway::runtime::run(runtime_config, Some(restarter), network, shards, watch_signals(&STOP_SIGNALS)?)
         .await?)
 }
 
-/// Handles SIGTERM, SIGINT and SIGHUP from now on. The returned future completes on the first of them.
-pub fn watch_termination() -> Result<impl Future<Output = ()>> {
-    let kinds = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
-    let mut signals = kinds.map(signal).into_iter().collect::<Result<Vec<_>, _>>()?;
-    Ok(async move { _ = futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await })
+/// An idle shard costs almost nothing, and the fewer volumes share one, the less their placement matters.
+fn resolve_gateway_shard_count(configured: Option<usize>) -> Result<usize> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let shard_count = configured.unwrap_or((core_count / 2).clamp(2, 8));
+    let valid_counts = 1..=tervol_protocol::MAX_GATEWAY_SHARD_COUNT;
+    ensure!(valid_counts.contains(&shard_count), "shard_count={shard_count} is outside {valid_counts:?}");
+    Ok(shard_count)
 }
 
-/// Raises the descriptor limit, loads the credentials and follows their file.
+/// Identifies a gateway's installation. At most one process can listen on one socket of one machine, so a process
+/// with the same value has replaced the earlier one, or runs on a clone of the machine.
+fn compute_installation_id(socket_path: &Path) -> Result<u64> {
+    let socket_path = std::path::absolute(socket_path)?;
+    let directory = socket_path.parent().unwrap_or(&socket_path).canonicalize();
+    let directory = directory.with_context(|| format!("cannot listen on socket_path={socket_path:?}"))?;
+    // A container may have no machine ID.
+    let machine_id = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let socket_path = directory.join(socket_path.file_name().unwrap_or_default());
+    Ok(tervol_protocol::GatewayId::from_name(&format!("{} {host} {}", machine_id.trim(), socket_path.display())).0)
+}
+
+/// Keeps SIGHUP from ending the process, raises the descriptor limit, loads the credentials and follows their file.
 fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Credentials> {
+    // The handler outlives the stream.
+    drop(signal(SignalKind::hangup())?);
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, ?maximum, "cannot raise the file descriptor limit");
@@ -181,23 +236,6 @@ fn initialize_node(credentials_path: &Path, expected_role: Role) -> Result<Crede
 
 async fn start_metrics(address: Option<String>, prefix: &'static str) -> Result<MetricsEndpoint> {
     Ok(MetricsEndpoint::start(address.as_deref().map(resolve_address).transpose()?, prefix).await?)
-}
-
-fn resolve_address(address: &str) -> Result<SocketAddr> {
-    let mut addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve address={address:?}"))?;
-    addresses.next().with_context(|| format!("address={address:?} resolves to no IP"))
-}
-
-/// Checks only the syntax, because a host name is resolved at every dial.
-fn validate_address(address: String) -> Result<String> {
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-    ensure!(is_valid, "address={address:?} is not of the form host:port");
-    Ok(address)
-}
-
-pub fn validate_controllers(addresses: Vec<String>) -> Result<Vec<String>> {
-    ensure!(!addresses.is_empty(), "controllers must list at least one address");
-    addresses.into_iter().map(validate_address).collect()
 }
 
 fn resolve_failure_timeout(configured: Option<Duration>) -> Result<Duration> {
@@ -235,8 +273,40 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
         store.set_delta_bytes(delta_size.0);
     }
     store.min_redirect_bytes = config.redirect_threshold.map_or(store.min_redirect_bytes, |threshold| threshold.0);
-    let (volume_retention_bytes, server_retention_bytes) = (shared_bytes / 16 * 3, shared_bytes / 16 * 5);
-    Ok((store, ReplicationLimits { volume_retention_bytes, server_retention_bytes, ..ReplicationLimits::default() }))
+    let volume_retention_bytes = shared_bytes / 16 * 3;
+    let server_retention_bytes = shared_bytes / 16 * 5;
+    let hedged_read_percent = config.hedged_read_percent.unwrap_or(ReplicationLimits::default().hedged_read_percent);
+    ensure!(hedged_read_percent <= 100, "hedged_read_percent={hedged_read_percent} exceeds 100");
+    Ok((
+        store,
+        ReplicationLimits {
+            volume_retention_bytes,
+            server_retention_bytes,
+            hedged_read_percent,
+            ..ReplicationLimits::default()
+        },
+    ))
+}
+
+/// Each shard has its own I/O buffers, so the default count also depends on `memory_limit`.
+fn resolve_shard_options(config: &ServerConfig) -> Result<ShardOptions> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let affordable_count = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT).0 / MIN_MEMORY_LIMIT.0;
+    let default_count =
+        (core_count / CORES_PER_DEFAULT_SHARD).min(affordable_count as usize).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+    Ok(ShardOptions {
+        count: validate_shard_count(config.shard_count.unwrap_or(default_count))?,
+        min_replica_count: config.min_shard_replicas.unwrap_or(ShardOptions::default().min_replica_count),
+    })
+}
+
+fn validate_shard_count(count: usize) -> Result<usize> {
+    ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shard_count={count} is outside 1..={MAX_SHARD_COUNT}");
+    Ok(count)
+}
+
+pub fn parse_shard_count(text: &str) -> Result<usize> {
+    validate_shard_count(text.parse()?)
 }
 
 fn validate_memory_limit(memory_limit: ByteSize) -> Result<ByteSize> {

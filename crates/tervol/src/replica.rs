@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use tervol_protocol::{REGION_BYTES, SnapshotId};
+use tervol_storage::{ExportError, ExportRequest, ReadError};
 
 use crate::output::{create_progress_bar, format_bytes, print_line, set_progress};
 
@@ -20,28 +21,43 @@ pub enum ReplicaCommand {
         /// Export this snapshot instead of the current content
         #[arg(long, value_name = "ID")]
         snapshot_id: Option<u64>,
+        /// Export what is left of a damaged or incomplete replica. Damaged blocks are listed, and are zero in the image
+        #[arg(long)]
+        salvage: bool,
     },
 }
 
 impl ReplicaCommand {
     pub async fn run_command(self) -> Result<()> {
-        let Self::Export { data_directory, volume, output, snapshot_id } = self;
+        let Self::Export { data_directory, volume, output, snapshot_id, salvage } = self;
+        ensure!(output.as_os_str() != "-", "output=- is not supported: a sparse image needs a file, not stdout");
         let summary = tokio::task::spawn_blocking(move || {
             let bar = create_progress_bar(format!("Exporting {volume}"));
             let report_progress =
                 |count: u64, total: u64| set_progress(&bar, count * REGION_BYTES, total * REGION_BYTES);
-            tervol_storage::export_replica(
-                &data_directory,
-                &volume,
-                snapshot_id.map(SnapshotId),
-                &output,
-                report_progress,
-            )
-            .with_context(|| format!("cannot export volume {volume:?} from {}", data_directory.display()))
+            let request =
+                ExportRequest { volume_name: &volume, snapshot: snapshot_id.map(SnapshotId), should_salvage: salvage };
+            tervol_storage::export_replica(&data_directory, request, &output, report_progress).map_err(|error| {
+                let condition = match error {
+                    ExportError::Incomplete { .. } | ExportError::Read(ReadError::Damaged { .. }) => {
+                        " without --salvage"
+                    }
+                    ExportError::Shard { .. } if !salvage => " without --salvage",
+                    _ => "",
+                };
+                let context = format!("cannot export volume {volume:?} from {}{condition}", data_directory.display());
+                anyhow::Error::new(error).context(context)
+            })
         });
         let summary = summary.await??;
         if summary.is_suspect {
             eprintln!("warning: this replica was rolled back or damaged, so it may lack acknowledged writes");
+        }
+        if !summary.is_complete {
+            eprintln!("warning: this replica is incomplete, so any block may be outdated or zero");
+        }
+        for byte_range in &summary.damaged_byte_ranges {
+            eprintln!("warning: byte_range={byte_range:?} is damaged, and is zero in the image");
         }
         print_line(format_args!(
             "Exported {} of data, {} in total, at epoch {}, LSN {}",

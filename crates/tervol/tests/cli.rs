@@ -217,6 +217,10 @@ fn name_the_cause_of_invalid_node_configuration() {
     }
     let valid =
         "credentials = 'server.pem'\ndata_directory = 'data'\nlisten_address = '127.0.0.1:0'\ncontrollers = []\n";
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let complete = valid.replace("[]", &format!("['{address}']")).replace("127.0.0.1:0", &address.to_string());
+    let volatile_directory = TempDir::new_in("/dev/shm").unwrap();
     for (text, expected) in [
         (format!("{valid}wal_sise = 1"), "unknown field `wal_sise`"),
         (format!("{valid}wal_size = '1MiB'"), "wal_size=1.0 MiB"),
@@ -226,10 +230,18 @@ fn name_the_cause_of_invalid_node_configuration() {
         (valid.replace("127.0.0.1", "0.0.0.0"), "advertised_address is required"),
         (valid.replace("[]", "['localhost']"), "host:port"),
         (valid.into(), "at least one address"),
+        (valid.replace("[]", "['a:7100,b:7100']"), "not a single host:port"),
+        (complete.replace("'data'", "''"), "data_directory is empty"),
+        (complete.replace("'data'", "'~/tervol'"), "needs a shell"),
+        (complete.replace("'data'", "'$HOME/tervol'"), "needs a shell"),
+        (complete.replace("'data'", &format!("{:?}", volatile_directory.path().join("data"))), "is on tmpfs"),
+        (format!("{complete}metrics_address = '7102'"), "address=\"7102\""),
     ] {
         fs::write(workspace.root.path().join("server.toml"), text).unwrap();
         workspace.assert_failure("server --config server.toml", expected);
     }
+    let count_entries = |directory: &TempDir| directory.path().read_dir().unwrap().count();
+    assert_eq!([&workspace.root, &volatile_directory].map(count_entries), [4, 0], "a refused start creates no file");
 }
 
 #[test]

@@ -11,17 +11,30 @@ use super::{EventKind, Health, VolumeStatus};
 pub struct ClusterStatus {
     /// The worst health of any volume.
     pub health: Health,
+    /// Why servers or volumes are missing from the controllers' state, if any are.
+    #[serde(default)]
+    pub state_problem: Option<String>,
     /// Name of the controller that answered. Set by the runtime.
     pub leader: String,
     /// Set by the runtime.
     pub controllers: Vec<ControllerStatus>,
+    /// The credentials that expire within 30 days or have expired. Set by the runtime.
+    #[serde(default)]
+    pub expiring_credentials_count: usize,
+    /// The 200 of those that expire first.
+    #[serde(default)]
+    pub expiring_credentials: Vec<ExpiringCredentials>,
     pub server_count: usize,
     pub online_server_count: usize,
     pub volume_count: usize,
     pub degraded_volume_count: usize,
     pub unavailable_volume_count: usize,
+    /// Otherwise healthy volumes whose import is running or was killed. They do not affect `health`.
+    #[serde(default)]
+    pub incomplete_volume_count: usize,
     pub rebuild_count: usize,
     pub repair: RepairSummary,
+    pub space: super::SpaceSummary,
     /// The 200 offline servers with the most replicas.
     pub offline_servers: Vec<OfflineServer>,
     /// Events of each kind since the cluster was created.
@@ -51,10 +64,13 @@ pub struct RepairSummary {
     pub queued_volume_count: usize,
     /// Volumes that wait for an offline server to return, or for its replacement delay to pass.
     pub waiting_volume_count: usize,
+    /// The part of `waiting_volume_count` that serves no I/O. The replacement delay does not end its wait.
+    #[serde(default)]
+    pub unavailable_waiting_volume_count: usize,
     /// Volumes whose missing replica no server can take.
     pub blocked_volume_count: usize,
     pub replacement_delay_seconds: u64,
-    /// Of the running and queued rebuilds. A queued volume is assumed to be as full as the running ones.
+    /// The bytes that the running and queued rebuilds have yet to copy. A queued volume is assumed to be as full as the running ones.
     pub remaining_bytes: u64,
     /// The sum over all base lanes.
     pub bytes_per_second: u64,
@@ -69,4 +85,12 @@ pub struct OfflineServer {
     /// Restarts when the controller leader changes.
     pub offline_seconds: u64,
     pub replica_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExpiringCredentials {
+    pub name: String,
+    pub role: String,
+    /// 0 once they have expired.
+    pub remaining_seconds: u64,
 }

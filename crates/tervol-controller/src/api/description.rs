@@ -1,10 +1,15 @@
 //! Sentences for people, shared by the command line and the web page.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tervol_protocol::SpaceUsage;
 
-use super::{ClusterStatus, Health, ServerStatus};
+use super::{ClusterStatus, ExpiringCredentials, Health, ReplicaState, ServerStatus, SpaceLevel, VolumeStatus};
+
+const MAX_ADVISED_SERVER_COUNT: usize = 12;
+const MAX_EXPIRY_WARNING_COUNT: usize = 4;
 
 fn format_volume_count(count: usize, singular_verb: &str, plural_verb: &str) -> String {
     if count == 1 { format!("1 volume {singular_verb}") } else { format!("{count} volumes {plural_verb}") }
@@ -16,6 +21,13 @@ pub fn format_seconds(seconds: u64) -> String {
     text.split(' ').take(2).collect::<Vec<_>>().join(" ")
 }
 
+pub fn describe_usage(usage: &SpaceUsage) -> String {
+    let SpaceUsage { live_bytes, snapshot_bytes, shared_bytes, reclaimable_bytes, metadata_bytes } = *usage;
+    let [live, snapshot, shared, reclaimable, metadata] =
+        [live_bytes, snapshot_bytes, shared_bytes, reclaimable_bytes, metadata_bytes].map(ByteSize);
+    format!("{live} live, {snapshot} snapshots, {shared} shared, {reclaimable} reclaimable, {metadata} metadata")
+}
+
 impl ClusterStatus {
     /// Answers whether the data is safe.
     pub fn describe_safety(&self) -> String {
@@ -25,6 +37,7 @@ impl ClusterStatus {
             (repair.one_replica_volume_count, "has", "have", "only 1 of 3 replicas"),
             (repair.two_replica_volume_count, "has", "have", "2 of 3 replicas"),
             (self.unavailable_volume_count, "serves", "serve", "no I/O"),
+            (self.space.out_of_space_volume_count, "fails", "fail", "writes for lack of space"),
         ];
         let findings: Vec<_> = (findings.into_iter().filter(|(count, ..)| *count > 0))
             .map(|(count, singular, plural, finding)| {
@@ -32,12 +45,31 @@ impl ClusterStatus {
             })
             .collect();
         let verdict = match self.health {
+            Health::Unavailable if findings.is_empty() => return "UNKNOWN: the controllers lack volumes".into(),
             _ if repair.no_replica_volume_count + repair.one_replica_volume_count > 0 => "AT RISK",
             Health::Unavailable => "Safe, but unavailable",
+            Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",
             Health::Degraded => "Safe, with reduced redundancy",
             Health::Healthy => return "Safe: every volume has 3 in-sync replicas".into(),
         };
         format!("{verdict}: {}", findings.join(", "))
+    }
+
+    /// Returns one warning for each of the credentials that expire first.
+    pub fn describe_expiring_credentials(&self) -> Vec<String> {
+        let describe_entry = |ExpiringCredentials { name, role, remaining_seconds }: &ExpiringCredentials| {
+            let state = match remaining_seconds {
+                0 => "have EXPIRED".into(),
+                _ => format!("expire in {}", format_seconds(*remaining_seconds)),
+            };
+            format!("The credentials of {role} {name} {state}: rotate or revoke them")
+        };
+        let mut warnings: Vec<_> =
+            self.expiring_credentials.iter().take(MAX_EXPIRY_WARNING_COUNT).map(describe_entry).collect();
+        if warnings.len() < self.expiring_credentials_count {
+            warnings.push(format!("...{} in total: see `tervol status --json`", self.expiring_credentials_count));
+        }
+        warnings
     }
 
     /// Answers what is rebuilding and when it will finish, in at least one sentence.
@@ -55,10 +87,15 @@ impl ClusterStatus {
                 format_seconds(seconds)
             ),
         }];
-        if repair.waiting_volume_count > 0 {
+        if repair.unavailable_waiting_volume_count > 0 {
+            let subject = format_volume_count(repair.unavailable_waiting_volume_count, "is", "are");
+            sentences.push(format!("{subject} unavailable until a server returns or a failover completes"));
+        }
+        let delayed_count = repair.waiting_volume_count - repair.unavailable_waiting_volume_count;
+        if delayed_count > 0 {
             sentences.push(format!(
                 "{} for a server to return (replacement_delay is {})",
-                format_volume_count(repair.waiting_volume_count, "waits", "wait"),
+                format_volume_count(delayed_count, "waits", "wait"),
                 format_seconds(repair.replacement_delay_seconds)
             ));
         }
@@ -68,16 +105,50 @@ impl ClusterStatus {
         }
         sentences
     }
+
+    /// Answers what to do about missing state, and about the unavailable ones of `volumes`.
+    pub fn describe_advice(&self, volumes: &[VolumeStatus]) -> Option<String> {
+        let state_advice =
+            self.state_problem.iter().map(|problem| format!("See docs/controller-recovery.md: {problem}."));
+        // Servers that outdated controllers refuse only seem offline, and their restart would fence the guests.
+        let is_outdated = self.state_problem.is_some() && 2 * self.online_server_count < self.server_count;
+        let volume_advice = self.describe_volume_advice(volumes).filter(|_| !is_outdated);
+        state_advice.chain(volume_advice).reduce(|first, second| format!("{first} {second}"))
+    }
+
+    /// Answers what to do about the unavailable ones of `volumes`. Returns `None` if there are none.
+    fn describe_volume_advice(&self, volumes: &[VolumeStatus]) -> Option<String> {
+        let volumes = volumes.iter().filter(|volume| volume.health == Health::Unavailable && !volume.is_incomplete);
+        let count_in_sync = |volume: &VolumeStatus| {
+            volume.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync).count()
+        };
+        let min_in_sync_count = volumes.clone().map(count_in_sync).min()?;
+        let entry = if min_in_sync_count < 2 { "TervolVolumeAtRisk" } else { "TervolVolumeUnavailable" };
+        let replicas =
+            volumes.flat_map(|volume| &volume.replicas).filter(|replica| replica.state == ReplicaState::Offline);
+        let replica_servers: BTreeSet<_> = replicas.map(|replica| replica.server.as_str()).collect();
+        // A replica that is not in sync can be on an online server, which needs no restart.
+        let offline_servers = self.offline_servers.iter().map(|server| server.name.as_str());
+        let names: Vec<_> = offline_servers.filter(|name| replica_servers.contains(name)).collect();
+        let action = match names.len() {
+            0 => "Check `tervol events`".into(),
+            1..=MAX_ADVISED_SERVER_COUNT => format!("Restart {}", names.join(", ")),
+            _ => format!("Restart {} and the other offline servers", names[..MAX_ADVISED_SERVER_COUNT].join(", ")),
+        };
+        Some(format!("{action}. Do not wipe or replace a disk. See {entry} in docs/runbook.md."))
+    }
 }
 
 impl ServerStatus {
-    pub fn describe_state(&self) -> &'static str {
-        match self {
+    pub fn describe_state(&self) -> String {
+        let state = match self {
             Self { is_disk_stalled: true, .. } => "disk stalled",
             Self { is_online: false, .. } => "offline",
             Self { is_disk_full: true, .. } => "disk full",
-            Self { is_slow: true, .. } => "slow",
+            Self { slow_cause: Some(cause), .. } => return format!("slow ({cause})"),
+            Self { space_level, .. } if *space_level > SpaceLevel::Normal => "disk filling",
             _ => "online",
-        }
+        };
+        state.into()
     }
 }

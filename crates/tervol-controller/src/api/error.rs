@@ -28,7 +28,10 @@ pub enum ApiError {
     InvalidSize { size_bytes: u64 },
     #[error("{parameter}=0 is invalid: expected a positive value, or null for unlimited")]
     InvalidLimit { parameter: String },
-    #[error("volume {name:?} is attached: disconnect its clients, and detach it if it is reserved for a gateway")]
+    #[error(
+        "volume {name:?} is attached: disconnect its clients, and detach it if it is reserved for a gateway; if its \
+         gateway stopped while it had a client, detach it with --force"
+    )]
     VolumeAttached { name: String },
     #[error("volume {name:?} has snapshot_count={snapshot_count}: delete them first, or pass --with-snapshots")]
     VolumeHasSnapshots { name: String, snapshot_count: usize },
@@ -72,6 +75,31 @@ pub enum ApiError {
         "rollbacks have split the history of volume {volume:?} into interval_limit={interval_limit} parts: clone it"
     )]
     TooManyRollbacks { volume: String, interval_limit: usize },
+    #[error("volume {name:?} is incomplete: wait for its import, or delete or roll back the volume")]
+    VolumeIncomplete { name: String },
+    #[error("gateway {gateway:?} has no grant {pattern:?}")]
+    UnknownGrant { gateway: String, pattern: String },
+    #[error("the controllers know no {role} named {name:?}: check the name and role, or force the revocation")]
+    UnknownHolder { name: String, role: String },
+    #[error("volume {name:?} is protected against deletion and rollback: run `tervol volume unprotect {name}` first")]
+    VolumeProtected { name: String },
+    #[error("nothing of this kind is retained with retention_id={retention_id}: see `tervol retention list`")]
+    UnknownRetainedItem { retention_id: u64 },
+    #[error("the current content cannot be retained, so the rollback needs --purge: {reason}")]
+    RollbackNotReversible { reason: String },
+    /// `volumes` has the first of the names.
+    #[error(
+        "this would stop the I/O of the guests on volume_count={volume_count} ({}{}): stop them first, or pass --force",
+        volumes.join(", "),
+        if volumes.len() < *volume_count { ", ..." } else { "" }
+    )]
+    GuestsAffected { volumes: Vec<String>, volume_count: usize },
+    #[error("the controllers accept no change, because {reason}: see docs/controller-recovery.md")]
+    ControllerRecoveryRequired { reason: String },
+    #[error("the controller recovery refuses this request: {reason}")]
+    ControllerRecoveryRefused { reason: String },
+    #[error("volume_id={volume_id} is not listed by `tervol recovery status`")]
+    UnknownUnclaimedVolume { volume_id: tervol_protocol::VolumeId },
     #[error("the request is malformed: {reason}")]
     MalformedRequest { reason: String },
     #[error("timeout while waiting for {condition}")]
@@ -79,6 +107,14 @@ pub enum ApiError {
 }
 
 impl ApiError {
+    /// Fails unless `volumes`, whose guests a request would break, is empty.
+    pub(crate) fn check_affected_guests(mut volumes: Vec<String>) -> Result<(), Self> {
+        const MAX_NAMED_VOLUME_COUNT: usize = 20;
+        let volume_count = volumes.len();
+        volumes.truncate(MAX_NAMED_VOLUME_COUNT);
+        if volume_count == 0 { Ok(()) } else { Err(Self::GuestsAffected { volumes, volume_count }) }
+    }
+
     pub fn get_status_code(&self) -> StatusCode {
         match self {
             Self::NotLeader | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
@@ -86,6 +122,10 @@ impl ApiError {
             Self::UnknownVolume { .. }
             | Self::UnknownSnapshot { .. }
             | Self::UnknownServer { .. }
+            | Self::UnknownRetainedItem { .. }
+            | Self::UnknownUnclaimedVolume { .. }
+            | Self::UnknownGrant { .. }
+            | Self::UnknownHolder { .. }
             | Self::UnknownRecoveryPlan { .. }
             | Self::UnknownVerification { .. } => StatusCode::NOT_FOUND,
             Self::InvalidName { .. }
@@ -101,7 +141,13 @@ impl ApiError {
             | Self::VolumeAttached { .. }
             | Self::VolumeHasSnapshots { .. }
             | Self::NotGranted { .. }
+            | Self::VolumeProtected { .. }
+            | Self::RollbackNotReversible { .. }
+            | Self::GuestsAffected { .. }
+            | Self::ControllerRecoveryRequired { .. }
+            | Self::ControllerRecoveryRefused { .. }
             | Self::VolumeInUse { .. }
+            | Self::VolumeIncomplete { .. }
             | Self::AttachedElsewhere { .. }
             | Self::NoHandoffSource { .. }
             | Self::HandoffPending { .. }

@@ -18,6 +18,12 @@ pub struct Event {
     pub detail: String,
     /// Present in promotions.
     pub proof: Option<ProofRecord>,
+    /// The name in the credentials of the admin or gateway that asked for it. `None` if the cluster acted by itself.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub actor: Option<String>,
+    /// Whether only other administrative events can remove it from the log.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub is_administrative: bool,
 }
 
 #[derive(
@@ -69,6 +75,16 @@ pub enum EventKind {
     GrantAdded,
     GrantRemoved,
     CredentialsRevoked,
+    SpaceLevelChanged,
+    ServerFull,
+    VolumeFlattened,
+    ServerSlow,
+    SlowFlagCleared,
+    VolumeRestored,
+    Purged,
+    GuestThrottled,
+    ControllerRecovery,
+    BlocksRepaired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display)]
@@ -94,16 +110,20 @@ impl From<Proof> for ProofRecord {
 /// The most events that one response holds.
 pub const MAX_EVENT_PAGE_SIZE: usize = 1000;
 
-/// Selects the last `limit` events that meet all given conditions.
+/// Selects the last `limit` events that meet all given conditions, or the first ones with `is_forward`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 pub struct EventQuery {
     pub volume: Option<String>,
     pub server: Option<String>,
+    pub actor: Option<String>,
     /// Kinds, separated by commas.
     pub kind: Option<String>,
     /// Events with a greater sequence number.
     pub after: u64,
+    /// Selects the first matches. Pass the last sequence number of a page as `after` to get the next page.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_forward: bool,
     /// Events with a lower sequence number. Pass the first one of a page to get the page before it.
     pub before: Option<u64>,
     pub since_unix_milliseconds: u64,
@@ -113,7 +133,17 @@ pub struct EventQuery {
 
 impl Default for EventQuery {
     fn default() -> Self {
-        Self { volume: None, server: None, kind: None, after: 0, before: None, since_unix_milliseconds: 0, limit: 100 }
+        Self {
+            volume: None,
+            server: None,
+            actor: None,
+            kind: None,
+            after: 0,
+            is_forward: false,
+            before: None,
+            since_unix_milliseconds: 0,
+            limit: 100,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RebuildStatus {
     pub server: String,
-    /// The server that was chosen to send the base lane. The primary takes over if that is a backup and fails.
+    /// The server that was chosen to send the base lane. Another member may take over.
     pub source: String,
     pub replica_id: ReplicaId,
     /// Hexadecimal.

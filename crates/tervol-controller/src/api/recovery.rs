@@ -74,7 +74,7 @@ pub enum WriteLoss {
     None,
     /// It was in sync, but the other two may have saved writes that it had not yet received.
     Recent,
-    /// It was in the middle of a rebuild: each block is of its own age, or zeros if it was never copied.
+    /// It was in the middle of a rebuild, or its index is damaged: each block is of its own age, or zeros.
     Arbitrary,
     /// All since it stopped following the primary. `unix_milliseconds` is the time of its eviction, if that is known.
     SinceDeparture {

@@ -56,6 +56,8 @@ pub struct ServerDetails {
     pub stop_blocker: Option<String>,
     /// Why a replica of one of its volumes has no target.
     pub placement_error: Option<String>,
+    /// The volumes that have a replica here.
+    pub volumes: Vec<String>,
 }
 
 /// The work in progress after one round of rebalancing. The cluster is balanced when there is none.
@@ -75,10 +77,15 @@ pub struct ServerStatus {
     pub is_online: bool,
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
-    /// Recently much slower than its peers, as a backup or as a rebuild target.
+    /// Much slower than its peers. It gets no primaries or replicas, and is drained if it stays slow.
     pub is_slow: bool,
+    pub slow_cause: Option<tervol_protocol::DelayCause>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// The part of `free_bytes` that rebuilds and moves will take.
+    pub reserved_bytes: u64,
+    pub space_level: super::SpaceLevel,
+    pub usage: tervol_protocol::SpaceUsage,
     /// Sum of the sizes of the volumes that have a replica here.
     pub provisioned_bytes: u64,
     pub replica_count: usize,

@@ -23,3 +23,16 @@ pub struct AttachRequest {
 pub struct HandoffRequest {
     pub gateway: String,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WritersRequest {
+    /// Whether several clients of the holding gateway may write at once.
+    pub is_multi_writer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RebuildPriorityRequest {
+    pub has_rebuild_priority: bool,
+}

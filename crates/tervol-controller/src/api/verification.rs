@@ -20,12 +20,22 @@ pub struct VerifyStatus {
 pub enum VerifyResult {
     /// The replicas on `servers` were compared. A degraded volume lists fewer than three.
     Identical { servers: Vec<String>, lsn: Lsn, digest: String },
+    /// `server`, `byte_range` and `lsn` describe the first of `differences`.
     Different {
         server: String,
         #[schema(value_type = BTreeMap<String, u64>, example = json!({"start": 0, "end": 1048576}))]
         byte_range: Range<u64>,
         lsn: Lsn,
+        differences: Vec<DifferentRange>,
     },
     /// A member failed or the in-sync set changed.
     Interrupted,
+}
+
+/// The replica on `server` is damaged within `byte_range`, or differs there from the primary.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DifferentRange {
+    pub server: String,
+    #[schema(value_type = BTreeMap<String, u64>, example = json!({"start": 0, "end": 1048576}))]
+    pub byte_range: Range<u64>,
 }

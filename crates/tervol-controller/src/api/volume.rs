@@ -7,7 +7,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::RebuildStatus;
 
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, derive_more::FromStr,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// Three voting members on reachable servers, and the primary reports no problem.
@@ -41,6 +43,12 @@ pub struct VolumeStatus {
     pub pending_size_bytes: Option<u64>,
     /// The data of one replica, snapshots included. `None` until a member has reported it.
     pub used_bytes: Option<u64>,
+    /// The files of that replica.
+    pub usage: Option<tervol_protocol::SpaceUsage>,
+    /// The servers of its replicas that refuse writes.
+    pub full_servers: Vec<String>,
+    /// Writes fail with ENOSPC. `health` is then not `healthy`.
+    pub is_out_of_space: bool,
     pub limits: tervol_protocol::IoLimits,
     pub health: Health,
     pub epoch: Epoch,
@@ -53,8 +61,35 @@ pub struct VolumeStatus {
     pub reserved_gateway: Option<String>,
     /// The gateway that may read the volume and take it over.
     pub handoff_gateway: Option<String>,
+    /// The gateways with a grant that are refused until the volume is attached or handed off to them.
+    pub fenced_gateways: Vec<String>,
+    /// Whether several clients of the holding gateway may write at once.
+    pub is_multi_writer: bool,
+    /// Whether the volume's rebuilds start first and do not yield to guests.
+    pub has_rebuild_priority: bool,
+    /// Whether the volume refuses deletion and rollback.
+    #[serde(default)]
+    pub is_protected: bool,
+    /// An import is running or was killed. `health` is then `unavailable`.
+    pub is_incomplete: bool,
+    /// The snapshot that the volume was cloned from. `None` once it is flattened.
+    pub parent: Option<ParentStatus>,
+    /// The clones of the volume's snapshots, oldest first.
+    pub children: Vec<String>,
     /// Why a missing replica has no target.
     pub placement_error: Option<String>,
+    /// Present while the guest's requests queue.
+    pub throttle: Option<ThrottleStatus>,
+    /// `None` while the volume is idle, or its gateway does not report.
+    #[serde(default)]
+    pub io: Option<super::VolumeIo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ThrottleStatus {
+    pub cause: tervol_protocol::ThrottleCause,
+    /// The server of the backup or the rebuilding replica, or else of the primary.
+    pub server: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -62,12 +97,17 @@ pub struct ReplicaStatus {
     pub server: String,
     pub state: ReplicaState,
     pub replica_id: ReplicaId,
-    /// Of the replica's last promotion. `None` if it has been a member since the volume was created.
+    /// The proof of the replica's last promotion. `None` if it has been a member since the volume was created.
     pub proof: Option<super::ProofRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AttachmentStatus {
+    /// Describes the client of the gateway that may write, whether or not it is connected.
+    pub writer: Option<String>,
+    /// The gateway's name. `None` only if the controllers have lost its grants.
+    #[serde(default)]
+    pub gateway: Option<String>,
     /// Hexadecimal hash of the gateway's name.
     pub gateway_id: String,
     pub generation: u64,
@@ -89,12 +129,30 @@ pub struct CreateVolumeRequest {
     /// Repeating a request with the same token returns the volume that it created.
     #[serde(default)]
     pub idempotency_token: Option<u64>,
+    /// Creates the volume incomplete, as `PUT /v1/volumes/{name}/imports/{import_token}` makes it.
+    #[serde(default)]
+    pub import_token: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetPrimaryRequest {
     pub server: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ParentStatus {
+    /// `None` if it was deleted.
+    pub volume: Option<String>,
+    /// `None` if it was deleted.
+    pub snapshot: Option<String>,
+    pub is_flattening: bool,
+}
+
+impl AttachmentStatus {
+    pub fn describe_gateway(&self) -> &str {
+        self.gateway.as_deref().unwrap_or(&self.gateway_id)
+    }
 }
 
 impl VolumeStatus {
@@ -120,6 +178,30 @@ pub struct DeleteVolumeQuery {
     /// Whether to delete the volume's snapshots too. Otherwise a volume that has any is refused.
     #[serde(default)]
     pub with_snapshots: bool,
+    /// Whether to discard the data at once, so that the deletion cannot be undone.
+    #[serde(default)]
+    pub is_purged: bool,
     /// Treats a volume with another ID as unknown, so that a retry cannot delete a later volume of the same name.
     pub volume_id: Option<u64>,
+}
+
+/// Selects the first `limit` volumes, by name, that meet all given conditions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+pub struct VolumeQuery {
+    /// The volumes with a replica on this server.
+    pub server: Option<String>,
+    pub health: Option<Health>,
+    /// The volumes whose names contain this text, ignoring case.
+    pub search: Option<String>,
+    /// The volumes whose names are greater than this one.
+    pub after: String,
+    /// 100 by default, and at most 1,000.
+    pub limit: usize,
+}
+
+impl Default for VolumeQuery {
+    fn default() -> Self {
+        Self { server: None, health: None, search: None, after: String::new(), limit: 100 }
+    }
 }

@@ -1,27 +1,45 @@
-//! Cluster status, events and rebuild limits.
+//! Cluster status, events and limits.
 
 use reqwest::Method;
 
 use super::{ApiClient, ClientError};
-use crate::api::{ClusterStatus, Event, EventQuery, MAX_EVENT_PAGE_SIZE, RebuildLimits};
+use crate::api::{
+    ClusterStatus, Event, EventQuery, GatewayStatus, MAX_EVENT_PAGE_SIZE, RebuildLimits, SpaceLimits, TopQuery,
+    TopStatus,
+};
 
 impl ApiClient {
     pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
         self.send_request(Method::GET, "status", |request| request).await
     }
 
-    /// Returns the last `query.limit` matching events, oldest first, from as many pages as needed.
+    /// Returns up to `query.limit` matching events, oldest first, from as many pages as needed.
     pub async fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>, ClientError> {
-        let (mut query, mut events) = (query.clone(), Vec::new());
+        let mut query = query.clone();
+        let mut events = Vec::new();
         loop {
             let page: Vec<Event> = self.send_request(Method::GET, "events", |request| request.query(&query)).await?;
             let page_size = page.len();
-            events.splice(..0, page);
+            let insertion_index = if query.is_forward { events.len() } else { 0 };
+            events.splice(insertion_index..insertion_index, page);
             if page_size < MAX_EVENT_PAGE_SIZE || page_size >= query.limit {
                 return Ok(events);
             }
-            (query.before, query.limit) = (Some(events[0].sequence), query.limit - page_size);
+            if query.is_forward {
+                query.after = events[events.len() - 1].sequence;
+            } else {
+                query.before = Some(events[0].sequence);
+            }
+            query.limit -= page_size;
         }
+    }
+
+    pub async fn get_top(&self, query: &TopQuery) -> Result<TopStatus, ClientError> {
+        self.send_request(Method::GET, "top", |request| request.query(query)).await
+    }
+
+    pub async fn list_gateways(&self) -> Result<Vec<GatewayStatus>, ClientError> {
+        self.send_request(Method::GET, "gateways", |request| request).await
     }
 
     /// Returns the web page as HTML.
@@ -35,5 +53,13 @@ impl ApiClient {
 
     pub async fn set_rebuild_limits(&self, limits: RebuildLimits) -> Result<(), ClientError> {
         self.send_request(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
+    }
+
+    pub async fn get_space_limits(&self) -> Result<SpaceLimits, ClientError> {
+        self.send_request(Method::GET, "space-limits", |request| request).await
+    }
+
+    pub async fn set_space_limits(&self, limits: SpaceLimits) -> Result<(), ClientError> {
+        self.send_request(Method::PUT, "space-limits", |request| request.json(&limits)).await
     }
 }

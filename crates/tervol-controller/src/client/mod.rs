@@ -2,6 +2,8 @@
 
 mod access;
 mod cluster;
+mod controller_recovery;
+mod retention;
 mod servers;
 mod snapshots;
 mod updates;
@@ -90,7 +92,8 @@ impl ApiClient {
         loop {
             // A request to a leader that lost power can outlast the timeout, and its successor must still be tried.
             let is_last_round = started_at.elapsed() >= self.leader_timeout;
-            let (mut causes, mut tls_error_count) = (Vec::new(), 0);
+            let mut causes = Vec::new();
+            let mut tls_error_count = 0;
             let first_index = self.leader_index.load(Ordering::Relaxed);
             for index in (first_index..self.addresses.len()).chain(0..first_index) {
                 let address = &self.addresses[index];

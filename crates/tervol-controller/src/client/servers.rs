@@ -8,7 +8,8 @@ use crate::api::{RebalanceStatus, ServerDetails, ServerMode, ServerPage, ServerS
 impl ApiClient {
     /// Returns all servers, sorted by name.
     pub async fn list_servers(&self) -> Result<Vec<ServerStatus>, ClientError> {
-        let (mut servers, mut next_after) = (Vec::new(), Some(String::new()));
+        let mut servers = Vec::new();
+        let mut next_after = Some(String::new());
         while let Some(after) = next_after {
             let add_query =
                 |request: RequestBuilder| request.query(&[("after", &after)]).query(&[("limit", usize::MAX)]);

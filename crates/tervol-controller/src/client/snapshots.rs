@@ -35,8 +35,9 @@ impl ApiClient {
         self.send_request(Method::DELETE, &path, |request| request.query(&query)).await
     }
 
-    pub async fn roll_back_volume(&self, volume: &str, snapshot: &str) -> Result<(), ClientError> {
-        self.post_snapshot_request(volume, "/rollbacks", snapshot, None).await
+    /// With `is_purged`, it cannot be undone.
+    pub async fn roll_back_volume(&self, volume: &str, snapshot: &str, is_purged: bool) -> Result<(), ClientError> {
+        self.post_snapshot_request(volume, &format!("/rollbacks?is_purged={is_purged}"), snapshot, None).await
     }
 
     /// Returns when the volume called `name` has a primary.

@@ -6,7 +6,8 @@ use tervol_protocol::IoLimits;
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::api::{
-    AttachRequest, HandoffRequest, PlanRecoveryRequest, RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus,
+    AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest, RecoverRequest,
+    RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
 };
 
 type UpdateResult = Result<VolumeStatus, ClientError>;
@@ -23,6 +24,36 @@ impl ApiClient {
 
     pub async fn set_volume_limits(&self, name: &str, limits: IoLimits) -> UpdateResult {
         self.put_volume_resource(name, "/limits", limits).await
+    }
+
+    pub async fn set_multi_writer(&self, name: &str, is_multi_writer: bool) -> UpdateResult {
+        self.put_volume_resource(name, "/writers", WritersRequest { is_multi_writer }).await
+    }
+
+    pub async fn set_rebuild_priority(&self, name: &str, has_rebuild_priority: bool) -> UpdateResult {
+        self.put_volume_resource(name, "/rebuild-priority", RebuildPriorityRequest { has_rebuild_priority }).await
+    }
+
+    pub async fn set_protection(&self, name: &str, is_protected: bool) -> UpdateResult {
+        self.put_volume_resource(name, "/protection", ProtectionRequest { is_protected }).await
+    }
+
+    /// Returns when the flattening has started.
+    pub async fn flatten_volume(&self, name: &str) -> UpdateResult {
+        self.send_request(Method::DELETE, &format_volume_path(name, "/parent")?, |request| request).await
+    }
+
+    pub async fn start_import(&self, name: &str, import_token: u64) -> UpdateResult {
+        self.change_import(Method::PUT, name, import_token).await
+    }
+
+    pub async fn finish_import(&self, name: &str, import_token: u64) -> UpdateResult {
+        self.change_import(Method::DELETE, name, import_token).await
+    }
+
+    async fn change_import(&self, method: Method, name: &str, import_token: u64) -> UpdateResult {
+        let path = format_volume_path(name, &format!("/imports/{import_token}"))?;
+        self.send_request(method, &path, |request| request).await
     }
 
     pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
@@ -44,7 +75,8 @@ impl ApiClient {
 
     /// Poll [`Self::get_recovery_plan`] until it has an outcome.
     pub async fn plan_recovery(&self, name: &str, server: Option<String>) -> Result<RecoveryStatus, ClientError> {
-        let (path, body) = (format_volume_path(name, "/recovery-plans")?, PlanRecoveryRequest { server });
+        let path = format_volume_path(name, "/recovery-plans")?;
+        let body = PlanRecoveryRequest { server };
         self.send_request(Method::POST, &path, |request| request.json(&body)).await
     }
 
@@ -53,7 +85,8 @@ impl ApiClient {
     }
 
     pub async fn recover_volume(&self, name: &str, plan_id: u64) -> UpdateResult {
-        let (path, body) = (format_volume_path(name, "/recovery")?, RecoverRequest { plan_id });
+        let path = format_volume_path(name, "/recovery")?;
+        let body = RecoverRequest { plan_id };
         self.send_request(Method::POST, &path, |request| request.json(&body)).await
     }
 }

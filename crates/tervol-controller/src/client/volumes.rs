@@ -4,13 +4,38 @@ use reqwest::{Method, RequestBuilder};
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::api::{
-    ApiError, CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus,
+    ApiError, CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeQuery,
+    VolumeStatus,
 };
 
 impl ApiClient {
     /// Returns when the volume has a primary.
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> Result<VolumeStatus, ClientError> {
-        let body = CreateVolumeRequest { name: name.into(), size_bytes, idempotency_token: Some(rand::random()) };
+        self.post_volume(name, size_bytes, None).await
+    }
+
+    /// Like `create_volume`, but the volume is incomplete until [`Self::finish_import`].
+    pub async fn create_incomplete_volume(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        import_token: u64,
+    ) -> Result<VolumeStatus, ClientError> {
+        self.post_volume(name, size_bytes, Some(import_token)).await
+    }
+
+    async fn post_volume(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        import_token: Option<u64>,
+    ) -> Result<VolumeStatus, ClientError> {
+        let body = CreateVolumeRequest {
+            name: name.into(),
+            size_bytes,
+            idempotency_token: Some(rand::random()),
+            import_token,
+        };
         self.send_request(Method::POST, "volumes", |request| request.json(&body)).await
     }
 
@@ -22,22 +47,29 @@ impl ApiClient {
 
     /// Returns all volumes, sorted by name.
     pub async fn list_volumes(&self) -> Result<Vec<VolumeStatus>, ClientError> {
-        let (mut volumes, mut next_after) = (Vec::new(), Some(String::new()));
-        while let Some(after) = next_after {
-            let page = self.list_volume_page(&after, usize::MAX).await?;
+        self.search_volumes(VolumeQuery::default()).await
+    }
+
+    /// Returns all pages of the matching volumes, whatever `query.limit` is.
+    pub async fn search_volumes(&self, query: VolumeQuery) -> Result<Vec<VolumeStatus>, ClientError> {
+        let mut query = VolumeQuery { limit: usize::MAX, ..query };
+        let mut volumes = Vec::new();
+        loop {
+            let page: VolumePage = self.send_request(Method::GET, "volumes", |request| request.query(&query)).await?;
             volumes.extend(page.volumes);
-            next_after = page.next_after;
+            let Some(after) = page.next_after else { return Ok(volumes) };
+            query.after = after;
         }
-        Ok(volumes)
     }
 
     pub async fn get_volume(&self, name: &str) -> Result<VolumeStatus, ClientError> {
         self.send_request(Method::GET, &format_volume_path(name, "")?, |request| request).await
     }
 
-    /// Refused if the volume has snapshots, unless `with_snapshots` is set.
-    pub async fn delete_volume(&self, name: &str, with_snapshots: bool) -> Result<(), ClientError> {
-        let query = DeleteVolumeQuery { with_snapshots, volume_id: Some(self.get_volume(name).await?.volume_id.0) };
+    /// Refused if the volume has snapshots, unless `with_snapshots` is set. With `is_purged`, it cannot be undone.
+    pub async fn delete_volume(&self, name: &str, with_snapshots: bool, is_purged: bool) -> Result<(), ClientError> {
+        let query =
+            DeleteVolumeQuery { with_snapshots, is_purged, volume_id: Some(self.get_volume(name).await?.volume_id.0) };
         match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query)).await {
             // An attempt whose response was lost has deleted it.
             Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),

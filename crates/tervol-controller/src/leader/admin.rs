@@ -3,21 +3,24 @@
 mod goal;
 mod request;
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use tervol_protocol::{ControlCommand, NodeId, ServerId, Timestamp, VolumeId};
 
 use self::goal::Goal;
-pub use self::request::{AdminReply, AdminRequest};
-use super::servers::Reservation;
-use super::{Leader, PendingCommand};
+use super::context::LeaderContext;
+use super::servers::{Reservation, ServerTable};
+use super::volumes::{PendingCommand, VolumeReconciler};
 use crate::api::ApiError;
-use crate::{ClusterState, Command};
+use crate::{ClusterState, Command, ElectionCause};
 
-pub(super) struct Operation {
+pub use self::request::{AdminReply, AdminRequest};
+
+struct Operation {
     goal: Goal,
-    /// Of the volume or the server.
+    /// The name of the volume or the server.
     name: String,
+    actor: Option<String>,
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
@@ -26,23 +29,43 @@ pub(super) struct Operation {
 #[allow(clippy::large_enum_variant, reason = "a step is never stored")]
 pub(super) enum Step {
     Finish(AdminReply),
+    FinishWithVolume(VolumeId),
     Propose(Command, Vec<Reservation>),
     Send(ServerId, ControlCommand),
     Wait,
 }
 
-impl Leader {
-    pub(super) fn is_handover_requested(&self, volume: VolumeId, target: ServerId) -> bool {
+pub(super) enum Outcome {
+    Reply(AdminReply),
+    /// The reply is the status of this volume.
+    Volume(VolumeId),
+}
+
+#[derive(Default)]
+pub(super) struct OperationTable {
+    /// Keyed by request ID.
+    operations: BTreeMap<u64, Operation>,
+}
+
+impl OperationTable {
+    pub fn count_operations(&self) -> usize {
+        self.operations.len()
+    }
+
+    fn insert_operation(&mut self, request_id: u64, operation: Operation) {
+        self.operations.insert(request_id, operation);
+    }
+
+    pub fn is_handover_requested(&self, volume: VolumeId, target: ServerId) -> bool {
         let is_match = |operation: &Operation| match operation.goal {
             Goal::Handover { volume_id, server_id, .. } => (volume_id, server_id) == (volume, target),
             _ => false,
         };
-        self.trackers.get(&volume).is_some_and(|tracker| tracker.handover.target == Some(target))
-            || self.operations.values().any(is_match)
+        self.operations.values().any(is_match)
     }
 
     /// Keeps an update from being proposed again once another one has replaced its token.
-    pub(super) fn record_update(&mut self, state: &ClusterState, command: &Command) {
+    pub fn record_update(&mut self, state: &ClusterState, command: &Command) {
         if let Command::UpdateVolume { volume_id, token, .. } = command
             && let Some(Operation { goal: Goal::Update { is_applied, .. }, .. }) = self.operations.get_mut(token)
         {
@@ -51,62 +74,83 @@ impl Leader {
     }
 
     /// Lets the operation that proposed `command` take its next step.
-    pub(super) fn release_operation(&mut self, command: &Command) {
+    pub fn release_operation(&mut self, servers: &mut ServerTable, command: &Command) {
         let is_from_operation = matches!(
             command,
             Command::CreateVolume { .. }
                 | Command::DeleteVolume { .. }
+                | Command::RetainVolume { .. }
+                | Command::RestoreVolume { .. }
+                | Command::Purge { .. }
+                | Command::SetRetention { .. }
                 | Command::CloneVolume(_)
                 | Command::StartSnapshotOperation { .. }
                 | Command::SetServerMode { .. }
                 | Command::UpdateVolume { .. }
                 | Command::SetRebuildLimits { .. }
+                | Command::SetSpaceLimits { .. }
         );
         if is_from_operation {
             for operation in self.operations.values_mut() {
                 if let Some(pending) = operation.pending.take_if(|pending| pending.command == *command) {
-                    self.servers.release(&pending.reservations);
+                    servers.release(&pending.reservations);
                 }
             }
         }
     }
 
-    /// Returns the time of the next retry.
-    pub(super) fn advance_operations(&mut self, now: Timestamp, state: &ClusterState) -> Option<Timestamp> {
-        let retry_interval = self.options.failure_timeout / 4;
-        let mut operations = std::mem::take(&mut self.operations);
-        operations.retain(|request_id, operation| {
-            let result = self.advance_operation(now, state, operation, retry_interval).transpose();
-            result.map(|result| self.admin_replies.push_back((*request_id, result))).is_none()
-        });
-        self.operations = operations;
-        (!self.operations.is_empty()).then_some(now + retry_interval)
-    }
-
-    fn advance_operation(
+    /// Takes the next step of each operation. Returns the request ID and the outcome of those that have ended.
+    pub fn run_operations(
         &mut self,
-        now: Timestamp,
-        state: &ClusterState,
-        operation: &mut Operation,
-        retry_interval: Duration,
-    ) -> Result<Option<AdminReply>, ApiError> {
-        if let Some(pending) = operation.pending.take_if(|pending| pending.deadline <= now) {
-            self.servers.release(&pending.reservations);
+        context: &mut LeaderContext,
+        volumes: &VolumeReconciler,
+    ) -> Vec<(u64, Result<Outcome, ApiError>)> {
+        let mut outcomes = Vec::new();
+        for (request_id, operation) in &mut self.operations {
+            outcomes.extend(operation.take_step(context, volumes).transpose().map(|outcome| (*request_id, outcome)));
         }
-        if operation.pending.is_some() {
+        for (request_id, _) in &outcomes {
+            self.operations.remove(request_id);
+        }
+        outcomes
+    }
+}
+
+impl Operation {
+    fn take_step(
+        &mut self,
+        context: &mut LeaderContext,
+        volumes: &VolumeReconciler,
+    ) -> Result<Option<Outcome>, ApiError> {
+        if let Some(pending) = self.pending.take_if(|pending| pending.deadline <= context.now) {
+            context.servers.release(&pending.reservations);
+        }
+        if self.pending.is_some() {
             return Ok(None);
         }
-        match self.choose_step(now, state, &operation.goal, &operation.name)? {
-            Step::Finish(reply) => return Ok(Some(reply)),
-            _ if now >= operation.deadline => {
-                return Err(ApiError::Timeout { condition: operation.goal.describe_condition(&operation.name) });
+        // The reconciler has run earlier in this turn, and proposes the election once the primary is ready.
+        if let Goal::Handover { volume_id: requested_id, .. } = self.goal {
+            context.outbox.attribute_commands(0, self.actor.as_deref(), |command| match command {
+                Command::StartElection { volume_id, cause: ElectionCause::Handover { .. }, .. } => {
+                    *volume_id == requested_id
+                }
+                _ => false,
+            });
+        }
+        match self.goal.choose_step(context.observe_cluster(), &self.name)? {
+            Step::Finish(reply) => return Ok(Some(Outcome::Reply(reply))),
+            Step::FinishWithVolume(volume_id) => return Ok(Some(Outcome::Volume(volume_id))),
+            _ if context.now >= self.deadline => {
+                return Err(ApiError::Timeout { condition: self.goal.describe_condition(&self.name) });
             }
             Step::Propose(command, reservations) => {
-                operation.pending = Some(self.propose_pending(now, command, reservations))
+                let first_index = context.outbox.count_commands();
+                self.pending = Some(volumes.propose_pending(context, command, reservations));
+                context.outbox.attribute_commands(first_index, self.actor.as_deref(), |_| true);
             }
-            Step::Send(server_id, command) if now >= operation.next_attempt_at => {
-                operation.next_attempt_at = now + retry_interval;
-                self.outbox.send(NodeId::Server(server_id), command);
+            Step::Send(server_id, command) if context.now >= self.next_attempt_at => {
+                self.next_attempt_at = context.now + context.timeouts.admin_retry_interval;
+                context.outbox.send(NodeId::Server(server_id), command);
             }
             Step::Send(..) | Step::Wait => {}
         }

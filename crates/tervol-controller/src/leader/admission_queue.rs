@@ -12,6 +12,7 @@ use crate::ClusterState;
 pub(super) struct Candidate {
     pub survivor_count: usize,
     pub is_catch_up: bool,
+    pub has_priority: bool,
     pub config_version: ConfigVersion,
     pub replica_id: ReplicaId,
     pub primary: ServerId,
@@ -34,10 +35,15 @@ impl AdmissionQueue {
         self.candidates.contains_key(&volume_id)
     }
 
+    pub fn find_target(&self, volume_id: VolumeId) -> Option<ServerId> {
+        self.candidates.get(&volume_id).map(|candidate| candidate.target)
+    }
+
     pub fn set_candidate(&mut self, volume_id: VolumeId, candidate: Option<Candidate>) {
         match candidate {
-            Some(candidate) if self.candidates.insert(volume_id, candidate) != Some(candidate) => {
-                self.due_volumes.push(volume_id)
+            Some(candidate) if self.candidates.get(&volume_id) != Some(&candidate) => {
+                self.candidates.insert(volume_id, candidate);
+                self.due_volumes.push(volume_id);
             }
             Some(_) => {}
             None => drop(self.candidates.remove(&volume_id)),
@@ -50,8 +56,8 @@ impl AdmissionQueue {
 
     /// Returns the candidates that are new or may have a slot now, ascending by volume. They stay in the queue.
     pub fn list_due_candidates(&mut self, state: &ClusterState) -> Vec<(VolumeId, Candidate)> {
-        let (mut volume_ids, server_ids) =
-            (std::mem::take(&mut self.due_volumes), std::mem::take(&mut self.freed_servers));
+        let mut volume_ids = std::mem::take(&mut self.due_volumes);
+        let server_ids = std::mem::take(&mut self.freed_servers);
         if self.candidates.is_empty() {
             return Vec::new();
         }

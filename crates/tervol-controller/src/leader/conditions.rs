@@ -4,11 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tervol_protocol::{REPLICA_COUNT, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{ServerId, VolumeId};
 
-use super::Leader;
-use super::view::VolumeView;
-use crate::ClusterState;
+use super::view::ClusterView;
 use crate::api::Health;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,20 +14,22 @@ pub(super) enum RepairStage {
     Rebuilding,
     /// No server qualifies for a new replica.
     Blocked,
-    /// It waits for a slot.
+    /// The volume waits for a rebuild slot.
     Queued,
-    /// It waits for a server or for the replacement delay.
+    /// The volume waits for a server or for `replacement_delay`.
     Waiting,
-    /// It has all its replicas.
+    /// The volume has all its replicas.
     Complete,
 }
 
-/// Of a volume that is not healthy or is rebuilding. The most urgent is the least.
+/// The state of a volume that is not healthy, is rebuilding or is incomplete. The most urgent is the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Condition {
     pub health: Reverse<Health>,
+    pub is_out_of_space: Reverse<bool>,
     pub stage: RepairStage,
     pub in_sync_count: usize,
+    pub is_incomplete: bool,
 }
 
 #[derive(Default)]
@@ -41,11 +41,11 @@ pub(super) struct VolumeGroup {
 /// An entry is current unless its volume is stale, or a server of it differs from `offline_servers`.
 #[derive(Default)]
 pub(super) struct ConditionIndex {
-    /// With the size that the volume adds to its group.
+    /// The condition of each volume, and what it adds to `VolumeGroup::size_bytes`.
     entries: FxHashMap<VolumeId, (Condition, u64)>,
     /// No group is empty.
     pub groups: BTreeMap<Condition, VolumeGroup>,
-    /// As of the last refresh. A server that a new leader has not heard yet makes no volume dirty.
+    /// The servers that were offline at the last refresh. A server that a new leader has not heard yet makes no volume dirty.
     offline_servers: BTreeSet<ServerId>,
     stale_volumes: FxHashSet<VolumeId>,
 }
@@ -60,7 +60,21 @@ impl ConditionIndex {
         self.set_entry(volume_id, None);
     }
 
-    fn set_entry(&mut self, volume_id: VolumeId, entry: Option<(Condition, u64)>) {
+    /// Returns the volumes whose entries may be outdated. The caller must set each of them.
+    pub fn take_stale_volumes(&mut self, cluster: ClusterView) -> Vec<VolumeId> {
+        let servers = cluster.state.get_servers().keys().zip(cluster.servers.iter_observations());
+        let offline_servers: BTreeSet<_> =
+            servers.filter(|(_, server)| !server.is_online()).map(|(server_id, _)| *server_id).collect();
+        let changed_servers = self.offline_servers.symmetric_difference(&offline_servers);
+        let mut volume_ids = Vec::from_iter(std::mem::take(&mut self.stale_volumes));
+        volume_ids.extend(changed_servers.flat_map(|server_id| &cluster.state.get_servers()[server_id].load.volumes));
+        self.offline_servers = offline_servers;
+        volume_ids.sort_unstable();
+        volume_ids.dedup();
+        volume_ids
+    }
+
+    pub fn set_entry(&mut self, volume_id: VolumeId, entry: Option<(Condition, u64)>) {
         let previous = match entry {
             Some(entry) => self.entries.insert(volume_id, entry),
             None => self.entries.remove(&volume_id),
@@ -85,46 +99,5 @@ impl ConditionIndex {
 
     pub fn count_volumes(&self, is_counted: impl Fn(&Condition) -> bool) -> usize {
         self.groups.iter().filter(|(condition, _)| is_counted(condition)).map(|(_, group)| group.volume_ids.len()).sum()
-    }
-}
-
-impl Leader {
-    /// Makes every entry current.
-    pub(super) fn refresh_conditions(&self, now: Timestamp, state: &ClusterState) {
-        let conditions = &mut *self.conditions.borrow_mut();
-        let servers = state.get_servers().keys().zip(self.servers.iter_observations());
-        let offline_servers: BTreeSet<_> =
-            servers.filter(|(_, server)| !server.is_online()).map(|(server_id, _)| *server_id).collect();
-        let changed_servers = conditions.offline_servers.symmetric_difference(&offline_servers);
-        let mut volume_ids = Vec::from_iter(std::mem::take(&mut conditions.stale_volumes));
-        volume_ids.extend(changed_servers.flat_map(|server_id| &state.get_servers()[server_id].load.volumes));
-        conditions.offline_servers = offline_servers;
-        volume_ids.sort_unstable();
-        volume_ids.dedup();
-        for volume_id in volume_ids {
-            let entry = state.get_volumes().get(&volume_id).and_then(|record| {
-                let view = VolumeView::new(now, self.options, state, record, &self.servers);
-                Some((self.compute_condition(&view)?, record.config.size_bytes))
-            });
-            conditions.set_entry(volume_id, entry);
-        }
-    }
-
-    fn compute_condition(&self, view: &VolumeView) -> Option<Condition> {
-        let (volume_id, health, in_sync_count) = (view.config.volume_id, view.compute_health(), view.count_in_sync());
-        let stage = if view.config.learners.iter().any(|learner| learner.session_id.is_some()) {
-            RepairStage::Rebuilding
-        } else if health == Health::Healthy {
-            return None;
-        } else if self.admission_queue.contains(volume_id) {
-            RepairStage::Queued
-        } else if self.trackers.get(&volume_id).is_some_and(|tracker| tracker.repair.placement_error.is_some()) {
-            RepairStage::Blocked
-        } else if in_sync_count < REPLICA_COUNT {
-            RepairStage::Waiting
-        } else {
-            RepairStage::Complete
-        };
-        Some(Condition { health: Reverse(health), stage, in_sync_count })
     }
 }

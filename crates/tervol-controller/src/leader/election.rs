@@ -6,17 +6,11 @@ use std::time::Duration;
 
 use tervol_protocol::{Epoch, ReplicaId, SealReport, Timestamp};
 
-use super::failover::FailureDetector;
-use super::placement::iter_partners;
+use super::failover::FailoverPolicy;
 use super::servers::{Reservation, Resource};
 use super::view::VolumeView;
 use crate::state::compute_seal_quorum;
 use crate::{Command, ElectionCause};
-
-/// How long a quorum that depends on a restarted replica waits for the other voters, which could expose a rollback.
-const UNCONFIRMED_GRACE_TIMEOUTS: u32 = 3;
-/// How long a clone may wait for two replicas. Meanwhile its origin cannot be deleted.
-const CLONE_TIMEOUTS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -45,12 +39,10 @@ impl Election {
     pub fn choose_command(
         &mut self,
         view: &VolumeView,
-        detector: &FailureDetector,
+        detector: &FailoverPolicy,
     ) -> Option<(Command, Vec<Reservation>)> {
         if view.record.find_pending_origin().is_some()
-            && view.has_passed(
-                *self.pending_clone_since.get_or_insert(view.now) + view.options.failure_timeout * CLONE_TIMEOUTS,
-            )
+            && view.has_passed(*self.pending_clone_since.get_or_insert(view.now) + view.timeouts.pending_clone)
         {
             return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));
         }
@@ -65,18 +57,16 @@ impl Election {
             let server = view.servers.get_observation(server_id);
             let record = &view.state.get_servers()[&server_id];
             let primary_count = record.load.primary_count;
-            let is_live_member = |partner_id| {
-                view.iter_voters()
-                    .any(|voter| voter.server_id == partner_id && view.get_server(voter).lost_since.is_none())
-            };
             (
                 server.lost_since.is_none(),
                 Some(report.replica_id) == handover_target,
                 Some(report.replica_id) != deposed_replica,
                 record.mode.allows_primaries() && view.config.retiring_member != Some(report.replica_id),
+                !server.space.is_full(),
+                !view.servers.performance.is_slow(server_id),
                 report.position,
                 Reverse(detector.find_deposition_time(report.replica_id)),
-                iter_partners(view.state, server_id).any(is_live_member),
+                !view.servers.performance.is_avoided_as_primary(server_id),
                 Reverse(primary_count + server.get_reserved_count(Resource::Primary)),
             )
         });
@@ -93,11 +83,12 @@ impl Election {
         };
         let delay = match is_report_expected {
             // A member that misses the first election cannot be created empty any more.
-            true if view.config.is_new => view.options.failure_timeout * 2,
-            true if is_unintended => view.options.failure_timeout / 2,
+            true if view.config.is_new => view.timeouts.first_election,
+            true if is_unintended => view.timeouts.preferred_candidate,
             _ => Duration::ZERO,
         };
-        if !view.has_passed(*self.electable_since.get_or_insert(view.now) + delay) {
+        let electable_since = *self.electable_since.get_or_insert(view.now);
+        if !view.has_passed(electable_since + delay) {
             return None;
         }
         let reservation = (view.record.find_server(winner.replica_id)?, Resource::Primary);
@@ -109,7 +100,7 @@ impl Election {
         let quorum = compute_seal_quorum(view.config);
         let has_quorum = self.reports.len() >= quorum;
         self.quorum_since = has_quorum.then(|| self.quorum_since.unwrap_or(view.now));
-        let grace_period = view.options.failure_timeout * UNCONFIRMED_GRACE_TIMEOUTS;
+        let grace_period = view.timeouts.unconfirmed_quorum;
         let is_collection_complete = self.quorum_since.is_some_and(|quorum_since| {
             view.config.is_new
                 || self.reports.len() == view.iter_voters().count()

@@ -3,25 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tervol_protocol::{Epoch, NodeId, ReplicaId, ReplicaLocation, Timestamp};
+use tervol_protocol::{Epoch, NodeId, PeerState, ReplicaId, ReplicaLocation, Timestamp};
 
+use super::path_test::PathTest;
 use super::view::VolumeView;
 use crate::ElectionCause;
 use crate::state::compute_seal_quorum;
 
-/// Senders repeat a suspicion while it holds, so an older one was withdrawn.
-const SUSPICION_TIMEOUTS: u32 = 2;
-/// Without a peer's suspicion, the fault may be only between the primary and the controller.
-const UNCONFIRMED_SILENCE_TIMEOUTS: u32 = 5;
-const MAX_BACKOFF_TIMEOUTS: u32 = 32;
-/// The backoff resets after it has expired for this long without another failover.
-const BACKOFF_RESET_TIMEOUTS: u32 = 10;
-
 #[derive(Default)]
-pub(super) struct FailureDetector {
+pub(super) struct FailoverPolicy {
     /// The epoch that `suspicions` and `requested_cause` are about.
     epoch: Epoch,
     suspicions: BTreeMap<NodeId, Timestamp>,
+    /// Of the last provisional suspicion.
+    path_test: Option<PathTest>,
     /// A resignation or a prepared handover.
     requested_cause: Option<ElectionCause>,
     /// Whether the last session of this epoch's primary failed, and no later one has reached its learner.
@@ -32,10 +27,23 @@ pub(super) struct FailureDetector {
     deposed_at: BTreeMap<ReplicaId, Timestamp>,
 }
 
-impl FailureDetector {
+impl FailoverPolicy {
     pub fn record_suspicion(&mut self, now: Timestamp, epoch: Epoch, source: NodeId) {
         self.enter_epoch(epoch);
         self.suspicions.insert(source, now);
+    }
+
+    pub fn record_provisional_suspicion(&mut self, now: Timestamp, epoch: Epoch, source: NodeId) {
+        self.enter_epoch(epoch);
+        self.path_test.get_or_insert(PathTest::new(now, source)).record_suspicion(now, source);
+    }
+
+    /// Returns the nodes to ping.
+    pub fn advance_path_test(&mut self, view: &VolumeView) -> Vec<NodeId> {
+        match (&mut self.path_test, view.config.find_primary_location()) {
+            (Some(test), Some(primary)) => test.advance_stage(view, NodeId::Server(primary.server_id)),
+            _ => Vec::new(),
+        }
     }
 
     pub fn request_election(&mut self, epoch: Epoch, cause: ElectionCause) {
@@ -56,6 +64,7 @@ impl FailureDetector {
         if self.epoch != epoch {
             self.epoch = epoch;
             self.suspicions.clear();
+            self.path_test = None;
             self.requested_cause = None;
             self.has_rebuild_failed = false;
         }
@@ -63,24 +72,27 @@ impl FailureDetector {
 
     /// Returns the cause of an election that should start now.
     pub fn find_election_cause(&mut self, view: &VolumeView) -> Option<ElectionCause> {
-        let failure_timeout = view.options.failure_timeout;
+        let timeouts = &view.timeouts;
         self.enter_epoch(view.config.epoch);
-        self.suspicions.retain(|_, received_at| view.now - *received_at < failure_timeout * SUSPICION_TIMEOUTS);
+        self.suspicions.retain(|_, received_at| view.now - *received_at < timeouts.suspicion);
         if let Some(cause @ ElectionCause::Handover { .. }) = self.requested_cause {
             return Some(cause);
         }
         let primary = view.config.find_primary_location()?;
         let cause = self.find_cause(view, primary)?;
-        if view.now - self.backoff_deadline > failure_timeout * BACKOFF_RESET_TIMEOUTS {
+        // An unresponsive successor is found within a failure timeout, so after that the last election has helped.
+        let reset_delay =
+            if cause == ElectionCause::Unresponsive { timeouts.failure } else { timeouts.failover_backoff_reset };
+        if view.now - self.backoff_deadline > reset_delay {
             self.backoff = Duration::ZERO;
             self.deposed_at.clear();
         }
-        // A primary that still talks to the controller may be blamed for a fault that its successor shares.
+        // If the primary is reachable, its successor may have the same fault, so the election waits for `backoff`.
         if !view.get_server(primary).is_unreachable {
             if !view.has_passed(self.backoff_deadline) {
                 return None;
             }
-            self.backoff = (self.backoff * 2).clamp(failure_timeout / 4, failure_timeout * MAX_BACKOFF_TIMEOUTS);
+            self.backoff = (self.backoff * 2).clamp(timeouts.min_failover_backoff, timeouts.max_failover_backoff);
             self.backoff_deadline = view.now + self.backoff;
         }
         self.deposed_at.retain(|replica_id, _| view.record.has_vote(*replica_id));
@@ -114,14 +126,34 @@ impl FailureDetector {
         let online_count = iter_backups().filter(|backup| view.get_server(backup).is_online()).count();
         let has_quorum = online_count >= compute_seal_quorum(view.config);
         let server = view.get_server(primary);
-        // In a mass outage, the volumes with guests come first: their own peers complain.
+        // In a mass outage, the volumes with guests come first: their own peers send `SuspectPrimary`.
         let is_mass_outage = view.servers.mass_outage_at >= lost_since;
         if server.is_unreachable && server.is_suspected && has_quorum && !is_mass_outage {
             return Some(ElectionCause::SuspectedAndLost);
         }
-        // When much of the fleet is silent and no peer complains, the controller is the one that is cut off.
+        // Without two other members, the successor would wait for this server too.
+        if let Some(test) = self.path_test.as_ref().filter(|test| test.is_suspicion_current(view.now))
+            && has_quorum
+            && iter_backups().filter(|backup| view.is_responsive(backup)).count() >= 2
+        {
+            let monitor = &view.servers.monitor;
+            let node_id = NodeId::Server(primary.server_id);
+            if monitor.get_state(node_id) >= PeerState::Late {
+                return Some(ElectionCause::Unresponsive);
+            }
+            if test.is_path_cut(monitor.get_late_timeout(view.now, node_id)) {
+                return Some(ElectionCause::PathCut);
+            }
+            // Backups that have just come back may have shared the stall, which then ends on the primary too.
+            let is_stable =
+                |backup| view.now - view.get_server(backup).online_since >= view.timeouts.min_online_duration;
+            if server.is_disk_stalled && iter_backups().all(is_stable) {
+                return Some(ElectionCause::DiskStalled);
+            }
+        }
+        // When much of the fleet is silent and `suspicions` is empty, the controller is the one that is cut off.
         let silent_since = lost_since?.max(view.servers.mass_outage_at.unwrap_or_default());
-        let is_silent = view.has_passed(silent_since + view.options.failure_timeout * UNCONFIRMED_SILENCE_TIMEOUTS);
+        let is_silent = view.has_passed(silent_since + view.timeouts.unconfirmed_silence);
         (is_silent && has_quorum).then_some(ElectionCause::Silent)
     }
 }

@@ -5,12 +5,10 @@ use tervol_protocol::{Member, ServerId};
 use super::view::VolumeView;
 use crate::api::{Health, ServerMode};
 
-/// A member that has just come back counts once its primary has had time to report or evict it.
-const MIN_ONLINE_TIMEOUTS: u32 = 2;
-
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
 pub(super) fn find_stop_blocker(view: &VolumeView, server_id: ServerId) -> Option<String> {
-    let (servers, name) = (view.state.get_servers(), &view.config.name);
+    let servers = view.state.get_servers();
+    let name = &view.config.name;
     if view.compute_health() == Health::Unavailable {
         return Some(format!("volume {name:?} is unavailable"));
     }
@@ -22,7 +20,7 @@ pub(super) fn find_stop_blocker(view: &VolumeView, server_id: ServerId) -> Optio
     if let Some(primary_id) = view.record.find_primary_server().filter(|primary_id| may_stop(*primary_id)) {
         return Some(format!("volume {name:?} has its primary on server {:?}", view.state.get_server_name(primary_id)));
     }
-    let min_online_duration = view.options.failure_timeout * MIN_ONLINE_TIMEOUTS;
+    let min_online_duration = view.timeouts.min_online_duration;
     let is_remaining = |member: &&Member| {
         view.is_in_sync(member)
             && !may_stop(member.location.server_id)

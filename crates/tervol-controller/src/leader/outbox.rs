@@ -1,10 +1,10 @@
 //! Bounded queues of commands and messages. Overflow is loss, which retransmission and fingerprints repair.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use tervol_protocol::{ControlCommand, Lane, Message, NetworkOutput, NodeId, VolumeId};
+use tervol_protocol::{ControlCommand, Lane, Message, NetworkOutput, NodeId, ServerId, VolumeConfig, VolumeId};
 
-use crate::{ClusterState, Command};
+use crate::{ClusterState, Command, VolumeChange};
 
 const COMMAND_CAPACITY: usize = 1 << 16;
 const MESSAGE_CAPACITY: usize = 1 << 18;
@@ -22,28 +22,52 @@ impl Outbox {
         }
     }
 
+    pub fn count_commands(&self) -> usize {
+        self.commands.len()
+    }
+
+    /// Gives `actor` to the selected commands from `first_index` on.
+    pub fn attribute_commands(
+        &mut self,
+        first_index: usize,
+        actor: Option<&str>,
+        is_selected: impl Fn(&Command) -> bool,
+    ) {
+        for command in self.commands[first_index..].iter_mut().filter(|command| is_selected(command)) {
+            *command = command.clone().with_actor(actor);
+        }
+    }
+
     /// The reconciler then stops until the commands are taken, which leaves room for those of requests and admissions.
     pub fn has_full_batch(&self) -> bool {
         self.commands.len() >= COMMAND_CAPACITY / 4
     }
 
     pub fn send(&mut self, destination: NodeId, command: ControlCommand) {
-        if self.messages.len() < MESSAGE_CAPACITY {
-            let message = Message::ControlCommand(Box::new(command));
-            self.messages.push_back(NetworkOutput::Send { destination, lane: Lane::Foreground, message });
-        }
+        let message = Message::ControlCommand(Box::new(command));
+        self.extend([NetworkOutput::Send { destination, lane: Lane::Control, message }]);
     }
 
     /// Sends the volume's config, or the fact that it was deleted or is not granted to `destination`.
     pub fn send_volume(&mut self, state: &ClusterState, destination: NodeId, volume_id: VolumeId) {
+        if matches!(destination, NodeId::Server(server_id) if !state.can_assign_replicas(server_id)) {
+            return;
+        }
+        // An attachment outlasts the grants that a controller recovery has lost.
+        let is_permitted = |config: &VolumeConfig, gateway_id| {
+            state.is_granted(gateway_id, &config.name)
+                || config.attachment.is_some_and(|holder| holder.gateway_id == gateway_id)
+        };
         match state.get_volumes().get(&volume_id) {
-            Some(record) if matches!(destination, NodeId::Gateway(id) if !state.is_granted(id, &record.config.name)) => {
-                let (cluster_id, revision) = (state.get_cluster_id(), state.get_revision());
+            Some(record) if matches!(destination, NodeId::Gateway(id) if !is_permitted(&record.config, id)) => {
+                let cluster_id = state.get_cluster_id();
+                let revision = state.get_revision();
                 self.send(destination, ControlCommand::NotGranted { cluster_id, volume_id, revision });
             }
             Some(record) => self.send(destination, ControlCommand::Volume(record.config.clone())),
             // A greater ID was created under a later leader, which this one does not know of yet.
-            None if volume_id.0 > state.get_revision().0 => {}
+            None if volume_id.get_revision() > state.get_revision() => {}
+            None if state.is_volume_unresolved(volume_id) => {}
             None => self.send(
                 destination,
                 ControlCommand::VolumeDeleted {
@@ -62,4 +86,42 @@ impl Outbox {
     pub fn poll_network_output(&mut self) -> Option<NetworkOutput> {
         self.messages.pop_front()
     }
+
+    pub fn publish_change(&mut self, state: &ClusterState, change: &VolumeChange) {
+        let volume_id = change.volume_id;
+        let config = state.get_volumes().get(&volume_id).map(|record| &record.config);
+        let recipients: BTreeSet<_> = config.into_iter().chain(&change.previous_config).flat_map(iter_nodes).collect();
+        for recipient in recipients {
+            self.send_volume(state, recipient, volume_id);
+        }
+    }
+
+    pub fn send_assignments(&mut self, state: &ClusterState, server_id: ServerId) {
+        if !state.can_assign_replicas(server_id) {
+            return;
+        }
+        let server = &state.get_servers()[&server_id];
+        let configs = server.load.volumes.iter().map(|id| state.get_volumes()[id].config.clone()).collect();
+        let boot_id = server.registration.boot_id;
+        let revision = state.get_revision();
+        let assignments = ControlCommand::Assignments {
+            cluster_id: state.get_cluster_id(),
+            boot_id,
+            revision,
+            configs,
+            unclaimed_ids: state.iter_unclaimed_ids(server_id).collect(),
+        };
+        self.send(NodeId::Server(server_id), assignments);
+    }
+}
+
+impl Extend<NetworkOutput> for Outbox {
+    fn extend<Outputs: IntoIterator<Item = NetworkOutput>>(&mut self, outputs: Outputs) {
+        self.messages.extend(outputs.into_iter().take(MESSAGE_CAPACITY - self.messages.len()));
+    }
+}
+
+fn iter_nodes(config: &VolumeConfig) -> impl Iterator<Item = NodeId> {
+    let servers = config.iter_locations().map(|location| NodeId::Server(location.server_id));
+    servers.chain(config.iter_attachments().map(|attachment| NodeId::Gateway(attachment.gateway_id)))
 }

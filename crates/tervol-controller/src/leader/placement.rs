@@ -1,24 +1,26 @@
-//! Chooses the server for a new replica.
+//! The one rule for where a replica may go. Creation, cloning, repair, draining and balancing all use it.
 
-mod partners;
+use std::collections::BTreeMap;
 
-use tervol_protocol::{Registration, ServerId};
+use tervol_protocol::ServerId;
 
-pub(super) use self::partners::iter_partners;
+use super::images::{Image, ImagePenalty};
+use super::ledger::Demand;
 use super::servers::{Resource, ServerObservation, ServerTable};
-use crate::api::ServerMode;
+use crate::api::{ServerMode, SpaceLevel};
 use crate::{ClusterState, ServerRecord};
 
-/// Volumes are thin, so a server need not have room for all of one.
-const MIN_FREE_BYTES: u64 = 64 << 20;
-/// The search stops after this many servers in another rack that have room, so its cost is independent of the fleet.
+/// The search stops after this many servers without a penalty, so its cost is independent of the fleet.
 const SAMPLE_SIZE: usize = 32;
-/// A partner may be fuller than the best server by this fraction or this many such volumes, whichever is more.
-const PARTNER_EXCESS_DIVISOR: u128 = 10;
-const PARTNER_EXCESS_VOLUME_COUNT: u128 = 4;
 
 pub(super) struct PlacementRequest<'a> {
     pub size_bytes: u64,
+    /// Returns the space that the replica needs on a server.
+    pub compute_demand: &'a dyn Fn(ServerId) -> Demand,
+    /// What the replica can share with others on its server.
+    pub image: Option<Image<'a>>,
+    /// The replica replaces one that is lost or must leave, so `max_provisioned_percent` is only a preference.
+    pub is_replacement: bool,
     /// Servers that have any replica of the volume.
     pub occupied_servers: &'a [ServerId],
     /// Servers whose replicas are expected to stay. The new one needs another host and prefers another rack.
@@ -29,36 +31,87 @@ pub(super) struct PlacementRequest<'a> {
     pub seed: u64,
 }
 
-pub(super) fn mix_bits(value: u64) -> u64 {
-    value.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+impl<'a> PlacementRequest<'a> {
+    /// For a replica that starts without data of its own, beside those on `chosen_servers`.
+    pub fn for_new_volume(size_bytes: u64, chosen_servers: &'a [ServerId], seed: u64) -> Self {
+        Self {
+            size_bytes,
+            compute_demand: &|_| Demand::default(),
+            image: None,
+            is_replacement: false,
+            occupied_servers: chosen_servers,
+            retained_servers: chosen_servers,
+            avoided_server: None,
+            seed,
+        }
+    }
 }
 
 /// Lower is better, field by field.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
-    drawbacks: Drawbacks,
-    /// Includes replicas that are not committed yet.
-    learner_count: u64,
-    /// The provisioned fraction of the capacity, times 2^32.
-    share: u128,
+    penalties: Penalties,
+    /// The learners, also those that are not committed yet, and the guests that a rebuild would disturb.
+    contention: u64,
+    load: u128,
     tie_breaker: u64,
     server_id: ServerId,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Drawbacks {
-    is_avoided: bool,
-    rack_peer_count: usize,
-    lacks_room: bool,
-    is_slow: bool,
+pub(super) struct Penalties {
+    pub is_avoided: bool,
+    pub is_flagged: bool,
+    pub rack_peer_count: usize,
+    /// The level that the server would have with the new replica.
+    pub space_level: SpaceLevel,
+    pub is_overcommitted: bool,
+    pub is_slow: bool,
+    pub image: ImagePenalty,
 }
 
-enum Rejection {
+/// Each text follows a number of servers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
+pub(super) enum Rejection {
+    #[display("already hold a replica")]
     Occupied,
+    #[display("are not in the active mode")]
     Inactive,
+    #[display("are offline")]
     Offline,
-    Full,
+    #[display("share a host with another replica")]
     SameHost,
+    #[display("are full")]
+    Full,
+    #[display("are out of descriptors, inodes or memory")]
+    OutOfResources,
+    #[display("have too little free space")]
+    NoRoom,
+    #[display("would exceed max_provisioned_percent")]
+    Overcommitted,
+}
+
+/// The number of servers with each rejection, and the first of them.
+#[derive(Default)]
+pub(super) struct Rejections(BTreeMap<Rejection, (usize, ServerId)>);
+
+impl Rejections {
+    pub fn record_rejection(&mut self, server_id: ServerId, rejection: Rejection) {
+        let (server_count, _) = self.0.entry(rejection).or_insert((0, server_id));
+        *server_count += 1;
+    }
+
+    pub fn describe_causes(&self, state: &ClusterState) -> String {
+        let causes = self.0.iter().map(|(rejection, &(server_count, server_id))| {
+            let ellipsis = if server_count > 1 { ", ..." } else { "" };
+            format!(", {server_count} {rejection} ({}{ellipsis})", state.get_server_name(server_id))
+        });
+        format!("of {} registered servers{}", state.get_servers().len(), causes.collect::<String>())
+    }
+}
+
+pub(super) fn mix_bits(value: u64) -> u64 {
+    value.wrapping_mul(0x9E37_79B9_7F4A_7C15)
 }
 
 /// Returns the best server, or why each server was rejected.
@@ -67,84 +120,129 @@ pub(super) fn choose_server(
     servers: &ServerTable,
     request: &PlacementRequest,
 ) -> Result<ServerId, String> {
-    let (mut best, mut sample_count, mut rejection_counts) = (None, 0, [0; 5]);
+    let image_servers = request.image.iter().flat_map(|image| image.sample_servers());
+    let mut best = image_servers.filter_map(|server_id| compute_cost(state, servers, request, server_id).ok()).min();
+    let mut sample_count = 0;
+    let mut rejections = Rejections::default();
     // Server IDs are hashes, so consecutive ones are a random sample.
     // The shift makes the mix nonlinear. Otherwise a volume's samples lie at fixed distances, and a server has few peers.
     let mixed_seed = mix_bits(request.seed.wrapping_add(mix_bits(request.occupied_servers.len() as u64)));
     let first_id = ServerId(mix_bits(mixed_seed ^ (mixed_seed >> 32)));
-    let peers: Vec<_> = request.retained_servers.iter().map(|id| &state.get_servers()[id].registration).collect();
-    let compute_cost =
-        |server_id, record| compute_cost(request, &peers, server_id, record, servers.get_observation(server_id));
-    for (server_id, record) in state.get_servers().range(first_id..).chain(state.get_servers().range(..first_id)) {
-        match compute_cost(*server_id, record) {
-            Err(rejection) => rejection_counts[rejection as usize] += 1,
-            Ok(cost) => {
-                best = Some(best.map_or(cost, |best| cost.min(best)));
-                sample_count += usize::from(cost.drawbacks == Drawbacks::default());
-                if sample_count == SAMPLE_SIZE {
-                    break;
-                }
+    for (&server_id, _) in state.get_servers().range(first_id..).chain(state.get_servers().range(..first_id)) {
+        let cost = match compute_cost(state, servers, request, server_id) {
+            Ok(cost) => cost,
+            Err(rejection) => {
+                rejections.record_rejection(server_id, rejection);
+                continue;
             }
+        };
+        best = Some(best.map_or(cost, |best| cost.min(best)));
+        sample_count +=
+            usize::from(cost.penalties <= Penalties { image: ImagePenalty::NeedsCopy, ..Penalties::default() });
+        if sample_count == SAMPLE_SIZE {
+            break;
         }
     }
-    let Some(best) = best else {
-        let [occupied_count, inactive_count, offline_count, full_count, same_host_count] = rejection_counts;
-        return Err(format!(
-            "of {} registered servers, {occupied_count} already hold a replica, {offline_count} are offline, \
-             {inactive_count} are not in the active mode, {full_count} are full and {same_host_count} share a host with another replica",
-            state.get_servers().len()
-        ));
-    };
-    let partner_ids = Vec::from_iter(request.retained_servers.iter().flat_map(|id| iter_partners(state, *id)));
-    if partner_ids.iter().any(|server_id| request.retained_servers.contains(server_id)) {
-        return Ok(best.server_id);
-    }
-    let partners = partner_ids.into_iter().filter_map(|server_id| {
-        let cost = compute_cost(server_id, &state.get_servers()[&server_id]).ok()?;
-        let volume_share = compute_share(request.size_bytes, servers.get_observation(server_id));
-        let max_share =
-            best.share + (best.share / PARTNER_EXCESS_DIVISOR).max(volume_share * PARTNER_EXCESS_VOLUME_COUNT);
-        // The second replica of a new volume needs no rebuild, so it may go where others go at the same time.
-        let is_free = cost.learner_count <= best.learner_count || request.occupied_servers.len() == 1;
-        (cost.drawbacks <= best.drawbacks && is_free && cost.share <= max_share).then_some(cost)
-    });
-    Ok(partners.min_by_key(|cost| (cost.share, cost.tie_breaker)).unwrap_or(best).server_id)
+    best.map(|best| best.server_id).ok_or_else(|| rejections.describe_causes(state))
 }
 
-fn compute_share(provisioned_bytes: u64, server: &ServerObservation) -> u128 {
-    (u128::from(provisioned_bytes) << 32) / u128::from(server.capacity_bytes.max(1))
-}
-
-/// `peers` are the registrations of the retained servers.
 fn compute_cost(
+    state: &ClusterState,
+    servers: &ServerTable,
     request: &PlacementRequest,
-    peers: &[&Registration],
     server_id: ServerId,
-    record: &ServerRecord,
-    server: &ServerObservation,
 ) -> Result<Cost, Rejection> {
-    if request.occupied_servers.contains(&server_id) {
-        return Err(Rejection::Occupied);
-    } else if record.mode != ServerMode::Active {
-        return Err(Rejection::Inactive);
-    } else if !server.is_online() {
-        return Err(Rejection::Offline);
-    } else if server.is_disk_full || server.free_bytes < request.size_bytes.min(MIN_FREE_BYTES) {
-        return Err(Rejection::Full);
-    } else if peers.iter().any(|peer| peer.host == record.registration.host) {
-        return Err(Rejection::SameHost);
-    }
-    let reserved_count = server.get_reserved_count(Resource::Replica);
+    let penalties = check_server(state, servers, request, server_id)?;
+    let record = &state.get_servers()[&server_id];
+    let server = servers.get_observation(server_id);
+    // A new volume copies nothing. A batch of them must not skip a server that is busy or slow for a moment.
+    let guest_contention = if request.is_replacement { measure_guest_contention(state, servers, server_id) } else { 0 };
     Ok(Cost {
-        drawbacks: Drawbacks {
-            is_avoided: request.avoided_server == Some(server_id),
-            rack_peer_count: peers.iter().filter(|peer| peer.rack == record.registration.rack).count(),
-            lacks_room: server.free_bytes < request.size_bytes,
-            is_slow: server.is_slow(),
-        },
-        learner_count: record.load.learner_count + reserved_count,
-        share: compute_share(record.load.provisioned_bytes + reserved_count * request.size_bytes, server),
+        penalties,
+        contention: record.load.learner_count + server.get_reserved_count(Resource::Replica) + guest_contention,
+        load: compute_load(compute_weight(servers, record, server), server),
         tie_breaker: mix_bits(server_id.0 ^ request.seed),
         server_id,
     })
+}
+
+/// A busy server counts like one more learner. So does a busy degraded volume, whose writes wait for both survivors.
+fn measure_guest_contention(state: &ClusterState, servers: &ServerTable, server_id: ServerId) -> u64 {
+    let is_degraded = |record: &crate::VolumeRecord| {
+        let member_servers =
+            record.config.members.iter().map(|member| servers.get_observation(member.location.server_id));
+        member_servers.filter(|server| server.is_online()).count() < tervol_protocol::REPLICA_COUNT
+    };
+    let mut records = servers.performance.iter_busy_volumes(server_id).filter_map(|id| state.get_volumes().get(&id));
+    u64::from(servers.performance.is_busy(server_id)) + u64::from(records.any(is_degraded))
+}
+
+pub(super) fn check_server(
+    state: &ClusterState,
+    servers: &ServerTable,
+    request: &PlacementRequest,
+    server_id: ServerId,
+) -> Result<Penalties, Rejection> {
+    let record = &state.get_servers()[&server_id];
+    let server = servers.get_observation(server_id);
+    let demand = (request.compute_demand)(server_id);
+    let pending_count = server.get_reserved_count(Resource::Replica);
+    let added_bytes = (1 + pending_count) * request.size_bytes;
+    let is_overcommitted = is_overcommitted(state, servers, server_id, added_bytes);
+    let is_same_host = |peer_id| state.get_servers()[peer_id].registration.host == record.registration.host;
+    let rules = [
+        (request.occupied_servers.contains(&server_id), Rejection::Occupied),
+        (record.mode != ServerMode::Active, Rejection::Inactive),
+        (!server.is_online(), Rejection::Offline),
+        (request.retained_servers.iter().any(is_same_host), Rejection::SameHost),
+        (server.space.is_full(), Rejection::Full),
+        (server.space.get_report().is_out_of_resources, Rejection::OutOfResources),
+        (!server.space.has_free_space(demand), Rejection::NoRoom),
+        (is_overcommitted && !request.is_replacement, Rejection::Overcommitted),
+    ];
+    if let Some((_, rejection)) = rules.into_iter().find(|(is_violated, _)| *is_violated) {
+        return Err(rejection);
+    }
+    Ok(Penalties {
+        is_avoided: request.avoided_server == Some(server_id),
+        rack_peer_count: count_rack_peers(state, request.retained_servers, server_id),
+        space_level: server.space.project_level(demand.copy_bytes, 0),
+        is_overcommitted,
+        is_flagged: servers.performance.slow_servers.is_flagged(server_id),
+        is_slow: request.is_replacement && servers.performance.is_slow(server_id),
+        image: request.image.map(|image| image.compute_penalty(server_id, pending_count as usize)).unwrap_or_default(),
+    })
+}
+
+pub(super) fn count_rack_peers(state: &ClusterState, peer_ids: &[ServerId], server_id: ServerId) -> usize {
+    let rack = &state.get_servers()[&server_id].registration.rack;
+    peer_ids.iter().filter(|peer_id| state.get_servers()[peer_id].registration.rack == *rack).count()
+}
+
+/// Returns whether provisioning `added_bytes` more on the server would exceed `max_provisioned_percent`.
+pub(super) fn is_overcommitted(
+    state: &ClusterState,
+    servers: &ServerTable,
+    server_id: ServerId,
+    added_bytes: u64,
+) -> bool {
+    state.get_space_limits().max_provisioned_percent.is_some_and(|max_percent| {
+        let provisioned_bytes = state.get_servers()[&server_id].load.provisioned_bytes + added_bytes;
+        let capacity_bytes = servers.get_observation(server_id).space.get_report().capacity_bytes;
+        u128::from(provisioned_bytes) * 100 > u128::from(capacity_bytes) * u128::from(max_percent)
+    })
+}
+
+/// Returns the server's data once the running copies have ended, and all replicas have grown equally until the cluster
+/// is full. Replica counts thus dominate in an empty cluster, and bytes in a full one.
+pub(super) fn compute_weight(servers: &ServerTable, record: &ServerRecord, server: &ServerObservation) -> u64 {
+    let space = &server.space;
+    let replica_count = record.load.volumes.len() as u64 + server.get_reserved_count(Resource::Replica);
+    let data_bytes = space.get_report().usage.get_referenced_bytes() + space.get_reserved_bytes();
+    data_bytes.saturating_sub(space.count_departed_bytes()) + replica_count * servers.get_free_bytes_per_replica()
+}
+
+/// Returns `weight` as a fraction of the server's capacity, times 2^48.
+pub(super) fn compute_load(weight: u64, server: &ServerObservation) -> u128 {
+    (u128::from(weight) << 48) / u128::from(server.space.get_report().capacity_bytes.max(1))
 }

@@ -6,8 +6,6 @@ use tervol_protocol::{RebuildReport, Timestamp};
 
 /// Time constant of the moving averages.
 const AVERAGING_SECONDS: f64 = 3.0;
-/// Pacing alone makes the rates of healthy rebuilds differ severalfold.
-const SLOWNESS_FACTOR: f64 = 8.0;
 
 pub(super) struct SessionProgress {
     pub report: RebuildReport,
@@ -46,21 +44,12 @@ impl SessionProgress {
         self.report = report;
     }
 
-    fn get_remaining_bytes(&self) -> u64 {
+    pub fn get_remaining_bytes(&self) -> u64 {
         self.report.state.total_bytes.saturating_sub(self.report.state.completed_bytes)
     }
 
     pub fn estimate_remaining_seconds(&self) -> Option<u64> {
         (self.completion_rate >= 1.0).then(|| (self.get_remaining_bytes() as f64 / self.completion_rate).ceil() as u64)
-    }
-
-    /// Whether a new replica that copies at `typical_rate` would finish long before this session.
-    pub fn is_much_slower_than(&self, typical_rate: u64, min_duration: Duration) -> bool {
-        let typical_seconds = self.report.state.total_bytes as f64 / typical_rate as f64;
-        let min_remaining_seconds = (typical_seconds * SLOWNESS_FACTOR).max(min_duration.as_secs_f64());
-        self.reported_at - self.first_reported_at >= min_duration
-            && self.transfer_rate * SLOWNESS_FACTOR < typical_rate as f64
-            && self.estimate_remaining_seconds().is_some_and(|seconds| seconds as f64 > min_remaining_seconds)
     }
 
     /// Whether a replica that missed the guest's writes for `outage` has less to copy than this session has left.

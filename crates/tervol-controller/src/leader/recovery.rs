@@ -7,24 +7,21 @@ use tervol_protocol::{
     BLOCK_BYTES, ControlCommand, InspectionReport, NodeId, ReplicaId, ReplicaLocation, ServerId, Timestamp, VolumeId,
 };
 
-use super::Leader;
-use super::view::VolumeView;
+use super::context::{LeaderContext, UniqueIds};
+use super::view::{ClusterView, VolumeView};
+use crate::VolumeRecord;
 use crate::api::{ApiError, DroppedReplica, EventKind, RecoveryOutcome, RecoveryPlan, RecoveryStatus, WriteLoss};
 use crate::state::{RecoveryOrder, compute_seal_quorum};
-use crate::{ClusterState, VolumeRecord};
 
 const RECOVERY_CAPACITY: usize = 1024;
-const REPORT_TIMEOUTS: u32 = 30;
-/// A finished plan can be confirmed for this long.
-const PLAN_TIMEOUTS: u32 = 3600;
 
-pub(super) struct PlannedRecovery {
+struct PlannedRecovery {
     volume_id: VolumeId,
     /// The server whose replica the operator has chosen.
     required_server: Option<ServerId>,
     reports: BTreeMap<ReplicaId, InspectionReport>,
-    pub status: RecoveryStatus,
-    /// With the servers that were offline when it was made.
+    status: RecoveryStatus,
+    /// The order of a finished plan, and the servers that were offline when it was made.
     order: Option<(RecoveryOrder, Vec<ServerId>)>,
     progressed_at: Timestamp,
     next_poll_at: Timestamp,
@@ -44,6 +41,11 @@ impl VolumeView<'_> {
         self.config.iter_locations().filter(|location| self.get_server(location).is_online())
     }
 
+    fn find_server_without_disk(&self) -> Option<&str> {
+        let is_absent = |location: &&ReplicaLocation| self.record.replicas[&location.replica_id].absent_disk.is_some();
+        self.config.iter_locations().find(is_absent).map(|location| self.state.get_server_name(location.server_id))
+    }
+
     fn check_recovery_need(&self) -> Result<(), String> {
         match self.count_online_voters() {
             voter_count @ 2.. if self.has_current_replica() => {
@@ -54,24 +56,35 @@ impl VolumeView<'_> {
     }
 }
 
-impl Leader {
+#[derive(Default)]
+pub(super) struct RecoveryPlanner {
+    /// Keyed by `plan_id`.
+    recoveries: BTreeMap<u64, PlannedRecovery>,
+}
+
+impl RecoveryPlanner {
+    pub fn get_status(&self, plan_id: u64) -> Result<RecoveryStatus, ApiError> {
+        Ok(self.recoveries.get(&plan_id).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?.status.clone())
+    }
+
     /// Replaces the volume's earlier plan.
-    pub(super) fn start_recovery_plan(
+    pub fn start_recovery_plan(
         &mut self,
-        now: Timestamp,
-        state: &ClusterState,
+        cluster: ClusterView,
+        ids: &mut UniqueIds,
         record: &VolumeRecord,
         server: Option<String>,
     ) -> Result<RecoveryStatus, ApiError> {
-        let (volume_id, name) = (record.config.volume_id, record.config.name.clone());
-        let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        let volume_id = record.config.volume_id;
+        let name = record.config.name.clone();
+        let view = cluster.build_view(record);
         view.check_recovery_need().map_err(|reason| ApiError::RecoveryRefused { name, reason })?;
         self.recoveries.retain(|_, recovery| recovery.volume_id != volume_id);
         if self.recoveries.len() >= RECOVERY_CAPACITY {
             let mut finished = self.recoveries.extract_if(.., |_, recovery| recovery.status.outcome.is_some());
             finished.next().ok_or(ApiError::Overloaded)?;
         }
-        let plan_id = self.allocate_unique_id();
+        let plan_id = ids.allocate_id() % crate::api::EXACT_INTEGER_LIMIT;
         let status = RecoveryStatus { plan_id, completed_bytes: 0, total_bytes: 0, outcome: None };
         let recovery = PlannedRecovery {
             volume_id,
@@ -79,14 +92,14 @@ impl Leader {
             reports: BTreeMap::new(),
             status: status.clone(),
             order: None,
-            progressed_at: now,
-            next_poll_at: now,
+            progressed_at: cluster.now,
+            next_poll_at: cluster.now,
         };
         self.recoveries.insert(plan_id, recovery);
         Ok(status)
     }
 
-    pub(super) fn record_inspection_report(&mut self, now: Timestamp, report: InspectionReport) {
+    pub fn record_inspection_report(&mut self, now: Timestamp, report: InspectionReport) {
         let Some(recovery) = self.recoveries.get_mut(&report.inspection_id) else { return };
         let is_finished = recovery.reports.get(&report.replica_id).is_some_and(|known| known.damage.is_some());
         if recovery.volume_id == report.volume_id && recovery.status.outcome.is_none() && !is_finished {
@@ -100,30 +113,31 @@ impl Leader {
     }
 
     /// Returns the time of the next poll.
-    pub(super) fn advance_recoveries(&mut self, now: Timestamp, state: &ClusterState) -> Option<Timestamp> {
-        let failure_timeout = self.options.failure_timeout;
+    pub fn poll_recoveries(&mut self, context: &mut LeaderContext) -> Option<Timestamp> {
+        let timeouts = context.timeouts;
         self.recoveries.retain(|_, recovery| {
-            state.get_volumes().contains_key(&recovery.volume_id)
-                && now - recovery.progressed_at < failure_timeout * PLAN_TIMEOUTS
+            context.state.get_volumes().contains_key(&recovery.volume_id)
+                && context.now - recovery.progressed_at < timeouts.recovery_plan
         });
         let running = self.recoveries.values_mut().filter(|recovery| recovery.status.outcome.is_none());
         let poll_times = running.filter_map(|recovery| {
-            let (volume_id, inspection_id) = (recovery.volume_id, recovery.status.plan_id);
-            let view = VolumeView::new(now, self.options, state, &state.get_volumes()[&volume_id], &self.servers);
+            let volume_id = recovery.volume_id;
+            let inspection_id = recovery.status.plan_id;
+            let view = context.observe_cluster().build_view(&context.state.get_volumes()[&volume_id]);
             let candidates = recovery.iter_candidates(&view);
             let unfinished = candidates.filter(|(_, report)| report.is_none_or(|report| report.damage.is_none()));
             let server_ids: Vec<_> = unfinished.map(|(location, _)| location.server_id).collect();
             let result = match server_ids.first() {
                 None => recovery.build_plan(&view),
-                Some(server_id) if now - recovery.progressed_at > failure_timeout * REPORT_TIMEOUTS => {
-                    Err(format!("server {:?} is online but does not report", state.get_server_name(*server_id)))
+                Some(server_id) if context.now - recovery.progressed_at > timeouts.report => {
+                    Err(format!("server {:?} is online but does not report", context.state.get_server_name(*server_id)))
                 }
                 Some(_) => {
-                    if now >= recovery.next_poll_at {
-                        recovery.next_poll_at = now + failure_timeout / 10;
+                    if context.now >= recovery.next_poll_at {
+                        recovery.next_poll_at = context.now + timeouts.report_poll_interval;
                         for server_id in server_ids {
                             let command = ControlCommand::Inspect { volume_id, inspection_id };
-                            self.outbox.send(NodeId::Server(server_id), command);
+                            context.outbox.send(NodeId::Server(server_id), command);
                         }
                     }
                     return Some(recovery.next_poll_at);
@@ -137,20 +151,19 @@ impl Leader {
     }
 
     /// Fails if a lost server has returned, since its replica may make the loss unnecessary.
-    pub(super) fn find_recovery_order(
+    pub fn find_recovery_order(
         &self,
-        now: Timestamp,
-        state: &ClusterState,
+        cluster: ClusterView,
         record: &VolumeRecord,
         plan_id: u64,
     ) -> Result<RecoveryOrder, ApiError> {
         let recovery = self.recoveries.get(&plan_id).filter(|recovery| recovery.volume_id == record.config.volume_id);
         let (order, offline_servers) =
             recovery.and_then(|recovery| recovery.order.as_ref()).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?;
-        let view = VolumeView::new(now, self.options, state, record, &self.servers);
+        let view = cluster.build_view(record);
         let returned = view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id));
         let reason = if let Some(location) = returned {
-            format!("server {:?} is online again", state.get_server_name(location.server_id))
+            format!("server {:?} is online again", cluster.state.get_server_name(location.server_id))
         } else if view.iter_online_locations().all(|location| location.replica_id != order.survivor_id) {
             "the chosen replica is offline".into()
         } else {
@@ -185,6 +198,10 @@ impl PlannedRecovery {
             return Err(match self.required_server {
                 Some(_) => "the chosen server is offline or has no usable replica".into(),
                 None if incomplete.is_empty() => "every replica is offline".into(),
+                None if let Some(server) = view.find_server_without_disk() => format!(
+                    "{server} runs without the disk that holds its replica; restart it with that disk, or name a server to \
+                     keep the inconsistent data that it has now"
+                ),
                 None => {
                     let describe = |(location, report): &(&ReplicaLocation, &InspectionReport)| {
                         format!(
@@ -194,11 +211,15 @@ impl PlannedRecovery {
                         )
                     };
                     let choices = incomplete.iter().map(describe).collect::<Vec<_>>().join(", ");
-                    format!("only unfinished rebuilds remain ({choices}); name a server to keep its inconsistent data")
+                    format!(
+                        "only replicas with an unfinished rebuild or a damaged index remain ({choices}); name a server to keep \
+                         its inconsistent data"
+                    )
                 }
             });
         };
-        let (config, server) = (view.config, view.state.get_server_name(survivor.server_id).to_owned());
+        let config = view.config;
+        let server = view.state.get_server_name(survivor.server_id).to_owned();
         let damage = report.damage.clone().unwrap_or_default();
         let write_loss = if !report.is_complete {
             WriteLoss::Arbitrary

@@ -3,17 +3,16 @@
 use tervol_protocol::{BootId, ControlCommand, NodeId, Registration, ServerId, Timestamp};
 
 use super::Leader;
+use super::view::ClusterView;
 use crate::api::ServerMode;
+use crate::state::is_next_boot;
 use crate::{ClusterState, Command};
-
-/// Two processes with one name reset each other's connection, so the first one looks lost for moments.
-const MIN_ABSENCE_TIMEOUTS: u32 = 10;
 
 impl Leader {
     pub(super) fn send_challenge(&mut self, state: &ClusterState, server_id: ServerId, boot_id: BootId) {
         let nonce = match self.servers.challenges.get(&server_id) {
             Some(&(challenged_boot_id, nonce)) if challenged_boot_id == boot_id => nonce,
-            _ => self.allocate_unique_id(),
+            _ => self.ids.allocate_id(),
         };
         self.servers.challenges.insert(server_id, (boot_id, nonce));
         let cluster_id = state.get_cluster_id();
@@ -35,35 +34,51 @@ impl Leader {
         if previous_boot_id == Some(registration.boot_id) {
             self.resend_assignments(now, state, server_id);
         } else if self.servers.challenges.get(&server_id) == Some(&(registration.boot_id, registration.nonce)) {
-            if let Some(holder) = self.find_name_holder(now, state, server_id, &registration) {
-                let (boot_id, address, host) = (registration.boot_id, holder.address.clone(), holder.host.clone());
-                return self
-                    .outbox
-                    .send(NodeId::Server(server_id), ControlCommand::NameInUse { boot_id, address, host });
+            if let Some(holder) = find_name_holder(self.observe_cluster(now, state), server_id, &registration) {
+                let boot_id = registration.boot_id;
+                let address = holder.address.clone();
+                let host = holder.host.clone();
+                let is_same_disk = holder.disk_id == registration.disk_id;
+                return self.outbox.send(
+                    NodeId::Server(server_id),
+                    ControlCommand::NameInUse { boot_id, is_same_disk, address, host },
+                );
             }
-            let previous_wal_position =
-                self.servers.find_observation(server_id).map_or(0, |server| server.wal_position);
-            self.outbox.propose(Command::Register { registration, previous_boot_id, previous_wal_position });
+            let previous_wal_positions =
+                self.servers.find_observation(server_id).map(|server| server.wal_positions.clone()).unwrap_or_default();
+            self.outbox.propose(Command::Register {
+                registration: Box::new(registration),
+                previous_boot_id,
+                previous_wal_positions,
+                tracks_absent_disks: true,
+            });
         }
     }
+}
 
-    /// Returns the recorded boot if `registration` is probably a second process that was given its credentials.
-    /// Accepting that as a replaced disk would take the votes of intact replicas, and then delete them.
-    fn find_name_holder<'a>(
-        &self,
-        now: Timestamp,
-        state: &'a ClusterState,
-        server_id: ServerId,
-        registration: &Registration,
-    ) -> Option<&'a Registration> {
-        let server = state.get_servers().get(&server_id)?;
-        let recorded = &server.registration;
-        let is_other_process = recorded.disk_id != registration.disk_id
-            && (&recorded.address, &recorded.host) != (&registration.address, &registration.host);
-        let delay = self.options.replacement_delay.max(self.options.failure_timeout * MIN_ABSENCE_TIMEOUTS);
-        let is_replaceable = server.mode == ServerMode::Removed
+/// Returns the recorded boot if `registration` is probably a second process with its credentials, or with a copy of its
+/// directory. Accepting that as a replaced or restored disk would take the votes of intact replicas, and then delete them.
+fn find_name_holder<'a>(
+    cluster: ClusterView<'a>,
+    server_id: ServerId,
+    registration: &Registration,
+) -> Option<&'a Registration> {
+    let server = cluster.state.get_servers().get(&server_id)?;
+    let recorded = &server.registration;
+    let observation = cluster.servers.get_observation(server_id);
+    let is_absent_for = |delay| observation.lost_since.is_some_and(|since| cluster.now - since >= delay);
+    let min_absence = cluster.timeouts.min_absence;
+    let is_accepted = if server.is_name_contested && !is_absent_for(min_absence) {
+        false
+    } else if (&recorded.address, &recorded.host) == (&registration.address, &registration.host) {
+        // This looks like a restart. If it is none, the displaced process registers again, which contests the name.
+        true
+    } else if recorded.disk_id == registration.disk_id {
+        is_next_boot(recorded, &observation.wal_positions, registration) || is_absent_for(min_absence)
+    } else {
+        server.mode == ServerMode::Removed
             || server.load.volumes.is_empty()
-            || self.servers.get_observation(server_id).lost_since.is_some_and(|since| now - since >= delay);
-        (is_other_process && !is_replaceable).then_some(recorded)
-    }
+            || is_absent_for(min_absence.max(cluster.timeouts.replacement_delay))
+    };
+    (!is_accepted).then_some(recorded)
 }

@@ -5,12 +5,16 @@ mod moves;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use tervol_protocol::{
-    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ReplicaLocation, ServerId, Session, SessionEndReason,
-    Timestamp,
+    Learner, Member, REPLICA_COUNT, RebuildReport, ReplicaId, ReplicaLocation, ReplicaSpace, ServerId, Session,
+    SessionEndReason, Timestamp,
 };
 
 use super::admission_queue::Candidate;
+use super::claims::compute_demand;
+use super::image_wait::ImageWait;
+use super::images::Image;
 use super::placement::{PlacementRequest, choose_server};
 use super::progress::SessionProgress;
 use super::servers::{Reservation, Resource};
@@ -22,17 +26,15 @@ use crate::api::ServerMode;
 const MAX_FAILURE_COUNT: u32 = 3;
 /// Restarts among those sessions that show a crash loop, which no delay is expected to end.
 const MAX_RESTART_COUNT: u32 = 2;
-const MAX_BACKOFF_TIMEOUTS: u32 = 5;
 /// Bounds the wait before another replica is placed on a disk whose replicas keep failing their proofs.
 const MAX_MISMATCH_BACKOFF_TIMEOUTS: u32 = 600;
 const MAX_LEARNER_COUNT: usize = 4;
-/// The replacement delay during maintenance or a mass outage, unless the configured one is longer.
-const EXTENDED_DELAY_TIMEOUTS: u32 = 1800;
+/// Bounds the work for a volume without a target. In a full fleet, a lost rack leaves thousands of them.
+const RESCANNED_SERVERS_PER_TIMEOUT: usize = 100;
 
 pub(super) enum RepairStep {
     Propose(Command, Vec<Reservation>),
     Admit(Candidate),
-    RemoveSlowLearner(Command, ServerId),
 }
 
 #[derive(Default)]
@@ -40,10 +42,11 @@ pub(super) struct Repair {
     failures: BTreeMap<ReplicaId, SessionFailures>,
     progress: Option<Box<SessionProgress>>,
     pub placement_error: Option<String>,
+    pub image_wait: ImageWait,
     /// A placement that fails scans all servers, so it is not repeated on every report.
     placement_retry_at: Timestamp,
-    /// The source may be the slow side, so only one learner is given up until the volume has settled.
-    has_removed_slow_learner: bool,
+    /// The next target may be as slow, so only one learner is replaced until the volume has settled.
+    slow_learner: Option<ReplicaId>,
     mismatches: Option<Mismatches>,
 }
 
@@ -59,12 +62,24 @@ struct Mismatches {
 /// A learner's sessions that have ended since it last made progress.
 struct SessionFailures {
     first_failure_at: Timestamp,
+    last_failure_at: Timestamp,
     /// Excludes failures of the source.
     failure_count: u32,
     restart_count: u32,
     is_disk_full: bool,
     backoff: Duration,
     retry_at: Timestamp,
+}
+
+impl SessionFailures {
+    /// A preemption that fails interrupts another copy for nothing. So a learner that keeps failing waits as long as it
+    /// has failed, which bounds the interruptions by the logarithm of its outage.
+    fn compute_preemption_time(&self, timeouts: &crate::Timeouts) -> Timestamp {
+        if self.failure_count < MAX_FAILURE_COUNT {
+            return self.retry_at;
+        }
+        self.last_failure_at + (self.last_failure_at - self.first_failure_at).max(timeouts.failure)
+    }
 }
 
 impl Repair {
@@ -83,7 +98,8 @@ impl Repair {
     /// A restarted learner is tried at once.
     pub fn record_restart(&mut self, now: Timestamp, replica_id: ReplicaId) {
         if let Some(failures) = self.failures.get_mut(&replica_id) {
-            (failures.restart_count, failures.retry_at) = (failures.restart_count + 1, now);
+            failures.restart_count += 1;
+            failures.retry_at = now;
         }
     }
 
@@ -96,7 +112,7 @@ impl Repair {
     pub fn record_session_end(
         &mut self,
         now: Timestamp,
-        failure_timeout: Duration,
+        timeouts: &crate::Timeouts,
         replica_id: ReplicaId,
         reason: &SessionEndReason,
         has_progressed: bool,
@@ -107,6 +123,7 @@ impl Repair {
         }
         let failures = self.failures.entry(replica_id).or_insert(SessionFailures {
             first_failure_at: now,
+            last_failure_at: now,
             failure_count: 0,
             restart_count: 0,
             is_disk_full,
@@ -114,14 +131,26 @@ impl Repair {
             retry_at: now,
         });
         failures.failure_count += u32::from(*reason != SessionEndReason::SourceDamaged);
+        failures.last_failure_at = now;
         failures.is_disk_full = is_disk_full;
-        failures.backoff = (failures.backoff * 2).clamp(failure_timeout / 20, failure_timeout * MAX_BACKOFF_TIMEOUTS);
+        failures.backoff = (failures.backoff * 2).clamp(timeouts.min_session_backoff, timeouts.max_session_backoff);
         failures.retry_at = now + failures.backoff;
+    }
+
+    /// The server's last report may predate its full disk, and a disk that is barely below full would fill again at
+    /// once. So the replica starts with the longest backoff.
+    pub fn record_full_disk_eviction(&mut self, now: Timestamp, timeouts: &crate::Timeouts, replica_id: ReplicaId) {
+        self.record_session_end(now, timeouts, replica_id, &SessionEndReason::LearnerDiskFull, false);
+        let failures = self.failures.get_mut(&replica_id).expect("a failure was just recorded");
+        failures.retry_at = now + timeouts.max_session_backoff;
     }
 
     pub fn choose_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
+        if let Some(step) = abandon_oversized_copy(view) {
+            return Some(step);
+        }
         if view.count_in_sync() >= REPLICA_COUNT {
             return self.choose_move_step(view);
         }
@@ -129,20 +158,20 @@ impl Repair {
         if !view.is_primary_online() {
             return None;
         }
-        let survivor_count = view.iter_voters().filter(|voter| !view.is_reported_unreachable(voter)).count();
-        let delay = if survivor_count < 2 { Duration::ZERO } else { view.options.replacement_delay };
+        let survivor_count = view.count_survivors();
+        let delay = if survivor_count < 2 { Duration::ZERO } else { view.timeouts.replacement_delay };
         let members = config.members.iter().filter(|member| is_member_retained(view, member, survivor_count, delay));
         let mut retained_servers: Vec<_> = members.map(|member| member.location.server_id).collect();
         if retained_servers.len() >= REPLICA_COUNT {
             self.placement_error = None;
             return None;
         }
+        if survivor_count >= 2
+            && let Some(step) = self.replace_slow_learner(view, &retained_servers, survivor_count)
+        {
+            return Some(step);
+        }
         if let Some(active) = config.learners.iter().find(|learner| learner.session_id.is_some()) {
-            if survivor_count >= 2
-                && let Some(step) = self.remove_slow_learner(view, active, &retained_servers)
-            {
-                return Some(step);
-            }
             return self
                 .find_preempting_learner(view, active)
                 .and_then(|learner| build_admission(view, learner, survivor_count));
@@ -171,7 +200,7 @@ impl Repair {
     /// An expired learner no longer counts toward the three replicas. It stays, in case it recovers first.
     fn is_learner_expired(&self, view: &VolumeView, learner: &Learner, delay: Duration) -> bool {
         let server = view.get_server(&learner.location);
-        server.is_disk_full
+        server.is_online() && !server.space.has_reservation(view.config.volume_id)
             || view.get_mode(&learner.location) == ServerMode::Removed
             || is_outage_expired(view, &learner.location, delay)
             || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
@@ -189,7 +218,11 @@ impl Repair {
         let learner =
             learners.iter().rev().filter(|learner| is_learner_usable(view, learner)).min_by_key(|learner| {
                 let failure_count = find_failures(learner).map_or(0, |failures| failures.failure_count);
-                (failure_count / MAX_FAILURE_COUNT, !was_member(view, learner))
+                (
+                    failure_count / MAX_FAILURE_COUNT,
+                    moves::is_flagged(view, &learner.location),
+                    !was_member(view, learner),
+                )
             })?;
         find_failures(learner).is_none_or(|failures| view.has_passed(failures.retry_at)).then_some(learner)
     }
@@ -213,10 +246,9 @@ impl Repair {
     fn can_preempt(&self, view: &VolumeView, learner: &Learner) -> bool {
         was_member(view, learner)
             && is_learner_usable(view, learner)
+            && !view.is_slow(&learner.location)
             && self.failures.get(&learner.location.replica_id).is_none_or(|failures| {
-                failures.failure_count < MAX_FAILURE_COUNT
-                    && !failures.is_disk_full
-                    && view.has_passed(failures.retry_at)
+                !failures.is_disk_full && view.has_passed(failures.compute_preemption_time(&view.timeouts))
             })
     }
 
@@ -224,28 +256,42 @@ impl Repair {
         if !view.has_passed(self.placement_retry_at) {
             return None;
         }
-        let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
-        let request = PlacementRequest {
-            size_bytes: view.config.size_bytes,
-            occupied_servers: &occupied_servers,
-            retained_servers,
-            avoided_server: self.mismatches.map(|mismatches| mismatches.server_id),
-            seed: view.config.revision.0,
-        };
-        let result = choose_server(view.state, view.servers, &request);
-        self.placement_error = result.as_ref().err().cloned();
+        let result =
+            find_replacement_server(view, retained_servers, self.mismatches.map(|mismatches| mismatches.server_id));
+        let copy_size = ByteSize(view.find_space().map_or(0, ReplicaSpace::get_copy_bytes));
+        self.placement_error = result.as_ref().err().map(|causes| format!("it has {copy_size} of data, and {causes}"));
         if result.is_err() {
-            self.placement_retry_at = view.now + view.options.failure_timeout;
+            let timeout_count = view.state.get_servers().len().div_ceil(RESCANNED_SERVERS_PER_TIMEOUT);
+            self.placement_retry_at = view.now + view.timeouts.retry_interval * timeout_count as u32;
             view.has_passed(self.placement_retry_at);
         }
         let is_due = |mismatches: Mismatches| {
             // Three mismatches remove a learner. The first replacement does not wait.
             let timeout_count =
                 2_u32.saturating_pow(mismatches.count / 3).saturating_sub(2).min(MAX_MISMATCH_BACKOFF_TIMEOUTS);
-            view.has_passed(mismatches.last_time + view.options.failure_timeout * timeout_count)
+            view.has_passed(mismatches.last_time + view.timeouts.failure * timeout_count)
         };
         result.ok().filter(|id| self.mismatches.filter(|mismatches| mismatches.server_id == *id).is_none_or(is_due))
     }
+}
+
+pub(super) fn find_replacement_server(
+    view: &VolumeView,
+    retained_servers: &[ServerId],
+    avoided_server: Option<ServerId>,
+) -> Result<ServerId, String> {
+    let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+    let request = PlacementRequest {
+        size_bytes: view.config.size_bytes,
+        compute_demand: &|server_id| compute_demand(view, server_id),
+        image: Image::find_inheritable(view.state, view.record),
+        is_replacement: true,
+        occupied_servers: &occupied_servers,
+        retained_servers,
+        avoided_server,
+        seed: view.config.revision.0,
+    };
+    choose_server(view.state, view.servers, &request)
 }
 
 /// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
@@ -258,13 +304,13 @@ fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize,
 
 fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
     let Some(lost_since) = view.get_server(location).lost_since else { return false };
-    let extended_deadline = lost_since + delay.max(view.options.failure_timeout * EXTENDED_DELAY_TIMEOUTS);
+    let extended_deadline = lost_since + delay.max(view.timeouts.extended_replacement_delay);
     let deadline = match (view.get_mode(location), view.servers.mass_outage_at) {
         (ServerMode::Removed, _) => lost_since,
         (ServerMode::Maintenance, _) if !delay.is_zero() => extended_deadline,
         // The servers are likely to return sooner than their data could be copied. Stragglers get a full delay.
         (_, Some(outage_at)) if outage_at >= lost_since => {
-            extended_deadline.min(outage_at + view.options.replacement_delay.max(view.options.failure_timeout))
+            extended_deadline.min(outage_at + view.timeouts.replacement_delay.max(view.timeouts.failure))
         }
         _ => lost_since + delay,
     };
@@ -273,26 +319,52 @@ fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Durat
 
 fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {
     let server = view.get_server(&learner.location);
-    server.is_online() && !server.is_disk_full && view.get_mode(&learner.location) != ServerMode::Removed
+    server.is_online()
+        && server.space.has_reservation(view.config.volume_id)
+        && view.get_mode(&learner.location) != ServerMode::Removed
+}
+
+/// Ends a session whose remainder no longer fits on its target, and then deletes the partial copy.
+///
+/// Forced recovery may need a former member, and any copy while fewer than two members are in sync. Those stay.
+fn abandon_oversized_copy(view: &VolumeView) -> Option<RepairStep> {
+    let volume_id = view.config.volume_id;
+    let lacks_reservation = |learner: &&Learner| {
+        let server = view.get_server(&learner.location);
+        server.is_online() && !server.space.has_reservation(volume_id)
+    };
+    view.config.learners.iter().filter(lacks_reservation).find_map(|learner| match learner.session_id {
+        Some(id) => {
+            let command = Command::EndSession {
+                volume_id,
+                replica_id: learner.location.replica_id,
+                session: Session { epoch: view.config.epoch, id },
+                reason: SessionEndReason::LearnerDiskFull,
+                has_progressed: false,
+            };
+            Some(RepairStep::Propose(command, Vec::new()))
+        }
+        None => (!was_member(view, learner) && view.count_in_sync() >= 2).then(|| build_removal(view, learner)),
+    })
 }
 
 fn was_member(view: &VolumeView, learner: &Learner) -> bool {
-    view.record.replicas[&learner.location.replica_id].joined_revision.is_some()
-}
-
-fn build_removal_command(view: &VolumeView, learner: &Learner) -> Command {
-    let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
-    Command::RemoveLearner { volume_id, config_version, replica_id: learner.location.replica_id }
+    let replica = &view.record.replicas[&learner.location.replica_id];
+    replica.joined_revision.is_some() && !replica.is_disk_replaced
 }
 
 fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {
-    RepairStep::Propose(build_removal_command(view, learner), Vec::new())
+    let volume_id = view.config.volume_id;
+    let config_version = view.config.config_version;
+    let command = Command::RemoveLearner { volume_id, config_version, replica_id: learner.location.replica_id };
+    RepairStep::Propose(command, Vec::new())
 }
 
 fn build_admission(view: &VolumeView, learner: &Learner, survivor_count: usize) -> Option<RepairStep> {
     Some(RepairStep::Admit(Candidate {
         survivor_count,
         is_catch_up: was_member(view, learner),
+        has_priority: view.config.has_rebuild_priority,
         config_version: view.config.config_version,
         replica_id: learner.location.replica_id,
         primary: view.record.find_primary_server()?,

@@ -2,16 +2,22 @@
 
 use tervol_protocol::{
     Attachment, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, ServerId,
-    SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
+    SessionEndReason, SpaceReport, Timestamp, VolumeId, VolumeReport, VolumeSummary,
 };
 
-use super::{Leader, VolumeTracker};
+use super::Leader;
+use super::claims::compute_demand;
+use super::snapshots::send_snapshot_list;
+use super::view::VolumeView;
+use super::volumes::VolumeTracker;
 use crate::api::ServerMode;
-use crate::state::is_proposal_resolved;
+use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
 
 impl Leader {
     pub fn handle_request(&mut self, now: Timestamp, state: &ClusterState, source: NodeId, request: ControlRequest) {
+        self.servers.monitor.record_receipt(now, source);
+        let Some(request) = self.gate.filter_request(now, state, &mut self.outbox, source, request) else { return };
         match (source, request) {
             (NodeId::Server(server_id), ControlRequest::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, state, server_id, heartbeat);
@@ -20,74 +26,79 @@ impl Leader {
                 self.handle_registration(now, state, server_id, registration);
             }
             (NodeId::Server(server_id), request) => {
-                if let Some(record) = find_volume_id(&request).and_then(|id| state.get_volumes().get(&id))
-                    && self.handle_replica_request(now, state, server_id, record, request).is_none()
-                    && record.find_replica(server_id).is_some()
-                    && self.config_budget.take_configs(now, self.options.failure_timeout, 1)
-                {
-                    // The sender probably missed an update.
+                let Some(record) = find_volume_id(&request).and_then(|id| state.get_volumes().get(&id)) else { return };
+                let is_accepted = self.handle_replica_request(now, state, server_id, record, request).is_some();
+                if is_accepted || record.find_replica(server_id).is_none() {
+                    return;
+                }
+                // The sender probably missed an update.
+                let is_within_budget = self.config_budget.take_configs(now, self.timeouts.retry_interval, 1);
+                if is_within_budget {
                     self.outbox.send_volume(state, source, record.config.volume_id);
                 }
             }
             (NodeId::Gateway(gateway_id), request) => self.handle_gateway_request(now, state, gateway_id, request),
-            (NodeId::Controller, _) => {}
+            (NodeId::Controller | NodeId::GatewayShard(_), _) => {}
         }
     }
 
-    fn handle_heartbeat(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, heartbeat: Heartbeat) {
+    fn handle_heartbeat(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        server_id: ServerId,
+        mut heartbeat: Heartbeat,
+    ) {
         let server = state.get_servers().get(&server_id);
         let Some(server) = server.filter(|server| server.registration.boot_id == heartbeat.boot_id) else {
             return self.send_challenge(state, server_id, heartbeat.boot_id);
         };
         let fingerprints = (heartbeat.config_fingerprint, server.load.config_fingerprint);
-        if self.servers.poll_missed_update(now, server_id, fingerprints) || !heartbeat.has_assignments {
+        let has_missed_update = self.servers.poll_missed_update(now, server_id, fingerprints);
+        if has_missed_update || !heartbeat.has_assignments {
             self.resend_assignments(now, state, server_id);
         }
         if let Some(telemetry) = &heartbeat.telemetry {
-            self.record_telemetry(state, server_id, telemetry);
+            self.record_telemetry(now, state, server_id, telemetry);
         }
+        self.store_slow_flag(state, server_id);
+        self.log_throttles(now, state, server_id, &heartbeat.volumes);
         let observation = self.servers.get_observation(server_id);
-        let (reports, is_first_contact) = (&observation.reports, observation.is_unheard());
+        let reports = &observation.reports;
+        let is_first_contact = observation.is_unheard();
         let is_withdrawn = |id: &VolumeId| heartbeat.volumes.iter().all(|report| report.volume_id != *id);
         let withdrawn_ids: Vec<_> = reports.keys().copied().filter(is_withdrawn).collect();
-        // In a mass outage most volumes are reported twice per timeout. Only rates and slowness depend on repetitions.
-        let is_news = |report: &&VolumeReport| {
-            !report.rebuilds.is_empty()
-                || !report.slow_members.is_empty()
-                || reports.get(&report.volume_id) != Some(report)
-        };
-        let new_reports: Vec<_> = heartbeat.volumes.iter().filter(is_news).collect();
-        self.mark_volumes_dirty(withdrawn_ids);
+        // In a mass outage most volumes are reported twice per timeout. Only rates depend on repetitions.
+        let is_new_report =
+            |report: &&VolumeReport| !report.rebuilds.is_empty() || reports.get(&report.volume_id) != Some(report);
+        let new_reports: Vec<_> = heartbeat.volumes.iter().filter(is_new_report).collect();
+        self.volumes.mark_volumes_dirty(withdrawn_ids);
         for report in new_reports {
             let record = state.get_volumes().get(&report.volume_id);
             let Some(record) = record.filter(|record| record.find_primary_server() == Some(server_id)) else {
                 continue;
             };
-            self.mark_volumes_dirty([report.volume_id]);
+            self.volumes.mark_volumes_dirty([report.volume_id]);
             for rebuild in &report.rebuilds {
                 if record.is_session_current(rebuild.replica_id, rebuild.session) {
-                    let VolumeTracker { repair, detector, .. } = self.mark_dirty(report.volume_id);
-                    let rate = repair.record_report(now, rebuild).transfer_rate;
+                    let VolumeTracker { repair, detector, .. } = self.volumes.mark_dirty(report.volume_id);
+                    repair.record_report(now, rebuild);
                     if rebuild.state.phase != RebuildPhase::Starting {
                         detector.record_rebuild_state(rebuild.session.epoch, false);
                     }
-                    let is_measured = rebuild.state.phase == RebuildPhase::Copying && rate >= 1.0;
-                    if let Some(target_id) = record.find_server(rebuild.replica_id).filter(|_| is_measured) {
-                        self.servers.record_rebuild_rate(target_id, rate as u64);
-                    }
                 }
             }
-            for slow_id in report.slow_members.iter().filter_map(|replica_id| record.find_server(*replica_id)) {
-                self.servers.mark_slow(now, slow_id);
-            }
         }
-        if self.servers.record_heartbeat(now, server_id, heartbeat) {
+        self.record_space(now, state, server_id, std::mem::take(&mut heartbeat.space));
+        self.record_server_return(now, server_id);
+        let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat);
+        if has_changed {
             if is_first_contact
                 && server.mode == ServerMode::Active
                 && self.servers.get_observation(server_id).is_online()
             {
                 // A volume that a new leader had no reason to reconcile is settled, and an active server gives none.
-                self.dirty_volumes.extend(server.load.volumes.iter().filter(|id| self.trackers.contains_key(id)));
+                self.volumes.mark_tracked_volumes_dirty(server.load.volumes.iter().copied());
             } else {
                 self.mark_server_dirty(state, server_id);
             }
@@ -97,27 +108,68 @@ impl Leader {
             max_bytes_per_second: limits.max_bytes_per_second,
             is_pacing_enabled: limits.is_pacing_enabled,
             is_coalescing_enabled: limits.is_coalescing_enabled,
+            is_source_balancing_enabled: limits.base_source == crate::api::BaseSource::Auto,
         };
-        if self.servers.poll_settings_update(now, server_id, settings) {
+        let is_update_due = self.servers.poll_settings_update(now, server_id, settings);
+        if is_update_due {
             self.outbox.send(NodeId::Server(server_id), ControlCommand::HeartbeatReply { settings });
+        }
+    }
+
+    fn record_space(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, report: SpaceReport) {
+        if report.is_full != self.servers.get_observation(server_id).space.is_full() {
+            self.mark_server_dirty(state, server_id);
+        }
+        let find_demand = |volume_id| {
+            let view = VolumeView::new(now, self.timeouts, state, state.get_volumes().get(&volume_id)?, &self.servers);
+            Some((volume_id, compute_demand(&view, server_id)))
+        };
+        let volume_ids = self.servers.get_observation(server_id).space.iter_arriving_volumes();
+        let demands: Vec<_> = volume_ids.filter_map(find_demand).collect();
+        let changed_volumes = self.servers.get_account_mut(server_id).record_report(report, &demands);
+        self.volumes.mark_volumes_dirty(changed_volumes);
+        if let Some(command) = self.servers.poll_space_event(now, state, server_id) {
+            self.outbox.propose(command);
+        }
+    }
+
+    /// Must precede the record of the contact, which ends the outage.
+    pub(super) fn record_server_return(&mut self, now: Timestamp, server_id: ServerId) {
+        if let Some(lost_since) = self.servers.find_observation(server_id).and_then(|server| server.lost_since) {
+            self.balancer.record_server_return(now, self.timeouts, now - lost_since);
         }
     }
 
     /// A server with a new connection has probably lost its updates, so the budget does not apply to it.
     pub(super) fn resend_assignments(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) {
         let config_count = state.get_servers()[&server_id].load.volumes.len();
-        if !self.servers.get_observation(server_id).is_connected
-            || self.assignment_budget.take_configs(now, self.options.failure_timeout, config_count)
-        {
-            self.send_assignments(state, server_id);
+        if !self.servers.get_observation(server_id).is_connected {
+            return self.outbox.send_assignments(state, server_id);
+        }
+        let is_within_budget = self.assignment_budget.take_configs(now, self.timeouts.retry_interval, config_count);
+        if is_within_budget {
+            self.outbox.send_assignments(state, server_id);
         }
     }
 
     /// Idle volumes notice a silent primary late, so a suspicion of any volume counts against its primary's server.
-    fn suspect_server(&mut self, state: &ClusterState, config: &tervol_protocol::VolumeConfig) {
-        if let Some(primary) = config.find_primary_location()
-            && self.servers.record_suspicion(primary.server_id)
-        {
+    fn record_suspicion(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        config: &tervol_protocol::VolumeConfig,
+        source: NodeId,
+        is_provisional: bool,
+    ) {
+        let Some(primary) = config.find_primary_location() else { return };
+        let detector = &mut self.volumes.mark_dirty(config.volume_id).detector;
+        if is_provisional {
+            detector.record_provisional_suspicion(now, config.epoch, source);
+        } else {
+            detector.record_suspicion(now, config.epoch, source);
+        }
+        let is_newly_confirmed = self.servers.record_suspicion(now, primary.server_id);
+        if is_newly_confirmed {
             self.mark_server_dirty(state, primary.server_id);
         }
     }
@@ -137,21 +189,21 @@ impl Leader {
         match request {
             // Answering an invalid report with the config that caused it could start a message loop.
             ControlRequest::SealReport(report) if report.epoch == config.epoch && config.primary.is_none() => {
-                let is_repeated =
-                    self.trackers.get(&report.volume_id).is_some_and(|tracker| tracker.election.has_report(&report));
+                let is_repeated = self
+                    .volumes
+                    .find_tracker(report.volume_id)
+                    .is_some_and(|tracker| tracker.election.has_report(&report));
                 if !is_repeated && report.replica_id == sender_replica && state.is_report_valid(record, &report) {
-                    self.mark_dirty(report.volume_id).election.record_report(report);
+                    self.volumes.mark_dirty(report.volume_id).election.record_report(report);
                 }
             }
-            ControlRequest::SuspectPrimary { volume_id, epoch }
+            ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional }
                 if epoch == config.epoch && config.primary.is_some() =>
             {
-                let detector = &mut self.mark_dirty(volume_id).detector;
-                if is_primary {
-                    detector.request_election(epoch, ElectionCause::Resigned);
+                if is_primary && !is_provisional {
+                    self.volumes.mark_dirty(volume_id).detector.request_election(epoch, ElectionCause::Resigned);
                 } else {
-                    detector.record_suspicion(now, epoch, NodeId::Server(sender));
-                    self.suspect_server(state, config);
+                    self.record_suspicion(now, state, config, NodeId::Server(sender), is_provisional);
                 }
             }
             ControlRequest::SurrenderVote { volume_id, replica_id, revision }
@@ -170,17 +222,37 @@ impl Leader {
             ControlRequest::SessionEnded { volume_id, replica_id, session, reason }
                 if is_primary && record.is_session_current(replica_id, session) =>
             {
-                let progress = self.trackers.get(&volume_id).and_then(|tracker| tracker.repair.find_progress(session));
+                let progress =
+                    self.volumes.find_tracker(volume_id).and_then(|tracker| tracker.repair.find_progress(session));
                 let has_progressed = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
-                self.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
+                self.volumes.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
                 if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
-                    self.mark_dirty(volume_id).repair.record_mismatch(now, record.find_server(replica_id)?, session);
+                    self.volumes.mark_dirty(volume_id).repair.record_mismatch(
+                        now,
+                        record.find_server(replica_id)?,
+                        session,
+                    );
+                }
+                if reason == SessionEndReason::LearnerStalled {
+                    let slow_servers = &mut self.servers.performance.slow_servers;
+                    slow_servers.record_stalled_session(
+                        now,
+                        record.find_server(replica_id)?,
+                        state.get_servers().len(),
+                    );
                 }
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {
-                if self.is_handover_requested(volume_id, record.find_server(target)?) {
-                    self.mark_dirty(volume_id).detector.request_election(epoch, ElectionCause::Handover { target });
+                let target_server = record.find_server(target)?;
+                let planned_target = self.volumes.find_tracker(volume_id).and_then(|tracker| tracker.handover.target);
+                if planned_target == Some(target_server)
+                    || self.operations.is_handover_requested(volume_id, target_server)
+                {
+                    self.volumes
+                        .mark_dirty(volume_id)
+                        .detector
+                        .request_election(epoch, ElectionCause::Handover { target });
                 }
             }
             ControlRequest::SnapshotReport(report) if is_primary && report.epoch == config.epoch => {
@@ -192,10 +264,17 @@ impl Leader {
             {
                 self.outbox.propose(Command::FinishResize { volume_id, size_bytes });
             }
-            ControlRequest::InspectionReport(report) if report.replica_id == sender_replica => {
-                self.record_inspection_report(now, report)
+            ControlRequest::CloneReport { volume_id, report } => {
+                if record.is_changed_by(report) {
+                    self.outbox.propose(Command::RecordCloneReport { volume_id, report });
+                }
             }
-            ControlRequest::VerifyReport(report) if is_primary => self.record_verify_report(now, state, record, report),
+            ControlRequest::InspectionReport(report) if report.replica_id == sender_replica => {
+                self.recoveries.record_inspection_report(now, report)
+            }
+            ControlRequest::VerifyReport(report) if is_primary => {
+                self.verifications.record_verify_report(now, state, record, report)
+            }
             _ => return None,
         }
         Some(())
@@ -214,18 +293,17 @@ impl Leader {
             config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id).then_some(config)
         };
         match request {
-            ControlRequest::SuspectPrimary { volume_id, epoch } => {
+            ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional } => {
                 if let Some(config) =
                     find_attached_config(volume_id).filter(|config| config.epoch == epoch && config.primary.is_some())
                 {
-                    self.suspect_server(state, config);
-                    self.mark_dirty(volume_id).detector.record_suspicion(now, epoch, source);
+                    self.record_suspicion(now, state, config, source, is_provisional);
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
                 }
             }
             ControlRequest::ListSnapshots { request_id, name } => {
-                self.send_snapshot_list(state, gateway_id, request_id, &name)
+                send_snapshot_list(&mut self.outbox, state, gateway_id, request_id, &name)
             }
             ControlRequest::ListVolumes { request_id, name } => {
                 let summarize = |record: &VolumeRecord| VolumeSummary {
@@ -239,14 +317,26 @@ impl Leader {
                 };
                 self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes });
             }
-            ControlRequest::Attach { boot_id, request_id, name, is_forced } => {
-                self.outbox.propose(Command::Attach { gateway_id, boot_id, request_id, name, is_forced });
+            ControlRequest::Attach { boot_id, request_id, name, is_forced, instance, lock_token } => {
+                let instance = Some(instance);
+                let command = AttachCommand { gateway_id, boot_id, request_id, name, is_forced, instance, lock_token };
+                self.outbox.propose(Command::Attach(command));
             }
             ControlRequest::Detach { volume_id, generation } => {
                 if find_attached_config(volume_id)
                     .is_some_and(|config| config.has_attachment(Attachment { gateway_id, generation }))
                 {
                     self.outbox.propose(Command::Detach { volume_id, generation });
+                } else {
+                    self.outbox.send_volume(state, source, volume_id);
+                }
+            }
+            ControlRequest::RecordWriter { volume_id, generation, writer } => {
+                let holder = Some(Attachment { gateway_id, generation });
+                if find_attached_config(volume_id)
+                    .is_some_and(|config| config.attachment == holder && config.writer != writer)
+                {
+                    self.outbox.propose(Command::RecordWriter { volume_id, generation, writer });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
                 }
@@ -260,14 +350,17 @@ impl Leader {
                     self.outbox.send_volume(state, source, volume_id);
                 }
             }
+            ControlRequest::GatewayReport(report) if GatewayId::from_name(&report.name) == gateway_id => {
+                self.activity.record_gateway_report(now, state, gateway_id, &report);
+                let reply = self.gateways.handle_report(now, state, gateway_id, report);
+                reply.into_iter().for_each(|reply| self.outbox.send(source, reply));
+            }
+            ControlRequest::Release(release) if find_attached_config(release.volume_id).is_some() => {
+                self.outbox.propose(Command::Release { gateway_id, release });
+            }
             ControlRequest::GetVolume { volume_id } => self.outbox.send_volume(state, source, volume_id),
             _ => {}
         }
-    }
-
-    pub(super) fn mark_dirty(&mut self, volume_id: VolumeId) -> &mut VolumeTracker {
-        self.mark_volumes_dirty([volume_id]);
-        self.trackers.entry(volume_id).or_default()
     }
 }
 
@@ -278,6 +371,7 @@ fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
         ControlRequest::ProposeMembers(proposal) => Some(proposal.volume_id),
         ControlRequest::VerifyReport(report) => Some(report.volume_id),
         ControlRequest::InspectionReport(report) => Some(report.volume_id),
+        ControlRequest::CloneReport { volume_id, .. } => Some(*volume_id),
         ControlRequest::SnapshotReport(report) => Some(report.volume_id),
         ControlRequest::SuspectPrimary { volume_id, .. }
         | ControlRequest::SurrenderVote { volume_id, .. }

@@ -18,9 +18,10 @@ pub(super) struct ResendBudget {
 
 impl ResendBudget {
     /// Returns whether `config_count` configs may be sent now. The first call of a period always may.
-    pub fn take_configs(&mut self, now: Timestamp, failure_timeout: Duration, config_count: usize) -> bool {
+    pub fn take_configs(&mut self, now: Timestamp, period: Duration, config_count: usize) -> bool {
         if now >= self.period_end {
-            (self.period_end, self.sent_count) = (now + failure_timeout, 0);
+            self.period_end = now + period;
+            self.sent_count = 0;
         }
         let is_allowed = self.sent_count < CONFIGS_PER_TIMEOUT;
         self.sent_count += config_count;
@@ -34,7 +35,8 @@ mod tests {
 
     #[test]
     fn refuse_configs_until_next_period() {
-        let (mut budget, timeout) = (ResendBudget::default(), Duration::from_secs(1));
+        let mut budget = ResendBudget::default();
+        let timeout = Duration::from_secs(1);
         let mut take_configs = |milliseconds, config_count| {
             budget.take_configs(Timestamp(Duration::from_millis(milliseconds)), timeout, config_count)
         };

@@ -4,26 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
-use tervol_protocol::{BootId, Heartbeat, RebuildSettings, Registration, ServerId, Timestamp, VolumeId, VolumeReport};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tervol_protocol::{
+    BootId, Heartbeat, NetworkOutput, NodeId, PING_INTERVAL, PeerMonitor, RebuildSettings, Registration, ServerId,
+    Timestamp, VolumeId, VolumeReport,
+};
 
+use super::ledger::SpaceAccount;
+use super::outbox::Outbox;
+use super::performance::PerformanceTable;
 use crate::api::ServerMode;
-use crate::{ClusterState, Command};
+use crate::{ClusterState, Command, Timeouts};
 
-/// Three missed heartbeats.
-const SILENCE_TIMEOUTS: f64 = 1.5;
-/// Time for every server to find a new leader.
-const LEADER_GRACE_TIMEOUTS: u32 = 3;
-const WAL_BATCH_TIMEOUTS: u32 = 5;
 /// More lost servers than both of these, in several racks, are a partition or a power failure, not a set of dead disks.
 const MASS_OUTAGE_FRACTION: f64 = 0.1;
 const MASS_OUTAGE_SERVER_COUNT: usize = 8;
-/// Unchanged settings are repeated this rarely, because a reply costs the leader more than the heartbeat.
-const SETTINGS_TIMEOUTS: u32 = 10;
-/// How long a server's configs may differ from the committed ones while either keeps changing.
-const MISMATCH_TIMEOUTS: u32 = 30;
-/// How long placement avoids a server that was found slow.
-const SLOWNESS_TIMEOUTS: u32 = 600;
 
 /// A resource that a proposed command takes once it is applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,16 +46,10 @@ pub(super) struct ServerObservation {
     pub is_suspected: bool,
     pub online_since: Timestamp,
     pub last_outage: Duration,
-    slow_until: Option<Timestamp>,
-    /// Bytes per second, in the last rebuild that the server received.
-    rebuild_rate: Option<u64>,
     pub is_disk_stalled: bool,
-    /// Ascending by volume.
-    pub used_bytes: Vec<(VolumeId, u64)>,
-    pub is_disk_full: bool,
-    pub capacity_bytes: u64,
-    pub free_bytes: u64,
-    pub wal_position: u64,
+    pub space: SpaceAccount,
+    space_logged_at: Option<Timestamp>,
+    pub wal_positions: tervol_protocol::WalPositions,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
     sent_settings: Option<(RebuildSettings, Timestamp)>,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
@@ -75,10 +64,6 @@ impl ServerObservation {
 
     pub fn is_unheard(&self) -> bool {
         self.heard_at.is_none() && self.lost_since.is_none()
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.slow_until.is_some()
     }
 
     pub fn get_reserved_count(&self, resource: Resource) -> u64 {
@@ -110,7 +95,7 @@ impl ServerObservation {
 
 /// Has one observation for each registered server.
 pub(super) struct ServerTable {
-    failure_timeout: Duration,
+    timeouts: Timeouts,
     started_at: Timestamp,
     /// No server counts as silent before this time.
     grace_deadline: Timestamp,
@@ -118,31 +103,69 @@ pub(super) struct ServerTable {
     next_wal_batch_at: Timestamp,
     /// Sorted by key.
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
-    /// The upper median of the servers' rebuild rates at the last sweep.
-    pub typical_rebuild_rate: Option<u64>,
+    pub performance: PerformanceTable,
+    /// The value at the last sweep.
+    free_bytes_per_replica: u64,
     /// The last sweep that found a mass outage.
     pub mass_outage_at: Option<Timestamp>,
+    /// Waits for the servers that a peer suspects.
+    pub monitor: PeerMonitor,
+    /// The last answer of each server or gateway that was ever pinged.
+    pong_times: FxHashMap<NodeId, Timestamp>,
     /// The only (boot, nonce) that each server may register with.
     pub challenges: BTreeMap<ServerId, (BootId, u64)>,
 }
 
 impl ServerTable {
-    pub fn new(now: Timestamp, failure_timeout: Duration, state: &ClusterState) -> Self {
+    pub fn new(now: Timestamp, timeouts: Timeouts, state: &ClusterState) -> Self {
         Self {
-            failure_timeout,
+            timeouts,
             started_at: now,
-            grace_deadline: now + failure_timeout * LEADER_GRACE_TIMEOUTS,
+            grace_deadline: now + timeouts.leader_grace,
             next_sweep_at: now,
-            next_wal_batch_at: now + failure_timeout,
+            next_wal_batch_at: now + timeouts.failure,
             observations: state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect(),
-            typical_rebuild_rate: None,
+            performance: PerformanceTable::new(now, state),
+            free_bytes_per_replica: 0,
             mass_outage_at: None,
+            monitor: PeerMonitor::new(timeouts.failure, Duration::ZERO, PING_INTERVAL),
+            pong_times: FxHashMap::default(),
             challenges: BTreeMap::new(),
         }
     }
 
     pub fn get_observation(&self, server_id: ServerId) -> &ServerObservation {
         &self.observations[&server_id]
+    }
+
+    pub fn get_account_mut(&mut self, server_id: ServerId) -> &mut SpaceAccount {
+        &mut self.observations[&server_id].space
+    }
+
+    /// At least one region, so that empty replicas have a weight too.
+    pub fn get_free_bytes_per_replica(&self) -> u64 {
+        self.free_bytes_per_replica.max(tervol_protocol::REGION_BYTES)
+    }
+
+    fn compute_free_bytes_per_replica(&self) -> u64 {
+        let iter_reports = || self.iter_observations().map(|server| server.space.get_report());
+        let replica_count: usize = iter_reports().map(|report| report.replicas.len()).sum();
+        iter_reports().map(|report| report.free_bytes).sum::<u64>()
+            / replica_count.max(self.observations.len()).max(1) as u64
+    }
+
+    /// Returns the command that logs the server's space level, if that has changed and an event is due.
+    pub fn poll_space_event(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId) -> Option<Command> {
+        let server = &mut self.observations[&server_id];
+        let level = server.space.get_level();
+        let logged_level = state.get_servers()[&server_id].logged_space_level;
+        let interval =
+            if level > logged_level { self.timeouts.retry_interval } else { self.timeouts.space_event_interval };
+        if level == logged_level || server.space_logged_at.is_some_and(|logged_at| now - logged_at < interval) {
+            return None;
+        }
+        server.space_logged_at = Some(now);
+        Some(Command::LogSpaceLevel { server_id, level, free_bytes: server.space.get_report().free_bytes })
     }
 
     pub fn find_observation(&self, server_id: ServerId) -> Option<&ServerObservation> {
@@ -160,11 +183,12 @@ impl ServerTable {
 
     /// Whether a server that has not been heard can be reported as offline.
     pub fn is_ready(&self, now: Timestamp) -> bool {
-        now - self.started_at >= self.failure_timeout
+        now - self.started_at >= self.timeouts.failure
             || self.iter_observations().all(|server| server.heard_at.is_some())
     }
 
     pub fn record_registration(&mut self, now: Timestamp, server_id: ServerId, registration: &Registration) {
+        self.performance.slow_servers.clear_server(server_id);
         // The server may have disconnected while its registration was being committed.
         let is_connected = self.challenges.remove(&server_id).is_some();
         if !self.observations.contains_key(&server_id) {
@@ -175,10 +199,8 @@ impl ServerTable {
             server.record_contact(now, false);
         }
         server.online_since = now;
-        server.is_disk_full = false;
-        server.capacity_bytes = registration.capacity_bytes;
-        server.free_bytes = registration.free_bytes;
-        server.wal_position = registration.wal_position;
+        server.space.record_registration(registration);
+        server.wal_positions = registration.wal_positions.clone();
         server.reports.clear();
         server.sent_settings = None;
     }
@@ -186,15 +208,11 @@ impl ServerTable {
     /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.
     pub fn record_heartbeat(&mut self, now: Timestamp, server_id: ServerId, heartbeat: Heartbeat) -> bool {
         let server = &mut self.observations[&server_id];
-        let previous_availability = (server.is_online(), server.is_disk_full);
+        let was_online = server.is_online();
         server.record_contact(now, heartbeat.is_disk_stalled);
-        server.is_disk_full = heartbeat.is_disk_full;
-        server.capacity_bytes = heartbeat.capacity_bytes;
-        server.free_bytes = heartbeat.free_bytes;
-        server.wal_position = server.wal_position.max(heartbeat.wal_position);
-        server.used_bytes = heartbeat.used_bytes;
+        server.wal_positions.advance_to(&heartbeat.wal_positions);
         server.reports = heartbeat.volumes.into_iter().map(|report| (report.volume_id, report)).collect();
-        previous_availability != (server.is_online(), server.is_disk_full)
+        was_online != server.is_online()
     }
 
     /// Returns whether the server needs all its configs. `fingerprints` are the reported and the committed one.
@@ -202,7 +220,8 @@ impl ServerTable {
     /// A heartbeat often crosses an update, and nearly always while the leader is behind. So on an unbroken connection,
     /// a mismatch counts only if it repeats unchanged or persists.
     pub fn poll_missed_update(&mut self, now: Timestamp, server_id: ServerId, fingerprints: (u64, u64)) -> bool {
-        let (server, timeout) = (&mut self.observations[&server_id], self.failure_timeout * MISMATCH_TIMEOUTS);
+        let server = &mut self.observations[&server_id];
+        let timeout = self.timeouts.config_mismatch;
         let previous = server.mismatch.take();
         if fingerprints.0 == fingerprints.1 {
             return false;
@@ -215,7 +234,8 @@ impl ServerTable {
 
     /// Returns whether `settings` are to be sent to the server now.
     pub fn poll_settings_update(&mut self, now: Timestamp, server_id: ServerId, settings: RebuildSettings) -> bool {
-        let (server, interval) = (&mut self.observations[&server_id], self.failure_timeout * SETTINGS_TIMEOUTS);
+        let server = &mut self.observations[&server_id];
+        let interval = self.timeouts.settings_interval;
         let is_due = server.sent_settings.is_none_or(|(sent, time)| sent != settings || now - time >= interval);
         if is_due {
             server.sent_settings = Some((settings, now));
@@ -224,17 +244,12 @@ impl ServerTable {
     }
 
     /// Returns whether this is the first suspicion of a server that is already unreachable.
-    pub fn record_suspicion(&mut self, server_id: ServerId) -> bool {
+    pub fn record_suspicion(&mut self, now: Timestamp, server_id: ServerId) -> bool {
         let server = &mut self.observations[&server_id];
+        if server.is_online() {
+            self.monitor.expect_reply(now, NodeId::Server(server_id));
+        }
         !std::mem::replace(&mut server.is_suspected, true) && server.is_unreachable
-    }
-
-    pub fn mark_slow(&mut self, now: Timestamp, server_id: ServerId) {
-        self.observations[&server_id].slow_until = Some(now + self.failure_timeout * SLOWNESS_TIMEOUTS);
-    }
-
-    pub fn record_rebuild_rate(&mut self, server_id: ServerId, bytes_per_second: u64) {
-        self.observations[&server_id].rebuild_rate = Some(bytes_per_second);
     }
 
     /// Returns whether the server was reachable before.
@@ -247,20 +262,39 @@ impl ServerTable {
         was_reachable
     }
 
-    /// Returns the servers that have just become silent.
-    pub fn expire_silent_servers(&mut self, now: Timestamp, state: &ClusterState) -> Vec<ServerId> {
+    pub fn has_answered_since(&self, node_id: NodeId, time: Timestamp) -> bool {
+        self.pong_times.get(&node_id).is_some_and(|pong_time| *pong_time >= time)
+    }
+
+    /// Only a heartbeat names the boot and the state of the disk, so only it brings a lost server back.
+    pub fn record_pong(&mut self, now: Timestamp, source: NodeId) {
+        self.pong_times.insert(source, now);
+        self.monitor.record_receipt(now, source);
+        let NodeId::Server(server_id) = source else { return };
+        if let Some(server) = self.observations.get_mut(&server_id).filter(|server| server.is_connected) {
+            server.heard_at = Some(now);
+        }
+    }
+
+    /// Returns the servers that have just become silent. Pings those whose heartbeat is overdue, because their own
+    /// failure timeout may be longer.
+    pub fn expire_silent_servers(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        outbox: &mut Outbox,
+    ) -> Vec<ServerId> {
         if now < self.next_sweep_at {
             return Vec::new();
         }
-        let silence_timeout = self.failure_timeout.mul_f64(SILENCE_TIMEOUTS);
-        if now - self.next_sweep_at > self.failure_timeout {
+        let silence_timeout = self.timeouts.server_silence;
+        if now - self.next_sweep_at > self.timeouts.failure {
             // This process was paused, so the silence is no evidence about the servers.
             self.grace_deadline = self.grace_deadline.max(now + silence_timeout);
         }
-        self.next_sweep_at = now + self.failure_timeout / 4;
-        let mut rates: Vec<_> = self.iter_observations().filter_map(|server| server.rebuild_rate).collect();
-        let median_index = rates.len() / 2;
-        self.typical_rebuild_rate = (!rates.is_empty()).then(|| *rates.select_nth_unstable(median_index).1);
+        self.next_sweep_at = now + self.timeouts.sweep_interval;
+        self.free_bytes_per_replica = self.compute_free_bytes_per_replica();
+        self.performance.expire_reports(now, self.observations.len());
         if now < self.grace_deadline {
             // An outage also overloads the leader, and must not seem to end because of that.
             if self.is_mass_outage(None, state) {
@@ -270,11 +304,13 @@ impl ServerTable {
         }
         let mut silent_servers = Vec::new();
         for (server_id, server) in &mut self.observations {
-            server.slow_until.take_if(|slow_until| *slow_until <= now);
             let heard_at = server.heard_at.unwrap_or(self.started_at);
             if !server.is_unreachable && now - heard_at >= silence_timeout {
                 server.mark_unreachable(heard_at);
                 silent_servers.push(*server_id);
+            } else if server.is_connected && !server.is_unreachable && now - heard_at >= self.timeouts.overdue_heartbeat
+            {
+                outbox.extend([NetworkOutput::build_ping(NodeId::Server(*server_id))]);
             }
         }
         if self.is_mass_outage(Some(now), state) {
@@ -285,12 +321,14 @@ impl ServerTable {
 
     /// With `now`, also counts the servers that are about to be lost, since one partition spreads over several sweeps.
     fn is_mass_outage(&self, now: Option<Timestamp>, state: &ClusterState) -> bool {
-        let (mut used_count, mut lost_count, mut lost_racks) = (0, 0, BTreeSet::new());
+        let mut used_count = 0;
+        let mut lost_count = 0;
+        let mut lost_racks = BTreeSet::new();
         for (record, server) in state.get_servers().values().zip(self.iter_observations()) {
             if !record.load.volumes.is_empty() && !matches!(record.mode, ServerMode::Maintenance | ServerMode::Removed)
             {
                 let is_silent =
-                    now.is_some_and(|now| now - server.heard_at.unwrap_or(self.started_at) >= self.failure_timeout);
+                    now.is_some_and(|now| now - server.heard_at.unwrap_or(self.started_at) >= self.timeouts.failure);
                 used_count += 1;
                 if server.is_unreachable || is_silent {
                     lost_count += 1;
@@ -308,10 +346,12 @@ impl ServerTable {
         if now < self.next_wal_batch_at {
             return None;
         }
-        self.next_wal_batch_at = now + self.failure_timeout * WAL_BATCH_TIMEOUTS;
+        self.next_wal_batch_at = now + self.timeouts.wal_batch_interval;
         let positions: Vec<_> = (state.get_servers().iter().zip(self.iter_observations()))
-            .filter(|((_, record), server)| server.wal_position > record.registration.wal_position)
-            .map(|((server_id, record), server)| (*server_id, record.registration.boot_id, server.wal_position))
+            .filter(|((_, record), server)| record.registration.wal_positions.is_behind(&server.wal_positions))
+            .map(|((server_id, record), server)| {
+                (*server_id, record.registration.boot_id, server.wal_positions.clone())
+            })
             .collect();
         (!positions.is_empty()).then_some(Command::RecordWalPositions(positions))
     }

@@ -1,17 +1,22 @@
 //! The steps of snapshot and clone requests, and the listings of snapshots.
 
 use tervol_protocol::{
-    CloneOrigin, ControlCommand, GatewayId, NodeId, REPLICA_COUNT, SnapshotListing, SnapshotSummary, Timestamp,
-    VolumeId,
+    CloneOrigin, ControlCommand, GatewayId, MAX_SNAPSHOT_COUNT, NodeId, REPLICA_COUNT, ReplicaSpace, ServerId, Sharing,
+    SnapshotListing, SnapshotSummary, Timestamp, VolumeId,
 };
 
+use super::AdminReply;
 use super::admin::Step;
+use super::images::Image;
+use super::ledger::Demand;
+use super::outbox::Outbox;
+use super::placement::{PlacementRequest, Rejection, Rejections, check_server};
+use super::retention::choose_purge_step;
 use super::servers::Resource;
-use super::view::VolumeView;
-use super::{AdminReply, Leader};
-use crate::api::{ApiError, SnapshotStatus};
+use super::view::{ClusterView, VolumeView};
+use crate::api::{ApiError, ParentStatus, SnapshotStatus};
 use crate::state::{CloneCommand, SnapshotCommand, SnapshotCommandKind, SnapshotRecord};
-use crate::{ClusterState, Command, VolumeRecord};
+use crate::{ClusterState, Command, PurgeCause, VolumeRecord};
 
 pub(super) struct SnapshotGoal {
     pub volume_id: VolumeId,
@@ -23,19 +28,19 @@ pub(super) struct SnapshotGoal {
 impl SnapshotGoal {
     pub fn choose_step(&self, now: Timestamp, state: &ClusterState, name: &str) -> Result<Step, ApiError> {
         let Self { volume_id, ref command, detach_deadline } = *self;
-        let record =
-            state.get_volumes().get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+        let record = state.find_live_volume(volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
         if record.registry.has_completed(command.token) {
             return Ok(Step::Finish(match command.kind {
                 SnapshotCommandKind::Create => {
-                    AdminReply::Snapshot(describe_snapshot(record.get_snapshot(&command.snapshot_name)?))
+                    AdminReply::Snapshot(describe_snapshot(record.get_snapshot(&command.snapshot_name)?, None))
                 }
-                SnapshotCommandKind::Delete | SnapshotCommandKind::Rollback => AdminReply::Done,
+                _ => AdminReply::Done,
             }));
         }
         match state.check_snapshot_command(record, command) {
             Ok(true) => {
-                let (previous_operation_id, command) = (record.registry.last_operation_id, command.clone());
+                let previous_operation_id = record.registry.last_operation_id;
+                let command = command.clone();
                 Ok(Step::Propose(
                     Command::StartSnapshotOperation { volume_id, previous_operation_id, command },
                     Vec::new(),
@@ -43,6 +48,13 @@ impl SnapshotGoal {
             }
             Ok(false) => Ok(Step::Wait),
             Err(ApiError::VolumeAttached { .. }) if now < detach_deadline => Ok(Step::Wait),
+            Err(ApiError::TooManySnapshots { .. } | ApiError::RollbackNotReversible { .. })
+                if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT
+                    && let Some(oldest) = record.iter_retained_items().next()
+                    && oldest.snapshot.is_some_and(|snapshot| snapshot.name != command.snapshot_name) =>
+            {
+                Ok(choose_purge_step(state, &oldest, PurgeCause::SnapshotLimit))
+            }
             Err(error) => Err(error),
         }
     }
@@ -51,7 +63,7 @@ impl SnapshotGoal {
 pub(super) struct CloneGoal {
     pub source_name: String,
     pub snapshot_name: String,
-    /// As of the request. An error matters only if no earlier attempt has created the clone.
+    /// The origin at the time of the request. An error matters only if no earlier attempt has created the clone.
     origin: Result<CloneOrigin, ApiError>,
 }
 
@@ -66,60 +78,69 @@ impl CloneGoal {
     }
 }
 
-impl Leader {
-    /// Also makes the volume's servers accept the gateway's reads. To a gateway without a grant, no volume exists.
-    pub(super) fn send_snapshot_list(
-        &mut self,
-        state: &ClusterState,
-        gateway_id: GatewayId,
-        request_id: u64,
-        name: &str,
-    ) {
-        let record = state.find_volume(name).filter(|_| state.is_granted(gateway_id, name));
-        if let Some(record) = record.filter(|record| !record.config.readers.contains(&gateway_id)) {
-            self.outbox.propose(Command::AddReader { volume_id: record.config.volume_id, gateway_id });
-        }
-        self.outbox.send(NodeId::Gateway(gateway_id), build_listing(state, request_id, record));
+/// Returns the servers of a new clone of `source`, and how many of the first ones have `image` and become members. An
+/// absent server of the source fills up the three, because it probably has the image when it returns.
+fn choose_clone_servers(source: &VolumeView, image: Image) -> Result<(Vec<ServerId>, usize), Rejections> {
+    let config = source.config;
+    let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| source.is_in_sync(member));
+    let absent_locations = config.iter_locations().filter(|location| !is_in_sync(location.replica_id));
+    let absent_ids: Vec<_> = absent_locations.map(|location| location.server_id).collect();
+    let check_candidate = |chosen_ids: &[ServerId], server_id| {
+        let request = PlacementRequest {
+            image: Some(image),
+            ..PlacementRequest::for_new_volume(config.size_bytes, chosen_ids, 0)
+        };
+        check_server(source.state, source.servers, &request, server_id)
+    };
+    let mut holder_ids = image.sample_servers();
+    holder_ids.retain(|server_id| !absent_ids.contains(server_id) && image.is_held_by(*server_id));
+    let mut chosen_ids = Vec::new();
+    for _ in 0..REPLICA_COUNT {
+        let candidates = holder_ids.iter().filter_map(|id| Some((check_candidate(&chosen_ids, *id).ok()?, *id)));
+        let best = candidates.min();
+        chosen_ids.extend(best.map(|(_, server_id)| server_id));
     }
-
-    /// A clone shares the data on the source's servers, so there is no choice of placement.
-    pub(super) fn place_clone(
-        &self,
-        now: Timestamp,
-        state: &ClusterState,
-        goal: &CloneGoal,
-        name: &str,
-        token: u64,
-    ) -> Result<Step, ApiError> {
-        let origin = goal.origin.clone()?;
-        let source = (state.get_volumes().get(&origin.volume_id))
-            .ok_or_else(|| ApiError::UnknownVolume { name: goal.source_name.clone() })?;
-        if source.registry.snapshots.iter().all(|snapshot| snapshot.id != origin.snapshot_id) {
-            let (volume, name) = (goal.source_name.clone(), goal.snapshot_name.clone());
-            return Err(ApiError::UnknownSnapshot { volume, name });
+    let member_count = chosen_ids.len();
+    if member_count < 2 {
+        let mut rejections = Rejections::default();
+        for server_id in holder_ids.into_iter().filter(|server_id| !chosen_ids.contains(server_id)) {
+            if let Err(rejection) = check_candidate(&chosen_ids, server_id) {
+                rejections.record_rejection(server_id, rejection);
+            }
         }
-        let (view, config) = (VolumeView::new(now, self.options, state, source, &self.servers), &source.config);
-        let is_in_sync = |replica_id| config.find_member(replica_id).is_some_and(|member| view.is_in_sync(member));
-        let mut locations: Vec<_> = config.iter_locations().collect();
-        locations.sort_by_key(|location| {
-            (!is_in_sync(location.replica_id), config.retiring_member == Some(location.replica_id))
-        });
-        locations.truncate(REPLICA_COUNT);
-        let member_count = locations.iter().filter(|location| is_in_sync(location.replica_id)).count();
-        if member_count < 2 || source.is_being_deleted(origin) {
-            return Ok(Step::Wait);
-        }
-        let servers: Vec<_> = locations.iter().map(|location| location.server_id).collect();
-        let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
-        let command =
-            CloneCommand { name: name.into(), token, origin, servers, member_count, revision: state.get_revision() };
-        Ok(Step::Propose(Command::CloneVolume(command), reservations))
+        return Err(rejections);
     }
+    let is_usable =
+        |server_id: &ServerId| matches!(check_candidate(&chosen_ids, *server_id), Ok(_) | Err(Rejection::Offline));
+    let learner_id = absent_ids.into_iter().find(is_usable).filter(|_| member_count < REPLICA_COUNT);
+    chosen_ids.extend(learner_id);
+    Ok((chosen_ids, member_count))
 }
 
-pub(super) fn describe_snapshot(snapshot: &SnapshotRecord) -> SnapshotStatus {
-    let SnapshotRecord { id, content_id, ref name, lsn, size_bytes, unix_milliseconds } = *snapshot;
-    SnapshotStatus { name: name.clone(), snapshot_id: id.0, content_id, lsn: lsn.0, size_bytes, unix_milliseconds }
+pub(super) fn describe_parent(state: &ClusterState, record: &VolumeRecord) -> Option<ParentStatus> {
+    let origin = record.config.origin?;
+    let source = state.find_live_volume(origin.volume_id);
+    let mut snapshots = source.iter().flat_map(|source| &source.registry.snapshots);
+    Some(ParentStatus {
+        volume: source.map(|source| source.config.name.clone()),
+        snapshot: snapshots.find(|snapshot| snapshot.id == origin.snapshot_id).map(|snapshot| snapshot.name.clone()),
+        is_flattening: record.config.is_flattening(),
+    })
+}
+
+pub(super) fn describe_snapshot(snapshot: &SnapshotRecord, space: Option<&ReplicaSpace>) -> SnapshotStatus {
+    let SnapshotRecord { id, content_id, ref name, lsn, size_bytes, unix_milliseconds, .. } = *snapshot;
+    let used_bytes = space.map_or(0, |space| space.get_snapshot_bytes(id));
+    SnapshotStatus {
+        name: name.clone(),
+        snapshot_id: id.0,
+        content_id,
+        content_id_text: content_id.to_string(),
+        lsn: lsn.0,
+        size_bytes,
+        used_bytes,
+        unix_milliseconds,
+    }
 }
 
 fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRecord>) -> ControlCommand {
@@ -139,4 +160,76 @@ fn build_listing(state: &ClusterState, request_id: u64, record: Option<&VolumeRe
         revision: state.get_revision(),
         listing,
     }
+}
+
+/// Each replica needs room for what it inherits.
+pub(super) fn validate_flattening(cluster: ClusterView, record: &VolumeRecord) -> Result<(), ApiError> {
+    let config = &record.config;
+    for location in config.iter_locations().filter(|_| config.origin.is_some() && !config.is_flattening()) {
+        let space = &cluster.servers.get_observation(location.server_id).space;
+        // The ledger holds no reservation for a flattening, so those in progress are added here.
+        let is_flattening = |id| cluster.state.get_volumes().get(&id).is_some_and(|other| other.config.is_flattening());
+        let replicas = space.get_report().replicas.iter();
+        let copies =
+            replicas.filter(|replica| replica.volume_id == config.volume_id || is_flattening(replica.volume_id));
+        let copy_bytes = copies.map(|replica| replica.inherited_bytes).sum();
+        if !space.has_free_space(Demand { copy_bytes, is_urgent: false }) {
+            let server = cluster.state.get_server_name(location.server_id);
+            let reason =
+                format!("flattening needs copy_bytes={copy_bytes} on server={server}, which has too little free space");
+            return Err(ApiError::PlacementImpossible { name: config.name.clone(), reason });
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, token: u64) -> Result<Step, ApiError> {
+    let origin = goal.origin.clone()?;
+    let source = (cluster.state.find_live_volume(origin.volume_id))
+        .ok_or_else(|| ApiError::UnknownVolume { name: goal.source_name.clone() })?;
+    if source.registry.snapshots.iter().all(|snapshot| snapshot.id != origin.snapshot_id) {
+        let volume = goal.source_name.clone();
+        let name = goal.snapshot_name.clone();
+        return Err(ApiError::UnknownSnapshot { volume, name });
+    }
+    if source.is_being_deleted(origin) {
+        return Ok(Step::Wait);
+    }
+    let view = cluster.build_view(source);
+    let image = Image::new(cluster.state, origin.volume_id, origin.snapshot_id);
+    let (servers, member_count) = match choose_clone_servers(&view, image) {
+        Ok(placement) => placement,
+        Err(_) if view.count_in_sync() < 2 => return Ok(Step::Wait),
+        Err(rejections) => {
+            let reason =
+                format!("a clone needs two of its source's servers, but {}", rejections.describe_causes(cluster.state));
+            return Err(ApiError::PlacementImpossible { name: name.into(), reason });
+        }
+    };
+    let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
+    let command = CloneCommand {
+        name: name.into(),
+        token,
+        origin,
+        servers,
+        member_count,
+        revision: cluster.state.get_revision(),
+        sharing: Sharing::Image,
+    };
+    Ok(Step::Propose(Command::CloneVolume(command), reservations))
+}
+
+/// Also makes the volume's servers accept the gateway's reads. To a gateway without a grant, no volume exists.
+pub(super) fn send_snapshot_list(
+    outbox: &mut Outbox,
+    state: &ClusterState,
+    gateway_id: GatewayId,
+    request_id: u64,
+    name: &str,
+) {
+    let record = state.find_volume(name).filter(|_| state.is_granted(gateway_id, name));
+    if let Some(record) = record.filter(|record| !record.config.readers.contains(&gateway_id)) {
+        outbox.propose(Command::AddReader { volume_id: record.config.volume_id, gateway_id });
+    }
+    outbox.send(NodeId::Gateway(gateway_id), build_listing(state, request_id, record));
 }

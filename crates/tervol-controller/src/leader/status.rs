@@ -5,6 +5,7 @@ use tervol_protocol::{Learner, ReplicaLocation, ServerId, Session, Timestamp};
 use super::Leader;
 use super::conditions::RepairStage;
 use super::maintenance::find_stop_blocker;
+use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
 use crate::api::{
     ApiError, AttachmentStatus, ClusterStatus, Health, RebuildLimits, RebuildStatus, ReplicaState, ReplicaStatus,
@@ -28,22 +29,29 @@ impl<'a> StatusReader<'a> {
 
     /// Visits the servers, the running rebuilds, and the volumes that have changed since they were last reconciled.
     pub fn get_cluster_status(&self) -> ClusterStatus {
-        self.leader.refresh_conditions(self.now, self.state);
-        let conditions = self.leader.conditions.borrow();
+        self.leader.volumes.refresh_conditions(self.leader.observe_cluster(self.now, self.state));
+        let conditions = self.leader.volumes.get_conditions();
         let servers = self.state.get_servers().values().zip(self.leader.servers.iter_observations());
         let online_server_count = servers.filter(|(record, server)| is_listed(record) && server.is_online()).count();
         let count_volumes = |expected| conditions.count_volumes(|condition| condition.health.0 == expected);
+        let health = conditions.groups.keys().next().map_or(Health::Healthy, |condition| condition.health.0);
         ClusterStatus {
-            health: conditions.groups.keys().next().map_or(Health::Healthy, |condition| condition.health.0),
+            health: if self.leader.gate.are_volumes_missing(self.state) { Health::Unavailable } else { health },
+            state_problem: self.leader.gate.describe_problem(self.state),
             leader: String::new(),
             controllers: Vec::new(),
+            expiring_credentials_count: 0,
+            expiring_credentials: Vec::new(),
             server_count: self.state.get_servers().values().filter(|record| is_listed(record)).count(),
             online_server_count,
-            volume_count: self.state.get_volumes().len(),
+            volume_count: self.state.count_live_volumes(),
             degraded_volume_count: count_volumes(Health::Degraded),
             unavailable_volume_count: count_volumes(Health::Unavailable),
+            incomplete_volume_count: conditions
+                .count_volumes(|condition| condition.is_incomplete && condition.health.0 == Health::Healthy),
             rebuild_count: conditions.count_volumes(|condition| condition.stage == RepairStage::Rebuilding),
             repair: self.summarize_repair(&conditions),
+            space: self.summarize_space(&conditions),
             offline_servers: self.list_offline_servers(),
             event_counts: self.state.get_event_counts().clone(),
             degraded_volumes: (conditions.groups.values().flat_map(|group| &group.volume_ids))
@@ -51,6 +59,19 @@ impl<'a> StatusReader<'a> {
                 .map(|volume_id| self.describe_volume(&self.state.get_volumes()[volume_id]))
                 .collect(),
         }
+    }
+
+    pub fn get_controller_recovery(&self) -> crate::api::ControllerRecoveryStatus {
+        self.leader.gate.describe_recovery(self.state)
+    }
+
+    /// Returns the command that starts a controller recovery.
+    pub fn plan_controller_recovery(
+        &self,
+        surviving_state: Option<&ClusterState>,
+        server_count: usize,
+    ) -> Result<crate::RecoveryCommand, ApiError> {
+        self.leader.gate.build_start_command(self.state, surviving_state, server_count)
     }
 
     pub fn list_servers(&self, after: &str, limit: usize) -> ServerPage {
@@ -77,11 +98,25 @@ impl<'a> StatusReader<'a> {
             Some(format!("the server has replica_count={} and is not in maintenance", volume_ids.len()))
         };
         let placement_error = volume_ids.iter().find_map(|volume_id| {
-            let reason = self.leader.trackers.get(volume_id)?.repair.placement_error.clone()?;
+            let reason = self.leader.volumes.find_tracker(*volume_id)?.repair.placement_error.clone()?;
             let name = self.state.get_volumes()[volume_id].config.name.clone();
             Some(ApiError::PlacementImpossible { name, reason }.to_string())
         });
-        Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error })
+        let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.clone()).collect();
+        Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error, volumes })
+    }
+
+    /// Returns the names of the attached volumes whose I/O stops if they lose the server.
+    pub fn list_dependent_volumes(&self, server_id: ServerId) -> Vec<String> {
+        let volume_ids = self.state.get_servers().get(&server_id).into_iter().flat_map(|server| &server.load.volumes);
+        let is_dependent = |view: &VolumeView| {
+            let mut members = view.config.members.iter();
+            view.config.attachment.is_some()
+                && view.count_in_sync() <= 2
+                && members.any(|member| member.location.server_id == server_id && view.is_in_sync(member))
+        };
+        let views = volume_ids.map(|volume_id| self.build_view(&self.state.get_volumes()[volume_id]));
+        views.filter(is_dependent).map(|view| view.config.name.clone()).collect()
     }
 
     pub(super) fn describe_server(&self, server_id: ServerId, record: &ServerRecord) -> ServerStatus {
@@ -93,11 +128,15 @@ impl<'a> StatusReader<'a> {
             host: record.registration.host.clone(),
             rack: record.registration.rack.clone(),
             is_online: server.is_online(),
-            is_disk_full: server.is_disk_full,
+            is_disk_full: server.space.is_full(),
             is_disk_stalled: server.is_disk_stalled,
-            is_slow: server.is_slow(),
-            capacity_bytes: server.capacity_bytes,
-            free_bytes: server.free_bytes,
+            is_slow: self.leader.servers.performance.is_slow(server_id),
+            slow_cause: self.leader.servers.performance.slow_servers.find_cause(server_id),
+            capacity_bytes: server.space.get_report().capacity_bytes,
+            free_bytes: server.space.get_report().free_bytes,
+            reserved_bytes: server.space.get_reserved_bytes(),
+            space_level: server.space.get_level(),
+            usage: server.space.get_report().usage,
             provisioned_bytes: record.load.provisioned_bytes,
             replica_count: record.load.volumes.len(),
             primary_count: record.load.primary_count as usize,
@@ -111,11 +150,19 @@ impl<'a> StatusReader<'a> {
 
     pub fn list_snapshots(&self, name: &str) -> Result<Vec<crate::api::SnapshotStatus>, ApiError> {
         let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
-        Ok(record.registry.snapshots.iter().map(super::snapshots::describe_snapshot).collect())
+        let space = self.build_view(record).find_space();
+        Ok(record.registry.iter_visible_snapshots().map(|snapshot| describe_snapshot(snapshot, space)).collect())
     }
 
     pub fn list_volumes(&self, after: &str, limit: usize) -> VolumePage {
-        let mut records = self.state.iter_volumes_after(after);
+        self.build_volume_page(self.state.iter_volumes_after(after), limit)
+    }
+
+    pub(super) fn build_volume_page(
+        &self,
+        mut records: impl Iterator<Item = &'a VolumeRecord>,
+        limit: usize,
+    ) -> VolumePage {
         let page = records.by_ref().take(limit.clamp(1, MAX_PAGE_SIZE));
         let volumes: Vec<_> = page.map(|record| self.describe_volume(record)).collect();
         let next_after = records.next().and(volumes.last()).map(|volume| volume.name.clone());
@@ -127,21 +174,20 @@ impl<'a> StatusReader<'a> {
     }
 
     pub fn get_recovery_plan(&self, plan_id: u64) -> Result<crate::api::RecoveryStatus, ApiError> {
-        Ok(self.leader.recoveries.get(&plan_id).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?.status.clone())
+        self.leader.recoveries.get_status(plan_id)
     }
 
     pub fn get_verification(&self, verify_id: u64) -> Result<VerifyStatus, ApiError> {
-        let verification =
-            self.leader.verifications.get(&verify_id).ok_or(ApiError::UnknownVerification { verify_id })?;
-        Ok(verification.status.clone())
+        self.leader.verifications.get_status(verify_id)
     }
 
     pub(super) fn build_view(&self, record: &'a VolumeRecord) -> VolumeView<'a> {
-        VolumeView::new(self.now, self.leader.options, self.state, record, &self.leader.servers)
+        VolumeView::new(self.now, self.leader.timeouts, self.state, record, &self.leader.servers)
     }
 
     pub(super) fn describe_volume(&self, record: &'a VolumeRecord) -> VolumeStatus {
-        let (config, view) = (&record.config, self.build_view(record));
+        let config = &record.config;
+        let view = self.build_view(record);
         let describe_replica = |location: &ReplicaLocation, is_available: bool, state| ReplicaStatus {
             server: self.state.get_server_name(location.server_id).to_owned(),
             state: if is_available { state } else { ReplicaState::Offline },
@@ -153,32 +199,59 @@ impl<'a> StatusReader<'a> {
         let learners = config.learners.iter().map(|Learner { location, .. }| {
             describe_replica(location, view.get_server(location).is_online(), ReplicaState::Rebuilding)
         });
-        let tracker = self.leader.trackers.get(&config.volume_id);
+        let tracker = self.leader.volumes.find_tracker(config.volume_id);
         VolumeStatus {
             name: config.name.clone(),
             volume_id: config.volume_id,
             size_bytes: config.size_bytes,
             pending_size_bytes: config.pending_size_bytes,
-            used_bytes: view.find_used_bytes(),
+            // What a clone inherits counts for its parent. Any other volume inherits from its own earlier files.
+            used_bytes: view.find_space().map(|space| {
+                if config.origin.is_none() { space.get_copy_bytes() } else { space.usage.get_referenced_bytes() }
+            }),
+            usage: view.find_space().map(|space| space.usage),
+            full_servers: (config.iter_locations())
+                .filter(|location| view.get_server(location).space.is_full())
+                .map(|location| self.state.get_server_name(location.server_id).to_owned())
+                .collect(),
+            is_out_of_space: view.is_out_of_space(),
             limits: config.limits,
             reserved_gateway: record.reserved_gateway.clone(),
             handoff_gateway: record.handoff_gateway.clone(),
-            health: view.compute_health(),
+            fenced_gateways: (record.fences.iter_gateways())
+                .filter_map(|gateway_id| self.state.find_gateway_name(gateway_id).map(str::to_owned))
+                .collect(),
+            parent: super::snapshots::describe_parent(self.state, record),
+            children: (self.state.iter_clones(config.volume_id).filter(|clone| !clone.is_deleted()))
+                .map(|clone| clone.config.name.clone())
+                .collect(),
+            is_multi_writer: config.is_multi_writer,
+            has_rebuild_priority: config.has_rebuild_priority,
+            is_protected: record.is_protected,
+            is_incomplete: record.import_token.is_some(),
+            health: if record.import_token.is_some() { crate::api::Health::Unavailable } else { view.compute_health() },
             epoch: config.epoch,
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
             replicas: members.chain(learners).collect(),
             rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
             attachment: config.attachment.map(|attachment| AttachmentStatus {
+                writer: config.writer.map(|record| record.writer.peer.to_string()),
+                gateway: self.state.find_gateway_name(attachment.gateway_id).map(str::to_owned),
                 gateway_id: format!("{:x}", attachment.gateway_id.0),
                 generation: attachment.generation.0,
             }),
+            throttle: view.find_report().and_then(|report| report.throttle).and_then(|throttle| {
+                let server = self.state.get_server_name(record.find_server(throttle.replica_id)?).to_owned();
+                Some(crate::api::ThrottleStatus { cause: throttle.cause, server })
+            }),
+            io: self.leader.activity.find_io(self.now, config.volume_id),
             placement_error: tracker.and_then(|tracker| tracker.repair.placement_error.clone()),
         }
     }
 
     fn describe_rebuild(&self, record: &VolumeRecord, learner: &Learner) -> Option<RebuildStatus> {
         let session = Session { epoch: record.config.epoch, id: learner.session_id? };
-        let tracker = self.leader.trackers.get(&record.config.volume_id);
+        let tracker = self.leader.volumes.find_tracker(record.config.volume_id);
         let progress = tracker.and_then(|tracker| tracker.repair.find_progress(session));
         Some(RebuildStatus {
             server: self.state.get_server_name(learner.location.server_id).to_owned(),

@@ -1,6 +1,7 @@
 //! Cluster-wide totals: how much redundancy is missing, and when it will be restored.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tervol_protocol::{ServerId, Session};
 
@@ -9,22 +10,50 @@ use super::conditions::{ConditionIndex, RepairStage};
 use super::progress::SessionProgress;
 use super::status::is_listed;
 use crate::VolumeRecord;
-use crate::api::{ApiError, OfflineServer, RepairSummary, ServerMode, ServerStatus, VolumeStatus};
+use crate::api::{Health, OfflineServer, RepairSummary, ServerMode, ServerStatus};
 
 const MAX_OFFLINE_SERVER_COUNT: usize = 200;
+
+#[derive(Default)]
+struct TargetWork {
+    remaining_bytes: u64,
+    session_count: u32,
+    /// Of the sessions that have run long enough to have one.
+    completion_rates: Vec<f64>,
+}
+
+/// Returns when the last target will finish. A session that ends leaves its rate to the others of its target.
+fn estimate_remaining_seconds(targets: &BTreeMap<ServerId, TargetWork>, remaining_bytes: u64) -> Option<u64> {
+    let rates = targets.values().flat_map(|target| &target.completion_rates).copied();
+    let session_rate = rates.clone().reduce(|sum, rate| sum + rate)? / rates.count() as f64;
+    let compute_rate = |target: &TargetWork| {
+        let unmeasured_count = f64::from(target.session_count) - target.completion_rates.len() as f64;
+        target.completion_rates.iter().sum::<f64>() + unmeasured_count * session_rate
+    };
+    let total_rate: f64 = targets.values().map(compute_rate).sum();
+    // A slow target usually shares its sources, and approaches the mean rate as their other sessions end.
+    let target_seconds = targets.values().map(|target| {
+        let rate = compute_rate(target);
+        target.remaining_bytes as f64 / rate.max(rate.midpoint(total_rate / targets.len() as f64))
+    });
+    Some(target_seconds.fold(remaining_bytes as f64 / total_rate, f64::max).round() as u64)
+}
 
 impl<'a> StatusReader<'a> {
     pub(super) fn summarize_repair(&self, conditions: &ConditionIndex) -> RepairSummary {
         let count_replicas = |count| conditions.count_volumes(|condition| condition.in_sync_count == count);
         let count_stage = |stage| conditions.count_volumes(|condition| condition.stage == stage);
         let mut summary = RepairSummary {
-            replacement_delay_seconds: self.leader.options.replacement_delay.as_secs(),
+            replacement_delay_seconds: self.leader.timeouts.replacement_delay.as_secs(),
             no_replica_volume_count: count_replicas(0),
             one_replica_volume_count: count_replicas(1),
             two_replica_volume_count: count_replicas(2),
             queued_volume_count: count_stage(RepairStage::Queued),
             blocked_volume_count: count_stage(RepairStage::Blocked),
             waiting_volume_count: count_stage(RepairStage::Waiting),
+            unavailable_waiting_volume_count: conditions.count_volumes(|condition| {
+                condition.stage == RepairStage::Waiting && condition.health.0 == Health::Unavailable
+            }),
             ..RepairSummary::default()
         };
         let iter_groups = |stage| {
@@ -32,10 +61,16 @@ impl<'a> StatusReader<'a> {
         };
         // Sizes of the volumes whose amount of data is unknown and known, and the amount of the latter.
         let mut unmeasured_size: f64 = iter_groups(RepairStage::Queued).map(|group| group.size_bytes as f64).sum();
-        let (mut measured_size, mut measured_bytes) = (0.0, 0.0);
-        let (mut completion_rate, mut longest_seconds) = (0.0, 0);
+        let mut measured_size = 0.0;
+        let mut measured_bytes = 0.0;
+        let mut targets = BTreeMap::<ServerId, TargetWork>::new();
         for volume_id in iter_groups(RepairStage::Rebuilding).flat_map(|group| &group.volume_ids) {
             let record = &self.state.get_volumes()[volume_id];
+            let Some(learner) = record.config.learners.iter().find(|learner| learner.session_id.is_some()) else {
+                continue;
+            };
+            let target = targets.entry(learner.location.server_id).or_default();
+            target.session_count += 1;
             let Some(progress) = self.find_progress(record).filter(|progress| progress.report.state.total_bytes > 0)
             else {
                 unmeasured_size += record.config.size_bytes as f64;
@@ -43,23 +78,26 @@ impl<'a> StatusReader<'a> {
             };
             measured_size += record.config.size_bytes as f64;
             measured_bytes += progress.report.state.total_bytes as f64;
-            summary.remaining_bytes +=
-                progress.report.state.total_bytes.saturating_sub(progress.report.state.completed_bytes);
+            summary.remaining_bytes += progress.get_remaining_bytes();
             summary.bytes_per_second += progress.transfer_rate as u64;
-            completion_rate += progress.completion_rate;
-            longest_seconds = longest_seconds.max(progress.estimate_remaining_seconds().unwrap_or(0));
+            target.remaining_bytes += progress.get_remaining_bytes();
+            target.completion_rates.extend(Some(progress.completion_rate).filter(|rate| *rate >= 1.0));
         }
         let data_fraction = if measured_size > 0.0 { measured_bytes / measured_size } else { 1.0 };
         summary.remaining_bytes += (unmeasured_size * data_fraction) as u64;
-        let seconds = (summary.remaining_bytes as f64 / completion_rate).ceil() as u64;
-        summary.remaining_seconds = (completion_rate >= 1.0).then_some(seconds.max(longest_seconds));
+        for volume_id in iter_groups(RepairStage::Queued).flat_map(|group| &group.volume_ids) {
+            let Some(target) = self.leader.volumes.find_queued_target(*volume_id) else { continue };
+            let size_bytes = self.state.get_volumes()[volume_id].config.size_bytes;
+            targets.entry(target).or_default().remaining_bytes += (size_bytes as f64 * data_fraction) as u64;
+        }
+        summary.remaining_seconds = estimate_remaining_seconds(&targets, summary.remaining_bytes);
         summary
     }
 
     /// A volume has at most one session.
     fn find_progress(&self, record: &VolumeRecord) -> Option<&'a SessionProgress> {
         let id = record.config.learners.iter().find_map(|learner| learner.session_id)?;
-        let tracker = self.leader.trackers.get(&record.config.volume_id)?;
+        let tracker = self.leader.volumes.find_tracker(record.config.volume_id)?;
         tracker.repair.find_progress(Session { epoch: record.config.epoch, id })
     }
 
@@ -96,11 +134,9 @@ impl<'a> StatusReader<'a> {
         servers
     }
 
-    /// Returns the oldest `limit` volumes that have a replica on the server.
-    pub fn list_server_volumes(&self, name: &str, limit: usize) -> Result<Vec<VolumeStatus>, ApiError> {
-        let server = self.state.get_servers().get(&ServerId::from_name(name));
-        let volume_ids = &server.ok_or_else(|| ApiError::UnknownServer { name: name.into() })?.load.volumes;
-        Ok(volume_ids.iter().take(limit).map(|id| self.describe_volume(&self.state.get_volumes()[id])).collect())
+    /// Returns the length of `ClusterStatus::degraded_volumes` before truncation, as of `get_cluster_status`.
+    pub(crate) fn count_degraded_volumes(&self) -> usize {
+        self.leader.volumes.get_conditions().count_volumes(|_| true)
     }
 
     pub(super) fn list_offline_servers(&self) -> Vec<OfflineServer> {

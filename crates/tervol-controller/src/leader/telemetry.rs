@@ -1,23 +1,83 @@
 //! The event log's queries, and what the servers report for operators.
 
-use tervol_protocol::{GuestLatency, MAX_STALE_SESSION_REPORTS, ServerId, Telemetry};
+use tervol_protocol::{GuestLatency, MAX_STALE_SESSION_REPORTS, ServerId, Telemetry, Timestamp, VolumeReport};
 
 use super::{Leader, StatusReader};
-use crate::api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
+use crate::api::{ApiError, Event, EventQuery, ServerStatus};
 use crate::{ClusterState, Command};
 
 impl Leader {
-    pub(super) fn record_telemetry(&mut self, state: &ClusterState, server_id: ServerId, telemetry: &Telemetry) {
+    pub(super) fn record_telemetry(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        server_id: ServerId,
+        telemetry: &Telemetry,
+    ) {
         self.guest_latency.add_samples(&telemetry.latency);
+        self.activity.record_replica_delays(now, state, server_id, &telemetry.replica_delays);
+        for report in telemetry.repairs.iter().take(tervol_protocol::MAX_REPAIR_REPORTS) {
+            if state.is_repair_new(server_id, report) {
+                self.outbox.propose(Command::LogRepair { server_id, report: *report });
+            }
+        }
+        if let Some(report) = &telemetry.performance {
+            let find_throttle = |volume_id| {
+                let primary_id = state.get_volumes().get(&volume_id)?.find_primary_server()?;
+                self.servers.get_observation(primary_id).reports.get(&volume_id)?.throttle
+            };
+            let is_throttled = report.busiest_volumes.iter().any(|volume| find_throttle(volume.volume_id).is_some());
+            self.servers.performance.record_report(now, state, server_id, report, is_throttled);
+        }
         for report in telemetry.stale_sessions.iter().take(MAX_STALE_SESSION_REPORTS) {
             if state.is_refusal_new(server_id, report) {
                 self.outbox.propose(Command::LogRefusal { server_id, report: *report });
             }
         }
     }
+
+    pub(super) fn apply_slowness_changes(&mut self, state: &ClusterState) {
+        for server_id in self.servers.performance.slow_servers.take_changed_servers() {
+            self.mark_server_dirty(state, server_id);
+        }
+        for (server_id, command) in self.servers.performance.link_tests.take_commands() {
+            self.outbox.send(tervol_protocol::NodeId::Server(server_id), command);
+        }
+    }
+
+    /// Each heartbeat compares the flags, which repairs a lost or stale command.
+    pub(super) fn store_slow_flag(&mut self, state: &ClusterState, server_id: ServerId) {
+        let delay = self.servers.performance.slow_servers.find_flag(server_id);
+        if delay != state.get_servers()[&server_id].slow_flag {
+            self.outbox.propose(Command::SetSlowFlag { server_id, delay });
+        }
+    }
+
+    pub(super) fn log_throttles(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        sender: ServerId,
+        reports: &[VolumeReport],
+    ) {
+        for report in reports.iter().filter(|report| report.throttle.is_some()) {
+            let record = state.get_volumes().get(&report.volume_id);
+            if record.and_then(|record| record.find_primary_server()) != Some(sender) {
+                continue;
+            }
+            let command = self.throttle_log.record_report(now, report);
+            command.into_iter().for_each(|command| self.outbox.propose(command));
+        }
+    }
 }
 
 impl StatusReader<'_> {
+    /// Returns the servers that are drained because they stay slow.
+    pub fn list_flagged_servers(&self) -> Vec<ServerStatus> {
+        let server_ids = self.leader.servers.performance.slow_servers.iter_flagged();
+        server_ids.map(|server_id| self.describe_server(server_id, &self.state.get_servers()[&server_id])).collect()
+    }
+
     /// Covers the requests of all guests since this controller became the leader.
     pub fn get_guest_latency(&self) -> GuestLatency {
         self.leader.guest_latency
@@ -25,18 +85,6 @@ impl StatusReader<'_> {
 
     /// Returns one page, oldest first.
     pub fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>, ApiError> {
-        let kinds = query.parse_kinds()?;
-        let mut events: Vec<_> = (self.state.get_events().iter().rev())
-            .skip_while(|event| query.before.is_some_and(|before| event.sequence >= before))
-            .take_while(|event| event.sequence > query.after)
-            .filter(|event| kinds.is_empty() || kinds.contains(&event.kind))
-            .filter(|event| query.volume.is_none() || event.volume == query.volume)
-            .filter(|event| query.server.is_none() || event.server == query.server)
-            .filter(|event| event.unix_milliseconds >= query.since_unix_milliseconds)
-            .take(query.limit.min(MAX_EVENT_PAGE_SIZE))
-            .cloned()
-            .collect();
-        events.reverse();
-        Ok(events)
+        self.state.get_event_log().list_events(query)
     }
 }

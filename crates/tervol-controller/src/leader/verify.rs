@@ -1,33 +1,52 @@
 //! Polls a primary for the result of comparing its replicas.
 
-use tervol_protocol::{ControlCommand, Epoch, NodeId, REGION_BYTES, Timestamp, VerifyOutcome, VerifyReport, VolumeId};
+use std::collections::BTreeMap;
 
-use super::Leader;
-use super::view::VolumeView;
-use crate::api::{ApiError, VerifyResult, VerifyStatus};
+use tervol_protocol::{
+    ControlCommand, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
+};
+
+use super::context::{LeaderContext, UniqueIds};
+use super::view::ClusterView;
+use crate::api::{ApiError, DifferentRange, VerifyResult, VerifyStatus};
 use crate::{ClusterState, VolumeRecord};
 
 const VERIFICATION_CAPACITY: usize = 1024;
-const REPORT_TIMEOUTS: u32 = 30;
 
-pub(super) struct Verification {
+struct Verification {
     volume_id: VolumeId,
     epoch: Epoch,
-    pub status: VerifyStatus,
+    status: VerifyStatus,
     reported_at: Timestamp,
     next_poll_at: Timestamp,
 }
 
-impl Leader {
+#[derive(Default)]
+pub(super) struct VerificationTable {
+    /// Keyed by `verify_id`.
+    verifications: BTreeMap<u64, Verification>,
+}
+
+impl VerificationTable {
+    pub fn get_status(&self, verify_id: u64) -> Result<VerifyStatus, ApiError> {
+        Ok(self.verifications.get(&verify_id).ok_or(ApiError::UnknownVerification { verify_id })?.status.clone())
+    }
+
+    pub fn iter_running_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        let running = self.verifications.values().filter(|verification| verification.status.outcome.is_none());
+        running.map(|verification| verification.volume_id)
+    }
+
     /// Returns the running comparison of the volume if there is one.
-    pub(super) fn start_verification(
+    pub fn start_verification(
         &mut self,
-        now: Timestamp,
-        state: &ClusterState,
+        cluster: ClusterView,
+        ids: &mut UniqueIds,
         record: &VolumeRecord,
     ) -> Result<VerifyStatus, ApiError> {
-        let (volume_id, epoch) = (record.config.volume_id, record.config.epoch);
-        if !VolumeView::new(now, self.options, state, record, &self.servers).is_primary_online() {
+        let volume_id = record.config.volume_id;
+        let epoch = record.config.epoch;
+        if !cluster.build_view(record).is_primary_online() {
             return Err(ApiError::VolumeUnavailable { name: record.config.name.clone() });
         }
         let mut running = self.verifications.values().filter(|verification| verification.status.outcome.is_none());
@@ -39,15 +58,24 @@ impl Leader {
                 self.verifications.extract_if(.., |_, verification| verification.status.outcome.is_some());
             finished.next().ok_or(ApiError::Overloaded)?;
         }
-        let status =
-            VerifyStatus { verify_id: self.allocate_unique_id(), completed_bytes: 0, total_bytes: 0, outcome: None };
-        let verification =
-            Verification { volume_id, epoch, status: status.clone(), reported_at: now, next_poll_at: now };
+        let status = VerifyStatus {
+            verify_id: ids.allocate_id() % crate::api::EXACT_INTEGER_LIMIT,
+            completed_bytes: 0,
+            total_bytes: 0,
+            outcome: None,
+        };
+        let verification = Verification {
+            volume_id,
+            epoch,
+            status: status.clone(),
+            reported_at: cluster.now,
+            next_poll_at: cluster.now,
+        };
         self.verifications.insert(status.verify_id, verification);
         Ok(status)
     }
 
-    pub(super) fn record_verify_report(
+    pub fn record_verify_report(
         &mut self,
         now: Timestamp,
         state: &ClusterState,
@@ -67,22 +95,23 @@ impl Leader {
     }
 
     /// Returns the time of the next poll.
-    pub(super) fn advance_verifications(&mut self, now: Timestamp, state: &ClusterState) -> Option<Timestamp> {
-        let failure_timeout = self.options.failure_timeout;
+    pub fn poll_verifications(&mut self, context: &mut LeaderContext) -> Option<Timestamp> {
+        let timeouts = context.timeouts;
         let running = self.verifications.values_mut().filter(|verification| verification.status.outcome.is_none());
         let poll_times = running.filter_map(|verification| {
-            let (volume_id, verify_id) = (verification.volume_id, verification.status.verify_id);
-            let primary = (state.get_volumes().get(&volume_id))
+            let volume_id = verification.volume_id;
+            let verify_id = verification.status.verify_id;
+            let primary = (context.state.get_volumes().get(&volume_id))
                 .filter(|record| record.config.epoch == verification.epoch)
-                .filter(|_| now - verification.reported_at < failure_timeout * REPORT_TIMEOUTS)
+                .filter(|_| context.now - verification.reported_at < timeouts.report)
                 .and_then(VolumeRecord::find_primary_server);
             let Some(primary) = primary else {
                 verification.status.outcome = Some(VerifyResult::Interrupted);
                 return None;
             };
-            if now >= verification.next_poll_at {
-                verification.next_poll_at = now + failure_timeout / 10;
-                self.outbox.send(NodeId::Server(primary), ControlCommand::Verify { volume_id, verify_id });
+            if context.now >= verification.next_poll_at {
+                verification.next_poll_at = context.now + timeouts.report_poll_interval;
+                context.outbox.send(NodeId::Server(primary), ControlCommand::Verify { volume_id, verify_id });
             }
             Some(verification.next_poll_at)
         });
@@ -101,9 +130,14 @@ fn describe_outcome(state: &ClusterState, record: &VolumeRecord, outcome: Verify
             let servers = replicas.into_iter().map(describe_replica).collect();
             VerifyResult::Identical { servers, lsn, digest: digest.to_string() }
         }
-        VerifyOutcome::Different { replica_id, regions, lsn } => {
-            let byte_range = compute_offset(regions.start)..compute_offset(regions.end);
-            VerifyResult::Different { server: describe_replica(replica_id), byte_range, lsn }
+        VerifyOutcome::Different { differences, lsn } => {
+            let describe_difference = |ReplicaDifference { replica_id, regions }| DifferentRange {
+                server: describe_replica(replica_id),
+                byte_range: compute_offset(regions.start)..compute_offset(regions.end),
+            };
+            let differences: Vec<_> = differences.into_iter().map(describe_difference).collect();
+            let DifferentRange { server, byte_range } = differences.first().cloned().unwrap_or_default();
+            VerifyResult::Different { server, byte_range, lsn, differences }
         }
         VerifyOutcome::Interrupted => VerifyResult::Interrupted,
     }

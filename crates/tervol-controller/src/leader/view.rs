@@ -2,15 +2,32 @@
 
 use std::cell::Cell;
 
-use tervol_protocol::{Member, REPLICA_COUNT, ReplicaLocation, Timestamp, VolumeConfig, VolumeReport};
+use tervol_protocol::{
+    Member, NodeId, PeerState, REPLICA_COUNT, ReplicaLocation, ReplicaSpace, Timestamp, VolumeConfig, VolumeReport,
+};
 
 use super::servers::{ServerObservation, ServerTable};
 use crate::api::{Health, ServerMode};
-use crate::{ClusterState, ControllerOptions, VolumeRecord};
+use crate::{ClusterState, Timeouts, VolumeRecord};
+
+/// The committed state, joined with the leader's observations of the servers.
+#[derive(Clone, Copy)]
+pub(super) struct ClusterView<'a> {
+    pub now: Timestamp,
+    pub timeouts: &'a Timeouts,
+    pub state: &'a ClusterState,
+    pub servers: &'a ServerTable,
+}
+
+impl<'a> ClusterView<'a> {
+    pub fn build_view(self, record: &'a VolumeRecord) -> VolumeView<'a> {
+        VolumeView::new(self.now, *self.timeouts, self.state, record, self.servers)
+    }
+}
 
 pub(super) struct VolumeView<'a> {
     pub now: Timestamp,
-    pub options: ControllerOptions,
+    pub timeouts: Timeouts,
     pub state: &'a ClusterState,
     pub record: &'a VolumeRecord,
     pub config: &'a VolumeConfig,
@@ -21,12 +38,12 @@ pub(super) struct VolumeView<'a> {
 impl<'a> VolumeView<'a> {
     pub fn new(
         now: Timestamp,
-        options: ControllerOptions,
+        timeouts: Timeouts,
         state: &'a ClusterState,
         record: &'a VolumeRecord,
         servers: &'a ServerTable,
     ) -> Self {
-        Self { now, options, state, record, config: &record.config, servers, wake_at: Cell::new(None) }
+        Self { now, timeouts, state, record, config: &record.config, servers, wake_at: Cell::new(None) }
     }
 
     /// If `deadline` is in the future, the volume is reconciled again at that time.
@@ -43,6 +60,10 @@ impl<'a> VolumeView<'a> {
 
     pub fn get_server(&self, location: &ReplicaLocation) -> &'a ServerObservation {
         self.servers.get_observation(location.server_id)
+    }
+
+    pub fn is_slow(&self, location: &ReplicaLocation) -> bool {
+        self.servers.performance.is_slow(location.server_id)
     }
 
     pub fn get_mode(&self, location: &ReplicaLocation) -> ServerMode {
@@ -69,16 +90,33 @@ impl<'a> VolumeView<'a> {
             && !self.is_reported_unreachable(&member.location)
     }
 
+    /// Returns whether the server is online, and neither this controller nor the primary has an overdue reply from it.
+    pub fn is_responsive(&self, location: &ReplicaLocation) -> bool {
+        self.get_server(location).is_online()
+            && !self.is_reported_unreachable(location)
+            && self.servers.monitor.get_state(NodeId::Server(location.server_id)) == PeerState::Responsive
+    }
+
     pub fn count_in_sync(&self) -> usize {
         self.config.members.iter().filter(|member| self.is_in_sync(member)).count()
     }
 
     /// As the primary, or else another member, last reported it.
-    pub fn find_used_bytes(&self) -> Option<u64> {
-        self.config.find_primary_location().into_iter().chain(self.iter_voters()).find_map(|location| {
-            let entries = &self.get_server(location).used_bytes;
-            Some(entries[entries.binary_search_by_key(&self.config.volume_id, |entry| entry.0).ok()?].1)
-        })
+    pub fn find_space(&self) -> Option<&'a ReplicaSpace> {
+        let mut locations = self.config.find_primary_location().into_iter().chain(self.iter_voters());
+        locations.find_map(|location| self.get_server(location).space.find_replica(self.config.volume_id))
+    }
+
+    /// Counts the voters that the primary reaches.
+    pub fn count_survivors(&self) -> usize {
+        self.iter_voters().filter(|voter| !self.is_reported_unreachable(voter)).count()
+    }
+
+    /// Returns whether writes fail, because full disks leave fewer than two members to save them.
+    pub fn is_out_of_space(&self) -> bool {
+        let is_full = |member: &&Member| self.get_server(&member.location).space.is_full() && self.is_in_sync(member);
+        let full_count = self.config.members.iter().filter(is_full).count();
+        full_count > 0 && self.count_in_sync() - full_count < 2
     }
 
     pub fn is_primary_online(&self) -> bool {
@@ -90,7 +128,7 @@ impl<'a> VolumeView<'a> {
         if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
         {
             Health::Unavailable
-        } else if in_sync_count < REPLICA_COUNT {
+        } else if in_sync_count < REPLICA_COUNT || self.is_out_of_space() {
             Health::Degraded
         } else {
             Health::Healthy

@@ -15,7 +15,8 @@ use super::RuntimeError;
 
 const FILE_NAME: &str = "controller.redb";
 /// Covers the tables, the JSON of log entries and the postcard encoding of snapshots.
-pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const FORMAT_VERSION: u32 = 3;
+pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const WRITE_QUEUE_CAPACITY: usize = 256;
 /// The log is in memory, so the file is read only at startup.
@@ -54,6 +55,12 @@ impl Database {
         Self::open_file(directory, path.clone()).map_err(|error| RuntimeError::Storage { path, error })
     }
 
+    pub fn open_existing(directory: &Path) -> Result<Self, RuntimeError> {
+        let path = directory.join(FILE_NAME);
+        fs::metadata(&path).map_err(|error| RuntimeError::Storage { path, error })?;
+        Self::open(directory)
+    }
+
     fn open_file(directory: &Path, path: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let file = Arc::new(redb::Builder::new().set_cache_size(CACHE_BYTES).create(&path).map_err(io::Error::other)?);
@@ -62,12 +69,13 @@ impl Database {
         let database = Self { path, file, writes };
         match database.read_json::<u32>(FORMAT_VERSION_KEY)? {
             Some(FORMAT_VERSION) => {}
-            Some(version) => {
+            Some(version) if !(OLDEST_FORMAT_VERSION..FORMAT_VERSION).contains(&version) => {
                 return Err(io::Error::other(format!(
-                    "format_version={version} is not supported: expected {FORMAT_VERSION}"
+                    "format_version={version} is not supported: expected {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
                 )));
             }
-            None => {
+            // Older entries and snapshots stay readable. The new version keeps an older build from reading newer ones.
+            _ => {
                 commit_changes(&database.file, [&Change::put_json(FORMAT_VERSION_KEY, &FORMAT_VERSION)])
                     .map_err(io::Error::other)?;
                 for ancestor in fs::canonicalize(directory)?.ancestors().take(2) {
@@ -151,7 +159,8 @@ async fn commit_writes(file: Arc<redb::Database>, mut receiver: mpsc::Receiver<W
 fn commit_changes<'a>(file: &redb::Database, changes: impl IntoIterator<Item = &'a Change>) -> Result<(), redb::Error> {
     let transaction = file.begin_write()?;
     {
-        let (mut log, mut values) = (transaction.open_table(LOG_TABLE)?, transaction.open_table(VALUE_TABLE)?);
+        let mut log = transaction.open_table(LOG_TABLE)?;
+        let mut values = transaction.open_table(VALUE_TABLE)?;
         for change in changes {
             match change {
                 Change::PutValue(key, value) => drop(values.insert(key, value.as_slice())?),

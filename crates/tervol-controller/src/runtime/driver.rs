@@ -7,8 +7,9 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
+use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{ClusterId, Node};
-use tervol_transport::{MetricsEndpoint, NetworkEvent};
+use tervol_transport::NetworkEvent;
 
 use super::duplicates::DuplicateFilter;
 use super::monitoring::answer_scrape;
@@ -22,9 +23,6 @@ const MAX_WRITES_IN_FLIGHT: usize = 4;
 /// Further ones stay in the core, whose queue does not merge repetitions and drops its overflow.
 const MAX_WAITING_COMMAND_COUNT: usize = 1 << 18;
 const MAX_BATCH_LENGTH: usize = 1024;
-/// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
-const QUORUM_LOSS_TIMEOUTS: u32 = 2;
-const COMMIT_TIMEOUTS: u32 = 5;
 
 pub(super) async fn drive_core(
     context: &Context,
@@ -41,7 +39,8 @@ pub(super) async fn drive_core(
     let write_batch =
         |batch, hashes: Vec<u64>| raft.client_write(batch).map_ok(|response| (response.log_id.index, hashes));
     let mut duplicates = DuplicateFilter::default();
-    let (mut waiting_commands, mut waiting_hashes) = (Vec::new(), Vec::new());
+    let mut waiting_commands = Vec::new();
+    let mut waiting_hashes = Vec::new();
     let mut completed_write = None;
     let mut published_term = None;
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
@@ -51,9 +50,12 @@ pub(super) async fn drive_core(
         event_batches.extend(std::iter::from_fn(|| network.events.try_recv().ok()).take(EVENT_BATCH_CAPACITY));
         let mut events = Vec::from_iter(event_batches.drain(..).flatten());
         duplicates.filter_events(&mut events);
-        let (start_time, event_count) = (std::time::Instant::now(), events.len());
+        let start_time = std::time::Instant::now();
+        let event_count = events.len();
 
-        let (mut outputs, mut commands, mut new_events) = (Vec::new(), Vec::new(), Vec::new());
+        let mut outputs = Vec::new();
+        let mut commands = Vec::new();
+        let mut new_events = Vec::new();
         let (deadline, is_leading) = {
             let (mut locked, now) = shared.lock();
             let LockedCore { core, admin_waiters } = &mut *locked;
@@ -66,11 +68,12 @@ pub(super) async fn drive_core(
                 core.stop_leading();
                 admin_waiters.clear();
                 writes.clear();
-                (waiting_commands, waiting_hashes) = (Vec::new(), Vec::new());
+                waiting_commands = Vec::new();
+                waiting_hashes = Vec::new();
                 duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
-                writes.extend(term.map(|_| write_batch(Batch([command].into()), Vec::new())));
+                writes.extend(term.map(|_| write_batch(Batch([command, Command::EnableFences].into()), Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
             {
@@ -99,14 +102,16 @@ pub(super) async fn drive_core(
         };
 
         let duration = start_time.elapsed();
-        if duration > context.failure_timeout / 2 {
-            let (output_count, command_count) = (outputs.len(), commands.len());
+        if duration > context.timeouts.overloaded_turn {
+            let output_count = outputs.len();
+            let command_count = commands.len();
             tracing::info!(?duration, event_count, output_count, command_count, "the core is overloaded");
         }
         waiting_hashes.extend(duplicates.filter_commands(&mut commands));
         waiting_commands.extend(commands);
         if writes.len() < MAX_WRITES_IN_FLIGHT {
-            let (commands, hashes) = (std::mem::take(&mut waiting_commands), std::mem::take(&mut waiting_hashes));
+            let commands = std::mem::take(&mut waiting_commands);
+            let hashes = std::mem::take(&mut waiting_hashes);
             let chunks = commands.chunks(MAX_BATCH_LENGTH).zip(hashes.chunks(MAX_BATCH_LENGTH));
             writes.extend(chunks.map(|(commands, hashes)| write_batch(build_batch(commands), hashes.to_vec())));
         }
@@ -135,7 +140,7 @@ pub(super) async fn drive_core(
                 }
                 if result.is_err() {
                     // The metrics may not show the cause yet; do not spin until they do.
-                    tokio::time::sleep(context.failure_timeout / 20).await;
+                    tokio::time::sleep(context.timeouts.member_poll_interval).await;
                 }
                 completed_write = Some(result);
             }
@@ -162,7 +167,7 @@ pub(super) async fn answer_scrapes(context: &Context, metrics: &mut MetricsEndpo
 
 fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Result<Option<u64>, RuntimeError> {
     metrics.running_state.clone().map_err(RuntimeError::from_raft)?;
-    let quorum_timeout = context.failure_timeout * QUORUM_LOSS_TIMEOUTS;
+    let quorum_timeout = context.timeouts.quorum_loss;
     let has_quorum = context.peers.members.len() == 1
         || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < quorum_timeout);
     Ok((metrics.state.is_leader() && has_quorum).then_some(metrics.current_term))
@@ -171,8 +176,10 @@ fn find_leading_term(context: &Context, metrics: &RaftMetrics<TypeConfig>) -> Re
 /// Returns once idempotent `commands` are applied. They need no decision of the reconciler, so they bypass it.
 pub(super) async fn commit_commands(context: &Context, commands: Vec<Command>) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
+    let actor = super::actor::find_actor();
+    let commands: Vec<_> = commands.into_iter().map(|command| command.with_actor(actor.as_deref())).collect();
     let write = raft.client_write(build_batch(&commands));
-    match tokio::time::timeout(context.failure_timeout * COMMIT_TIMEOUTS, write).await {
+    match tokio::time::timeout(context.timeouts.commit, write).await {
         Ok(Ok(_)) => Ok(()),
         _ => Err(ApiError::NotLeader),
     }

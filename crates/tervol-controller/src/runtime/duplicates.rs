@@ -128,7 +128,8 @@ mod tests {
         let build_commands = |times: &[u64]| {
             Vec::from_iter(times.iter().map(|&unix_milliseconds| Command::SetClock { unix_milliseconds }))
         };
-        let (mut first, mut second) = (build_commands(&[1, 2, 1]), build_commands(&[1, 2, 3]));
+        let mut first = build_commands(&[1, 2, 1]);
+        let mut second = build_commands(&[1, 2, 3]);
         let hashes = filter.filter_commands(&mut first);
         filter.release_commands(&hashes[..1]);
         filter.filter_commands(&mut second);

@@ -24,6 +24,9 @@ pub(super) struct Enrollment {
     /// Random value chosen when the directory is formatted.
     directory_id: u64,
     phase: Phase,
+    /// Derived from the founding directories, so that members of an earlier founding are refused. 0 in format 2.
+    #[serde(default)]
+    group_id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +56,8 @@ impl Enrollment {
         members: &BTreeMap<String, String>,
     ) -> Result<Self, RuntimeError> {
         let members = members.keys().cloned().collect();
-        let empty = Self { name: name.to_owned(), members, directory_id: rand::random(), phase: Phase::Empty };
+        let empty =
+            Self { name: name.to_owned(), members, directory_id: rand::random(), phase: Phase::Empty, group_id: 0 };
         let Some(recorded) = database.read_json::<Self>(ENROLLMENT_KEY).map_err(|error| database.wrap_error(error))?
         else {
             database
@@ -66,6 +70,10 @@ impl Enrollment {
             return Err(RuntimeError::MembersChanged { recorded: recorded.describe(), configured: empty.describe() });
         }
         Ok(recorded)
+    }
+
+    pub fn find_group_id(&self) -> Option<u64> {
+        (self.phase != Phase::Empty).then_some(self.group_id)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -102,14 +110,16 @@ impl Context {
 async fn enter_phase(
     context: &Context,
     database: &Database,
+    group_id: u64,
     phase: Phase,
     extra_change: Option<Change>,
 ) -> Result<(), RuntimeError> {
     tracing::info!(?phase, "enrollment advanced");
-    let enrollment = Enrollment { phase, ..context.get_enrollment() };
+    let enrollment = Enrollment { phase, group_id, ..context.get_enrollment() };
     let changes = extra_change.into_iter().chain([Change::put_json(ENROLLMENT_KEY, &enrollment)]).collect();
     database.write(changes).await.map_err(|error| database.wrap_error(error))?;
     *context.enrollment.lock().expect("no task panics while it holds the enrollment") = enrollment;
+    context.peers.group_id.get_or_init(|| group_id);
     Ok(())
 }
 
@@ -127,19 +137,28 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
             join_all(peer_ids.iter().map(|id| context.peers.call::<Enrollment>(*id, "enrollment", &()))).await;
         let peers: Vec<_> = responses.into_iter().flatten().collect();
         if let Some(directory_ids) = enrollment.find_founders(&peers) {
-            return enter_phase(context, database, Phase::Founder { directory_ids }, None).await.map(|()| false);
+            let group_id = directory_ids.iter().fold(0, |group_id, directory_id| group_id ^ directory_id);
+            return enter_phase(context, database, group_id, Phase::Founder { directory_ids }, None)
+                .await
+                .map(|()| false);
         }
         for peer in peers.iter().filter(|peer| peer.phase != Phase::Empty) {
             if let Ok(Barrier { vote, index }) = context.peers.call(compute_member_id(&peer.name), "barrier", &()).await
             {
                 // With the leader's vote on disk, this member refuses the appends of every earlier leader.
                 let vote_change = Change::put_json(VOTE_KEY, &vote);
-                return enter_phase(context, database, Phase::CatchingUp { barrier_index: index }, Some(vote_change))
-                    .await
-                    .map(|()| false);
+                return enter_phase(
+                    context,
+                    database,
+                    peer.group_id,
+                    Phase::CatchingUp { barrier_index: index },
+                    Some(vote_change),
+                )
+                .await
+                .map(|()| false);
             }
         }
-        tokio::time::sleep(context.failure_timeout / 20).await;
+        tokio::time::sleep(context.timeouts.member_poll_interval).await;
     }
 }
 
@@ -158,7 +177,7 @@ pub(super) async fn enable_voting(context: &Context, database: &Database, raft: 
             let waiter = raft.wait(None);
             waiter.applied_index_at_least(Some(barrier_index), "barrier").await.map_err(RuntimeError::from_raft)?;
             // The write queue is ordered, so the entries up to the barrier are durable before this is.
-            enter_phase(context, database, Phase::CaughtUp, None).await?;
+            enter_phase(context, database, enrollment.group_id, Phase::CaughtUp, None).await?;
         }
         Phase::Empty | Phase::CaughtUp => {}
     }

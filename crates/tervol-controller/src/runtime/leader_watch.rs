@@ -15,7 +15,7 @@ pub(super) async fn watch_peers(context: &Context, raft: &Raft) -> Infallible {
     let watch_peer = async |peer_id: u64| {
         let rank = context.peers.members.keys().filter(|id| **id != peer_id && **id < own_id).count();
         loop {
-            let retry_time = Instant::now() + context.failure_timeout / 20;
+            let retry_time = Instant::now() + context.timeouts.member_poll_interval;
             if context.peers.has_exited(peer_id).await {
                 succeed_leader(context, raft, peer_id, rank as u32).await;
             }
@@ -36,7 +36,7 @@ async fn succeed_leader(context: &Context, raft: &Raft, peer_id: u64, rank: u32)
     // A transfer to another member only ends the leader's lease here. No read relies on that lease, and the pre-vote
     // fails while a majority still hears the leader. The driver reports it if Raft has stopped.
     let _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, peer_id, None)).await;
-    sleep(context.failure_timeout / 50 + context.failure_timeout / 5 * rank).await;
+    sleep(context.timeouts.campaign_delay + context.timeouts.campaign_interval * rank).await;
     if get_vote() == vote {
         let _ = raft.trigger().elect(true).await;
     }

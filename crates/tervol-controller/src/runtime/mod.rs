@@ -1,5 +1,6 @@
 //! Runs a [`ControllerCore`] on Raft, with the node listener and the HTTP API.
 
+mod actor;
 mod database;
 mod driver;
 mod duplicates;
@@ -15,6 +16,7 @@ mod recovery;
 mod revocation;
 mod snapshot_file;
 mod state_machine;
+mod survivor;
 mod thread_pool;
 
 use std::collections::BTreeMap;
@@ -23,14 +25,15 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::future::join_all;
 use openraft::storage::RaftLogStorage;
 use openraft::{EmptyNode, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
+use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{ServerId, Timestamp};
-use tervol_transport::{Credentials, MetricsEndpoint, Network, NetworkError, NetworkOptions};
+use tervol_transport::{Credentials, Network, NetworkError, NetworkOptions};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, oneshot};
 
@@ -42,12 +45,11 @@ use self::node_network::NodeNetwork;
 use self::raft_rpc::Peers;
 use self::recovery::Recovery;
 use self::state_machine::StateMachine;
+pub use self::survivor::read_surviving_state;
 use self::thread_pool::ThreadPool;
 use crate::api::ApiError;
 use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
 
-/// An idle fleet appends few entries, but each has every server's WAL position. So snapshots also follow time.
-const SNAPSHOT_TIMEOUTS: u32 = 600;
 /// A member that lags a snapshot by more entries receives the snapshot.
 const RETAINED_ENTRY_COUNT: u64 = 256;
 /// Applying an entry blocks one of them while the driver holds the core.
@@ -138,7 +140,7 @@ impl SharedCore {
 struct Context {
     name: String,
     credentials: Credentials,
-    failure_timeout: Duration,
+    timeouts: crate::Timeouts,
     shared: Arc<SharedCore>,
     peers: Arc<Peers>,
     enrollment: Mutex<Enrollment>,
@@ -160,7 +162,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     if !config.members.contains_key(&name) {
         return Err(RuntimeError::UnknownMember { name, members: config.members.into_keys().collect() });
     }
-    let failure_timeout = config.options.failure_timeout;
+    let timeouts = config.options.compute_timeouts();
     // The core's thread serves every node. If Raft shared it, a burst of messages or handshakes would end the leadership.
     let raft_pool = ThreadPool::start("raft", RAFT_THREAD_COUNT).map_err(RuntimeError::Thread)?;
     let thread_count =
@@ -171,29 +173,30 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members).await?;
-    let recovery = Recovery::load(&database, &name, config.members.len() - 1, failure_timeout)?;
+    let recovery = Recovery::load(&database, &name, config.members.len() - 1, timeouts.unconfirmed_quorum)?;
     let address = config.api_listen_address;
     let listener =
         api_pool.run_task(TcpListener::bind(address)).await.map_err(|error| RuntimeError::Listen { address, error })?;
     let metrics = MetricsEndpoint::start(config.metrics_address, "tervol_controller")
         .await?
-        .with_credentials(config.credentials.clone());
+        .with_credentials(config.credentials.clone())
+        .with_readiness_notification();
     let network = handshake_pool
         .run_task(Network::start(NetworkOptions {
             credentials: config.credentials.clone(),
             listen_address: Some(config.listen_address),
             source_ip: None,
             controller_addresses: Vec::new(),
-            failure_timeout,
+            failure_timeout: timeouts.failure,
         }))
         .await?;
-    let network = NodeNetwork::start(&network_pool, network, failure_timeout);
+    let network = NodeNetwork::start(&network_pool, network, timeouts.seal_report_period);
     let context = Arc::new(Context {
         name,
         credentials: config.credentials.clone(),
-        failure_timeout,
+        timeouts,
         shared: Arc::new(SharedCore::new(config.options)),
-        peers: Arc::new(Peers::new(&config)?),
+        peers: Arc::new(Peers::new(&config, enrollment.find_group_id())?),
         enrollment: Mutex::new(enrollment),
         recovery: Mutex::new(recovery),
         log_store: OnceLock::new(),
@@ -201,7 +204,8 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         is_voter: AtomicBool::new(false),
         history: Mutex::default(),
     });
-    let router = http_api::build_router().merge(raft_rpc::build_router(&context.name)).with_state(context.clone());
+    let router =
+        http_api::build_router(context.clone()).merge(raft_rpc::build_router(&context)).with_state(context.clone());
     api_pool.spawn_task(http_server::serve_connections(listener, config.credentials.clone(), router));
 
     let result = tokio::select! {
@@ -214,7 +218,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     if let Some(raft) = context.raft.get() {
         raft.shutdown().await.map_err(RuntimeError::from_raft)?;
     }
-    join_all([raft_pool, handshake_pool, api_pool, network_pool].map(|pool| pool.stop(failure_timeout))).await;
+    join_all([raft_pool, handshake_pool, api_pool, network_pool].map(|pool| pool.stop(timeouts.failure))).await;
     result
 }
 
@@ -233,9 +237,9 @@ async fn run_raft(
     let log_reader = &log_store.clone();
     let state_machine = StateMachine::load(&config.data_directory, context.shared.clone())
         .map_err(|error| RuntimeError::Storage { path: config.data_directory.clone(), error })?;
-    let raft_config = Arc::new(build_raft_config(context.failure_timeout));
+    let raft_config = Arc::new(build_raft_config(&context.timeouts));
     // A pooled HTTP connection runs on the runtime that opened it, so Raft has a client of its own.
-    let peers = Arc::new(Peers::new(config)?);
+    let peers = Arc::new(Peers::new(config, context.get_enrollment().find_group_id())?);
     let raft = Raft::new(compute_member_id(&context.name), raft_config, peers, log_store, state_machine);
     let raft = raft_pool.run_task(raft).await.map_err(RuntimeError::from_raft)?;
     let raft = context.raft.get_or_init(|| raft);
@@ -251,7 +255,7 @@ async fn run_raft(
 
 async fn trigger_snapshots(context: &Context, raft: &Raft) -> Result<(), RuntimeError> {
     loop {
-        let max_interval = context.failure_timeout * SNAPSHOT_TIMEOUTS;
+        let max_interval = context.timeouts.snapshot_interval;
         let _ = tokio::time::timeout(max_interval, context.shared.snapshot_signal.notified()).await;
         raft.trigger().snapshot().await.map_err(RuntimeError::from_raft)?;
     }
@@ -268,12 +272,11 @@ async fn prepare_log_store(context: &Context, database: &Database) -> Result<Log
     Ok(log_store)
 }
 
-fn build_raft_config(failure_timeout: Duration) -> openraft::Config {
-    let tick_milliseconds = (failure_timeout.as_millis() as u64 / 10).max(1);
+fn build_raft_config(timeouts: &crate::Timeouts) -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: tick_milliseconds,
-        election_timeout_min: tick_milliseconds * 4,
-        election_timeout_max: tick_milliseconds * 7,
+        heartbeat_interval: timeouts.raft_heartbeat_interval.as_millis().max(1) as u64,
+        election_timeout_min: timeouts.min_raft_election.as_millis() as u64,
+        election_timeout_max: timeouts.max_raft_election.as_millis() as u64,
         install_snapshot_timeout: raft_rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
         max_payload_entries: 64,
         snapshot_policy: SnapshotPolicy::Never,

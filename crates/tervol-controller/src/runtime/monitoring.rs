@@ -4,34 +4,31 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::MutexGuard;
 
-use serde::Serialize;
+use enum_map::EnumMap;
 use strum::VariantArray;
-use tervol_protocol::GuestLatency;
-use tervol_transport::Scrape;
+use tervol_metrics::{MetricSet, Scrape, add_fields};
+use tervol_protocol::{DelayCause, GuestLatency, SpaceUsage};
 use tokio::time::MissedTickBehavior;
 
 use super::Context;
-use super::http_api::add_controllers;
+use super::http_api::add_runtime_status;
+use crate::ElectionKind;
 use crate::api::EventKind;
 use crate::web::{History, SAMPLE_INTERVAL};
 
-#[derive(Serialize)]
 struct Counters {
     events: BTreeMap<EventKind, u64>,
-    #[serde(flatten)]
+    election_causes: BTreeMap<ElectionKind, u64>,
     guest_latency: Option<GuestLatency>,
 }
 
-#[derive(Serialize)]
 struct Gauges {
     is_leader: bool,
     revision: u64,
-    #[serde(flatten)]
     leader: Option<LeaderGauges>,
 }
 
-/// No metric has a volume or server label, so the number of series does not grow with the cluster.
-#[derive(Serialize)]
+/// Labels name only the bounded lists of a status, so the number of series does not grow with the cluster.
 struct LeaderGauges {
     unreachable_controllers: usize,
     servers: usize,
@@ -41,7 +38,7 @@ struct LeaderGauges {
     volumes: usize,
     degraded_volumes: usize,
     unavailable_volumes: usize,
-    /// With fewer than two reachable in-sync replicas.
+    /// The volumes with fewer than two reachable in-sync replicas.
     endangered_volumes: usize,
     blocked_volumes: usize,
     running_rebuilds: usize,
@@ -49,21 +46,111 @@ struct LeaderGauges {
     rebuild_remaining_bytes: u64,
     rebuild_remaining_seconds: u64,
     rebuild_bytes_per_second: u64,
+    capacity_bytes: u64,
+    free_bytes: u64,
+    provisioned_bytes: u64,
+    reserved_bytes: u64,
+    usage: SpaceUsage,
+    filling_disks_by_server: BTreeMap<String, usize>,
+    full_disks_by_server: BTreeMap<String, usize>,
+    slow_by_server: BTreeMap<String, usize>,
+    slow_servers_by_cause: EnumMap<DelayCause, usize>,
+    out_of_space_by_volume: BTreeMap<String, usize>,
+}
+
+fn add_controller_metrics(metrics: &mut MetricSet, counters: Counters, gauges: Gauges) {
+    add_fields! {
+        metrics, Gauges { leader } = gauges;
+        is_leader: add_gauge("1 on the leader of the controllers"),
+        revision: add_gauge("Revision of the applied cluster state"),
+    }
+    if let Some(gauges) = leader {
+        add_leader_metrics(metrics, gauges);
+    }
+    add_fields! {
+        metrics, Counters { guest_latency } = counters;
+        events: add_labeled_counter("kind", "Events since the creation of the cluster, by kind"),
+        election_causes: add_labeled_counter("kind", "Elections that the controllers have started, by cause"),
+    }
+    if let Some(latency) = guest_latency {
+        metrics.add_guest_latency(latency, "as all primaries have measured it");
+    }
+}
+
+fn add_leader_metrics(metrics: &mut MetricSet, gauges: LeaderGauges) {
+    add_fields! {
+        metrics, LeaderGauges { usage } = gauges;
+        unreachable_controllers: add_gauge("Controllers that the leader cannot reach"),
+        servers: add_gauge("Registered servers"),
+        online_servers: add_gauge("Servers that are online"),
+        failed_servers: add_gauge("Offline servers that hold replicas and are not in maintenance"),
+        volumes: add_gauge("Volumes in the cluster"),
+        degraded_volumes: add_gauge("Volumes whose health is degraded"),
+        unavailable_volumes: add_gauge("Volumes that cannot serve I/O"),
+        endangered_volumes: add_gauge("Volumes with fewer than two reachable in-sync replicas"),
+        blocked_volumes: add_gauge("Volumes for whose new replica no server qualifies"),
+        running_rebuilds: add_gauge("Rebuilds in progress"),
+        queued_rebuilds: add_gauge("Rebuilds that wait for a slot"),
+        rebuild_remaining_bytes: add_gauge("Bytes that the running and queued rebuilds have yet to copy"),
+        rebuild_remaining_seconds:
+            add_gauge("Estimated time until the running and queued rebuilds finish, or 0 if unknown"),
+        rebuild_bytes_per_second: add_gauge("Total rate of the running rebuilds"),
+        capacity_bytes: add_gauge("Size of the file systems that hold replicas"),
+        free_bytes: add_gauge("Free space of the file systems that hold replicas"),
+        provisioned_bytes: add_gauge("Total size of the volumes, counted once per replica"),
+        reserved_bytes: add_gauge("Space reserved for replicas that are being rebuilt"),
+        filling_disks_by_server:
+            add_labeled_gauge("server", "1 for each server that is low on space; the empty name counts the unlisted ones"),
+        full_disks_by_server:
+            add_labeled_gauge("server", "1 for each server that refuses writes; the empty name counts the unlisted ones"),
+        slow_by_server: add_labeled_gauge("server", "1 for each server that is flagged as slow"),
+        slow_servers_by_cause: add_labeled_gauge("cause", "Servers that are flagged as slow, by cause"),
+        out_of_space_by_volume:
+            add_labeled_gauge("volume", "1 for each volume whose writes fail for lack of space; the empty name counts the unlisted ones"),
+    }
+    metrics.add_space_usage(usage);
+}
+
+/// Returns 1 for each of `names`, and the rest of `total_count` under the empty name.
+fn build_named_counts<'a>(names: impl Iterator<Item = &'a String>, total_count: usize) -> BTreeMap<String, usize> {
+    let mut counts: BTreeMap<_, _> = names.map(|name| (name.clone(), 1)).collect();
+    counts.insert(String::new(), total_count.saturating_sub(counts.len()));
+    counts
 }
 
 pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
     let (locked, now) = context.shared.lock();
-    let (state, reader) = (locked.core.get_state(), locked.core.read_status(now).ok());
+    let state = locked.core.get_state();
+    let reader = locked.core.read_status(now).ok();
     // A kind without events is exported too, or `increase` would miss its first event.
     let count_events = |kind: &EventKind| (*kind, state.get_event_counts().get(kind).copied().unwrap_or(0));
     let counters = Counters {
         events: EventKind::VARIANTS.iter().map(count_events).collect(),
+        election_causes: ElectionKind::VARIANTS.iter().map(|kind| (*kind, state.count_elections(*kind))).collect(),
         guest_latency: reader.as_ref().map(|reader| reader.get_guest_latency()),
     };
     let leader = reader.map(|reader| {
         let mut status = reader.get_cluster_status();
-        add_controllers(context, &mut status);
+        add_runtime_status(context, &mut status);
+        let space = &status.space;
+        let iter_server_names = |is_full| {
+            space.fullest_servers.iter().filter(move |server| server.is_disk_full == is_full).map(|server| &server.name)
+        };
+        let volume_names =
+            status.degraded_volumes.iter().filter(|volume| volume.is_out_of_space).map(|volume| &volume.name);
+        let slow_servers = reader.list_flagged_servers();
+        let count_slow_servers = |cause| slow_servers.iter().filter(|server| server.slow_cause == Some(cause)).count();
         LeaderGauges {
+            slow_by_server: build_named_counts(slow_servers.iter().map(|server| &server.name), 0),
+            slow_servers_by_cause: EnumMap::from_fn(count_slow_servers),
+            capacity_bytes: space.capacity_bytes,
+            free_bytes: space.free_bytes,
+            provisioned_bytes: space.provisioned_bytes,
+            reserved_bytes: space.reserved_bytes,
+            usage: space.usage,
+            filling_disks_by_server: build_named_counts(iter_server_names(false), space.filling_server_count),
+            full_disks_by_server: build_named_counts(iter_server_names(true), space.full_server_count),
+            out_of_space_by_volume: build_named_counts(volume_names, space.out_of_space_volume_count),
             unreachable_controllers: status.controllers.iter().filter(|controller| !controller.is_reachable).count(),
             servers: status.server_count,
             online_servers: status.online_server_count,
@@ -82,7 +169,7 @@ pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
     });
     let gauges = Gauges { is_leader: locked.core.is_leading(), revision: state.get_revision().0, leader };
     drop(locked);
-    scrape.send_metrics(&counters, &gauges);
+    scrape.send_metrics(|metrics| add_controller_metrics(metrics, counters, gauges));
 }
 
 impl Context {

@@ -11,16 +11,13 @@ use super::duplicates::SealReportFilter;
 use super::thread_pool::ThreadPool;
 
 const OUTPUT_BATCH_CAPACITY: usize = 64;
-/// The core takes all waiting batches at once, so that it judges silence by the newest heartbeats.
+/// The core takes all waiting batches at once, so that it detects silence from the newest heartbeats.
 pub(super) const EVENT_BATCH_CAPACITY: usize = 1024;
 /// No socket is read while this many events wait for room in that queue.
 const MAX_WAITING_EVENT_COUNT: usize = 1 << 16;
 
 /// After a batch of only heartbeats the next is read this much later. Otherwise each heartbeat wakes three threads.
 const IDLE_READ_DELAY: Duration = Duration::from_millis(1);
-
-/// A repeated seal report reaches the core after one or two of these periods. Heartbeats show a lost config sooner.
-const SEAL_REPORT_TIMEOUTS: u32 = 10;
 
 /// The result of one turn of the core.
 pub(super) struct OutputBatch {
@@ -37,10 +34,10 @@ pub(super) struct NodeNetwork {
 
 impl NodeNetwork {
     /// The task ends when the result is dropped.
-    pub fn start(pool: &ThreadPool, network: Network, failure_timeout: Duration) -> Self {
+    pub fn start(pool: &ThreadPool, network: Network, seal_report_period: Duration) -> Self {
         let (event_sender, events) = mpsc::channel(EVENT_BATCH_CAPACITY);
         let (outputs, output_receiver) = mpsc::channel(OUTPUT_BATCH_CAPACITY);
-        pool.spawn_task(serve_network(network, event_sender, output_receiver, failure_timeout));
+        pool.spawn_task(serve_network(network, event_sender, output_receiver, seal_report_period));
         Self { events, outputs }
     }
 }
@@ -49,10 +46,12 @@ async fn serve_network(
     mut network: Network,
     event_sender: mpsc::Sender<Vec<NetworkEvent>>,
     mut output_receiver: mpsc::Receiver<OutputBatch>,
-    failure_timeout: Duration,
+    seal_report_period: Duration,
 ) {
-    let (mut events, mut batches, mut seal_reports) = (Vec::new(), Vec::new(), SealReportFilter::default());
-    let mut filter_periods = interval(failure_timeout * SEAL_REPORT_TIMEOUTS);
+    let mut events = Vec::new();
+    let mut batches = Vec::new();
+    let mut seal_reports = SealReportFilter::default();
+    let mut filter_periods = interval(seal_report_period);
     let mut read_time = None;
     loop {
         let may_read = read_time.is_none() && events.len() < MAX_WAITING_EVENT_COUNT;

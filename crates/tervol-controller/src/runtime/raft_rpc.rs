@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -37,10 +37,8 @@ use crate::client::build_http_client;
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries and snapshots travel in their stored encoding, so the two formats share one version.
 const VERSION_HEADER: &str = "tervol-format-version";
-const RPC_TIMEOUTS: u32 = 3;
-/// How long a member holds a request whose only purpose is to fail when its process exits.
-const WATCH_TIMEOUTS: u32 = 2;
-const MAX_BODY_BYTES: usize = 1 << 30;
+const GROUP_HEADER: &str = "tervol-group-id";
+pub(super) const MAX_BODY_BYTES: usize = 1 << 30;
 
 /// [`AppendResult`], which has no serde implementation.
 #[derive(Serialize, Deserialize)]
@@ -53,17 +51,22 @@ enum AppendResponse {
 pub(super) struct Peers {
     http: reqwest::Client,
     timeout: Duration,
+    retry_delay: Duration,
+    /// Empty until this member is enrolled.
+    pub group_id: OnceLock<u64>,
     /// Name and address, by Raft node ID.
     pub members: BTreeMap<u64, (String, String)>,
 }
 
 impl Peers {
-    pub fn new(config: &RuntimeConfig) -> reqwest::Result<Self> {
-        let failure_timeout = config.options.failure_timeout;
+    pub fn new(config: &RuntimeConfig, group_id: Option<u64>) -> reqwest::Result<Self> {
+        let timeouts = config.options.compute_timeouts();
         let source_ip = Some(config.api_listen_address.ip()).filter(|ip| !ip.is_unspecified());
         Ok(Self {
-            http: build_http_client(&config.credentials, source_ip, failure_timeout)?,
-            timeout: failure_timeout * RPC_TIMEOUTS,
+            http: build_http_client(&config.credentials, source_ip, timeouts.failure)?,
+            group_id: group_id.map(OnceLock::from).unwrap_or_default(),
+            timeout: timeouts.raft_rpc,
+            retry_delay: timeouts.raft_heartbeat_interval,
             members: config.members.clone().into_iter().map(|member| (compute_member_id(&member.0), member)).collect(),
         })
     }
@@ -71,10 +74,12 @@ impl Peers {
     /// The path names the destination, so a wrong address cannot make one controller count as two.
     fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
         let (name, address) = &self.members[&member_id];
-        self.http.post(format!("https://{address}/raft/v1/{name}/{method}")).header(VERSION_HEADER, FORMAT_VERSION)
+        let request =
+            self.http.post(format!("https://{address}/raft/v1/{name}/{method}")).header(VERSION_HEADER, FORMAT_VERSION);
+        self.group_id.get().into_iter().fold(request, |request, group_id| request.header(GROUP_HEADER, *group_id))
     }
 
-    /// Returns true if the member refuses connections. While it runs, the answer takes `WATCH_TIMEOUTS`.
+    /// Returns true if the member refuses connections. While it runs, the answer takes `Timeouts::exit_watch`.
     pub async fn has_exited(&self, member_id: u64) -> bool {
         let Err(error) = self.build_request(member_id, "watch").timeout(self.timeout).send().await else {
             return false;
@@ -162,23 +167,43 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
 
     fn backoff(&self) -> Option<openraft::network::Backoff> {
         // Shorter than the election timeout, so that a restarted member hears the leader before it campaigns.
-        Some(openraft::network::Backoff::new(std::iter::repeat(self.peers.timeout / RPC_TIMEOUTS / 10)))
+        Some(openraft::network::Backoff::new(std::iter::repeat(self.peers.retry_delay)))
     }
 }
 
-pub(super) fn build_router(name: &str) -> Router<Arc<Context>> {
+pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
     let routes = Router::new()
         .route("/append", post(handle_append))
         .route("/vote", post(handle_vote))
         .route("/pre-vote", post(handle_pre_vote))
         .route("/snapshot", post(handle_snapshot))
-        .route("/enrollment", post(handle_enrollment))
         .route("/history", post(handle_history))
+        .route_layer(middleware::from_fn_with_state(context.clone(), admit_group_member))
+        .route("/enrollment", post(handle_enrollment))
         .route("/watch", post(handle_watch))
         .route("/barrier", post(handle_barrier))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(admit_controller));
-    Router::new().nest(&format!("/raft/v1/{name}"), routes)
+    Router::new().nest(&format!("/raft/v1/{}", context.name), routes)
+}
+
+/// A directory from before a controller recovery has an unrelated log, which must neither vote nor be replicated.
+async fn admit_group_member(
+    State(context): State<Arc<Context>>,
+    Extension(peer): Extension<Identity>,
+    request: Request,
+    next: Next,
+) -> Result<Response, StatusCode> {
+    static IS_MISMATCH_LOGGED: AtomicBool = AtomicBool::new(false);
+    let group_id = *context.peers.group_id.get().ok_or(UNAVAILABLE)?;
+    let peer_group_id = request.headers().get(GROUP_HEADER).and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+    if peer_group_id == Some(group_id) {
+        return Ok(next.run(request).await);
+    }
+    if peer_group_id.is_some() && !IS_MISMATCH_LOGGED.swap(true, Ordering::Relaxed) {
+        tracing::error!(%peer, peer_group_id, group_id, "refusing a controller of another founding: empty the older data directory");
+    }
+    Err(UNAVAILABLE)
 }
 
 async fn admit_controller(
@@ -196,7 +221,8 @@ async fn admit_controller(
         let reason = format!(
             "peer_version={peer_version} of the controller format does not equal local_version={FORMAT_VERSION}"
         );
-        if !IS_MISMATCH_LOGGED.swap(true, Ordering::Relaxed) {
+        let was_logged = IS_MISMATCH_LOGGED.swap(true, Ordering::Relaxed);
+        if !was_logged {
             tracing::error!(%peer, reason, "refusing a controller");
         }
         return Err(ApiError::MalformedRequest { reason });
@@ -266,7 +292,7 @@ async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>)
 }
 
 async fn handle_watch(State(context): State<Arc<Context>>) {
-    tokio::time::sleep(context.failure_timeout * WATCH_TIMEOUTS).await;
+    tokio::time::sleep(context.timeouts.exit_watch).await;
 }
 
 async fn handle_barrier(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<Barrier> {

@@ -5,7 +5,7 @@
 //! Whatever it helped to commit is also in a peer's log, so that is safe once all peers have answered.
 //!
 //! A cluster must also start with a member missing. Each directory therefore has a version that grows once per
-//! failure timeout, and the peers record it. A member gives up on a silent peer after a grace period, but never if
+//! failure timeout, and the peers record it. A member stops waiting for a silent peer after a grace period, but never if
 //! another peer's record shows a rollback.
 
 use std::collections::BTreeMap;
@@ -22,8 +22,6 @@ use super::log_store::LogStore;
 use super::{Context, RuntimeError, TypeConfig, compute_member_id};
 
 const VERSIONS_KEY: &str = "directory_versions";
-/// How long a restarted member waits for a silent peer.
-const GRACE_TIMEOUTS: u32 = 3;
 
 type LogPosition = Option<LogIdOf<TypeConfig>>;
 
@@ -39,7 +37,7 @@ pub(super) struct History {
 
 struct PeerAnswer {
     history: History,
-    /// The end of the peer's log at its first answer. Later entries owe nothing to this member's earlier process.
+    /// The end of the peer's log at its first answer. No later entry was committed with a vote of this member's earlier process.
     required_log_id: LogPosition,
     received_at: Instant,
 }
@@ -56,11 +54,16 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn load(database: &Database, name: &str, peer_count: usize, timeout: Duration) -> Result<Self, RuntimeError> {
+    pub fn load(
+        database: &Database,
+        name: &str,
+        peer_count: usize,
+        grace_period: Duration,
+    ) -> Result<Self, RuntimeError> {
         Ok(Self {
             member_id: compute_member_id(name),
             peer_count,
-            grace_period: timeout * GRACE_TIMEOUTS,
+            grace_period,
             started_at: Instant::now(),
             versions: database.read_json(VERSIONS_KEY).map_err(|error| database.wrap_error(error))?.unwrap_or_default(),
             answers: BTreeMap::new(),
@@ -127,7 +130,8 @@ impl Context {
     /// Returns `None` while an emptied member has not caught up, since its log is no evidence.
     pub(super) async fn find_history(&self) -> Option<History> {
         let mut log_store = self.log_store.get().filter(|_| self.get_enrollment().is_complete())?.clone();
-        let (vote, last_log_id) = (log_store.read_vote().await.ok()?, log_store.find_last_log_id());
+        let vote = log_store.read_vote().await.ok()?;
+        let last_log_id = log_store.find_last_log_id();
         let recovery = self.lock_recovery();
         Some(History { vote, last_log_id, versions: recovery.versions.clone(), is_caught_up: recovery.is_complete() })
     }
@@ -141,13 +145,16 @@ pub(super) async fn exchange_histories(context: &Context, database: &Database) -
             if let Ok(history) = context.peers.call(member_id, "history", &()).await {
                 context.lock_recovery().record_answer(member_id, history);
             }
-            let divisor = if context.lock_recovery().is_caught_up { 2 } else { 20 };
-            tokio::time::sleep(context.failure_timeout / divisor).await;
+            let delay = match context.lock_recovery().is_caught_up {
+                true => context.timeouts.history_poll_interval,
+                false => context.timeouts.member_poll_interval,
+            };
+            tokio::time::sleep(delay).await;
         }
     };
     let store_versions = async {
         loop {
-            tokio::time::sleep(context.failure_timeout).await;
+            tokio::time::sleep(context.timeouts.retry_interval).await;
             let versions = context.lock_recovery().compute_next_versions();
             if let Err(error) = database.write(vec![Change::put_json(VERSIONS_KEY, &versions)]).await {
                 return Err::<(), _>(database.wrap_error(error));
@@ -163,10 +170,11 @@ pub(super) async fn exchange_histories(context: &Context, database: &Database) -
 pub(super) async fn collect_histories(context: &Context, log_store: &mut LogStore) -> Option<VoteOf<TypeConfig>> {
     let mut is_logged = false;
     while !context.lock_recovery().has_enough_answers() {
-        if context.lock_recovery().is_rolled_back() && !std::mem::replace(&mut is_logged, true) {
+        if context.lock_recovery().is_rolled_back() && !is_logged {
+            is_logged = true;
             tracing::warn!("the data directory is older than a peer's record: waiting for all other controllers");
         }
-        tokio::time::sleep(context.failure_timeout / 50).await;
+        tokio::time::sleep(context.timeouts.campaign_delay).await;
     }
     let mut vote = log_store.read_vote().await.ok().flatten();
     let own_vote = vote;
@@ -183,7 +191,7 @@ pub(super) async fn collect_histories(context: &Context, log_store: &mut LogStor
 /// Returns when this member's own log is sufficient, so that it may campaign.
 pub(super) async fn wait_for_log(context: &Context, log_store: &LogStore) {
     while !context.lock_recovery().is_log_sufficient(log_store.find_last_log_id()) {
-        tokio::time::sleep(context.failure_timeout / 50).await;
+        tokio::time::sleep(context.timeouts.campaign_delay).await;
     }
     // The write queue is ordered, so that log is durable before the next directory version is.
     context.lock_recovery().is_caught_up = true;

@@ -18,7 +18,7 @@ pub(super) fn publish_revocations(credentials: &Credentials, state: &ClusterStat
 /// While this controller leads, revokes the predecessors of every replacement that a handshake has shown it.
 pub(super) async fn revoke_replaced_credentials(context: &Context) -> Infallible {
     loop {
-        tokio::time::sleep(context.failure_timeout / 10).await;
+        tokio::time::sleep(context.timeouts.revocation_poll_interval).await;
         let replacements = context.credentials.list_replacements();
         if !replacements.is_empty() && context.shared.lock().0.core.is_leading() {
             let build_command = |(holder, min_serial)| Command::RevokeCredentials { holder, min_serial };

@@ -31,6 +31,8 @@ pub(super) fn get_next_index(snapshot: &Snapshot) -> u64 {
 impl SnapshotFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Option<Snapshot>)> {
         let file = Self { directory: directory.into(), write_lock: Mutex::default(), next_index: AtomicU64::new(0) };
+        // The last process may have been killed between its rename and its flush, and the log is purged up to the snapshot.
+        File::open(directory)?.sync_all()?;
         let snapshot = file.read()?;
         file.next_index.store(snapshot.as_ref().map_or(0, get_next_index), Ordering::Release);
         Ok((file, snapshot))
@@ -87,6 +89,15 @@ pub(super) fn decode_with_header<T: serde::de::DeserializeOwned>(bytes: &[u8]) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// procfs fails every flush.
+    #[test]
+    fn flush_directory_before_adopting_snapshot() {
+        assert_eq!(
+            SnapshotFile::open(Path::new("/proc/self")).err().map(|error| error.kind()),
+            Some(ErrorKind::InvalidInput)
+        );
+    }
 
     #[test]
     fn refuse_damaged_snapshot() {

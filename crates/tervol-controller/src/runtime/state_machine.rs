@@ -10,6 +10,7 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::task::spawn_blocking;
 
+use super::database::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
 use super::{Batch, SharedCore, TypeConfig};
 use crate::ClusterState;
@@ -22,9 +23,9 @@ const SNAPSHOT_COMMANDS_PER_VOLUME: usize = 2;
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
     applied: SnapshotMetaOf<TypeConfig>,
-    /// With their log indexes. Includes every applied batch that the stored snapshot lacks.
+    /// The log index and the content of each batch. Includes every applied batch that the stored snapshot lacks.
     recent_batches: Vec<(u64, Batch)>,
-    /// Since the last `snapshot_signal`.
+    /// The number of commands since the last `snapshot_signal`.
     command_count: usize,
     file: Arc<SnapshotFile>,
 }
@@ -46,7 +47,7 @@ impl SnapshotBuilder {
         };
         let batches = self.batches.iter().filter(|(index, _)| *index >= first_index);
         batches.flat_map(|(_, batch)| batch.0.iter()).for_each(|command| drop(state.apply(command)));
-        let snapshot = Snapshot { meta: self.meta, snapshot: postcard::to_stdvec(&state).map_err(io::Error::other)? };
+        let snapshot = Snapshot { meta: self.meta, snapshot: encode_state(&state)? };
         self.file.save(&snapshot)?;
         Ok(snapshot)
     }
@@ -64,8 +65,20 @@ impl StateMachine {
     }
 }
 
-fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
-    postcard::from_bytes(bytes).map_err(io::Error::other)
+pub(super) fn encode_state(state: &ClusterState) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(&(FORMAT_VERSION, state)).map_err(io::Error::other)
+}
+
+pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
+    let (version, state_bytes) = match postcard::take_from_bytes(bytes).map_err(io::Error::other)? {
+        // The oldest format has no prefix, and starts with the tag of `cluster_id`.
+        (0 | 1, _) => (OLDEST_FORMAT_VERSION, bytes),
+        (version, state_bytes) if version <= FORMAT_VERSION => (version, state_bytes),
+        (version, _) => {
+            return Err(io::Error::other(format!("the snapshot's format_version={version} exceeds {FORMAT_VERSION}")));
+        }
+    };
+    tervol_protocol::decode_stored(state_bytes, version).map(ClusterState::upgrade_format).map_err(io::Error::other)
 }
 
 impl RaftStateMachine<TypeConfig> for StateMachine {
@@ -115,7 +128,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<TypeConfig>, snapshot: Vec<u8>) -> io::Result<()> {
-        let (file, snapshot) = (self.file.clone(), Snapshot { meta: meta.clone(), snapshot });
+        let file = self.file.clone();
+        let snapshot = Snapshot { meta: meta.clone(), snapshot };
         let store_snapshot =
             move || decode_state(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state));
         let state = spawn_blocking(store_snapshot).await??;
@@ -179,7 +193,7 @@ mod tests {
             machine.apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
             if index % 2 == 1 {
                 let snapshot = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
-                assert_eq!(snapshot.snapshot, postcard::to_stdvec(machine.shared.lock().0.core.get_state()).unwrap());
+                assert_eq!(snapshot.snapshot, encode_state(machine.shared.lock().0.core.get_state()).unwrap());
                 assert_eq!(machine.recent_batches.len(), 2);
             }
         }

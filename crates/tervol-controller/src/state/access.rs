@@ -27,9 +27,12 @@ pub(crate) fn validate_grant(gateway: &str, pattern: &str) -> Result<(), ApiErro
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct AccessState {
     grants: BTreeMap<GatewayId, GatewayGrants>,
-    /// By holder.
+    /// Keyed by `Revocation::holder`.
     revocations: BTreeMap<String, Revocation>,
     revocation_version: u64,
+    /// The holders that have called the API.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    api_clients: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +69,31 @@ impl ClusterState {
         grants.map(|grants| (grants.gateway.as_str(), grants.wildcards.union(&grants.names).cloned().collect()))
     }
 
+    /// Returns the names of the volumes that the gateway holds, in order.
+    pub(crate) fn list_held_volumes(&self, gateway_id: GatewayId) -> Vec<String> {
+        let configs = self.iter_volumes_after("").map(|record| &record.config);
+        let held = configs.filter(|config| config.iter_attachments().any(|holder| holder.gateway_id == gateway_id));
+        held.map(|config| config.name.clone()).collect()
+    }
+
+    /// Returns the names of the volumes that the gateway holds through no grant but `pattern`.
+    pub(crate) fn list_volumes_held_through(&self, gateway_id: GatewayId, pattern: &str) -> Vec<String> {
+        let mut other_grants = self.access.grants.get(&gateway_id).cloned().unwrap_or_default();
+        other_grants.select_set(pattern).remove(pattern);
+        let mut names = self.list_held_volumes(gateway_id);
+        names.retain(|name| !other_grants.covers_volume(name));
+        names
+    }
+
+    /// Returns `None` if the gateway has no grant.
+    pub(crate) fn find_gateway_name(&self, gateway_id: GatewayId) -> Option<&str> {
+        self.access.grants.get(&gateway_id).map(|grants| grants.gateway.as_str())
+    }
+
+    pub(crate) fn has_api_client(&self, holder: &str) -> bool {
+        self.access.api_clients.contains(holder)
+    }
+
     pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
         self.access.revocations.values()
     }
@@ -93,9 +121,6 @@ impl Transaction<'_> {
         let grants = self.state.access.grants.get_mut(&gateway_id)?;
         grants.select_set(pattern).remove(pattern).then_some(())?;
         let gateway = grants.gateway.clone();
-        if grants.is_empty() {
-            self.state.access.grants.remove(&gateway_id);
-        }
         let volume = (!pattern.ends_with('*')).then_some(pattern);
         self.log_event(EventKind::GrantRemoved, volume, None, format!("gateway={gateway} pattern={pattern}"));
         let attachments: Vec<_> = (self.state.volumes.values())
@@ -106,14 +131,42 @@ impl Transaction<'_> {
             .map(|(config, attachment)| (config.volume_id, attachment.generation))
             .collect();
         for (volume_id, generation) in attachments {
-            self.detach_volume(volume_id, generation);
+            let record = self.end_attachment(volume_id, generation).expect("the attachment was just listed");
+            self.publish_with_fences(record);
         }
+        // Until here the entry has provided the name for the events.
+        self.state.access.grants.retain(|_, grants| !grants.is_empty());
         self.remove_ungranted_reader(gateway_id);
         Some(())
     }
 
-    pub(super) fn remove_volume_grants(&mut self, volume_name: &str) {
-        self.state.access.grants.retain(|_, grants| !(grants.names.remove(volume_name) && grants.is_empty()));
+    /// Returns the gateways that had such a grant.
+    pub(super) fn remove_volume_grants(&mut self, volume_name: &str) -> Vec<String> {
+        let mut gateways = Vec::new();
+        for grants in self.state.access.grants.values_mut() {
+            gateways.extend(grants.names.take(volume_name).map(|_| grants.gateway.clone()));
+        }
+        self.state.access.grants.retain(|_, grants| !grants.is_empty());
+        gateways
+    }
+
+    /// Adds the grants and revocations of another state.
+    pub(super) fn import_access(&mut self, other: &AccessState) {
+        self.state.access.grants.extend(other.grants.clone());
+        self.state.access.api_clients.extend(other.api_clients.iter().cloned());
+        for revocation in other.revocations.values() {
+            self.revoke_credentials(&revocation.holder, revocation.min_serial);
+        }
+    }
+
+    /// `version` must exceed any that a node has from lost controllers, or the node would skip revocations.
+    pub(super) fn renumber_revocations(&mut self, version: u64) {
+        self.state.access.revocation_version = version;
+        self.state.access.revocations.values_mut().for_each(|revocation| revocation.version = version);
+    }
+
+    pub(super) fn record_api_client(&mut self, holder: &str) -> Option<()> {
+        self.state.access.api_clients.insert(holder.to_owned()).then_some(())
     }
 
     pub(super) fn revoke_credentials(&mut self, holder: &str, min_serial: u64) -> Option<()> {

@@ -1,9 +1,11 @@
 //! Which gateway may use a volume.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, Takeover, VolumeId};
+use tervol_protocol::{
+    AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, GatewayInstance, Takeover, VolumeId, WriterRecord,
+};
 
-use super::Transaction;
+use super::{Transaction, VolumeRecord};
 use crate::api::EventKind;
 
 /// Gateway boots per volume whose latest request is remembered.
@@ -18,15 +20,47 @@ pub(super) struct AttachRequest {
     granted: Option<Attachment>,
 }
 
+/// A gateway's [`tervol_protocol::ControlRequest::Attach`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachCommand {
+    pub gateway_id: GatewayId,
+    pub boot_id: BootId,
+    pub request_id: u64,
+    pub name: String,
+    pub is_forced: bool,
+    /// `None` only in log entries of format 2.
+    pub instance: Option<GatewayInstance>,
+    pub lock_token: Option<u64>,
+}
+
+impl VolumeRecord {
+    fn is_handoff_destination(&self, gateway_id: GatewayId) -> bool {
+        self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
+    }
+
+    /// `is_admitted` says that the operator vouches for the gateway after a controller recovery.
+    fn validate_attach(&self, command: &AttachCommand, is_admitted: bool) -> Result<(), AttachError> {
+        let AttachCommand { gateway_id, ref name, is_forced, instance, lock_token, .. } = *command;
+        if self.import_token.is_some() && self.import_token != lock_token {
+            return Err(AttachError::Incomplete { name: name.clone() });
+        }
+        if is_forced {
+            return Ok(());
+        }
+        if self.fences.may_have_lost_fence(gateway_id) && !is_admitted {
+            return Err(AttachError::Fenced { name: name.clone() });
+        }
+        self.fences.check_gateway(&self.config, gateway_id, instance)?;
+        if self.is_held_by_other(gateway_id) && !self.is_handoff_destination(gateway_id) {
+            return Err(AttachError::AttachedElsewhere { name: name.clone() });
+        }
+        Ok(())
+    }
+}
+
 impl Transaction<'_> {
-    pub(super) fn attach_volume(
-        &mut self,
-        gateway_id: GatewayId,
-        boot_id: BootId,
-        request_id: u64,
-        name: &str,
-        is_forced: bool,
-    ) -> Option<()> {
+    pub(super) fn attach_volume(&mut self, command: &AttachCommand) -> Option<()> {
+        let AttachCommand { gateway_id, boot_id, request_id, ref name, is_forced, instance, .. } = *command;
         if !self.state.is_granted(gateway_id, name) {
             self.applied.attach_result = Some(Err(AttachError::NotGranted { name: name.to_owned() }));
             return None;
@@ -40,7 +74,9 @@ impl Transaction<'_> {
             return None;
         }
         let volume_id = record.config.volume_id;
-        let refusal = Err(AttachError::AttachedElsewhere { name: name.to_owned() });
+        let error = record.validate_attach(command, self.state.is_gateway_admitted(gateway_id)).err();
+        let is_granted = error.is_none();
+        let refusal = Err(error.unwrap_or(AttachError::AttachedElsewhere { name: name.to_owned() }));
         let is_same_boot = |request: &AttachRequest| (request.gateway_id, request.boot_id) == (gateway_id, boot_id);
         if let Some(previous) = record.attach_requests.iter().copied().find(is_same_boot)
             && request_id <= previous.request_id
@@ -53,8 +89,7 @@ impl Transaction<'_> {
         }
 
         // The destination of a migration connects while the source runs, so it never fences, not even by force.
-        let is_standby = record.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id);
-        let is_granted = is_forced || is_standby || !record.is_held_by_other(gateway_id);
+        let is_standby = record.is_handoff_destination(gateway_id);
         let granted =
             is_granted.then(|| Attachment { gateway_id, generation: AttachmentGeneration(self.allocate_id()) });
         record.attach_requests.retain(|request| !is_same_boot(request));
@@ -65,6 +100,10 @@ impl Transaction<'_> {
             self.applied.attach_result = Some(refusal);
             return None;
         };
+        if let Some(instance) = instance {
+            self.state.has_fences = true;
+            record.fences.record_attachment(&record.config, gateway_id, instance);
+        }
         if is_standby {
             record.config.standby = granted;
         } else {
@@ -73,12 +112,9 @@ impl Transaction<'_> {
             }
             record.config.attachment = granted;
         }
-        let detail = format!(
-            "gateway_id={:x} generation={} is_forced={is_forced} is_standby={is_standby}",
-            gateway_id.0, attachment.generation
-        );
-        self.log_event(EventKind::Attached, Some(name), None, detail);
-        self.publish_volume(record);
+        let detail = format!("generation={} is_forced={is_forced} is_standby={is_standby}", attachment.generation);
+        self.log_gateway_event(EventKind::Attached, name, gateway_id, &detail);
+        self.publish_with_fences(record);
         self.applied.attach_result = Some(Ok(self.state.volumes[&volume_id].config.clone()));
         Some(())
     }
@@ -91,23 +127,56 @@ impl Transaction<'_> {
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
         let standby = record.config.standby.filter(|standby| standby.generation == standby_generation)?;
-        let (gateway, generation) = (record.handoff_gateway.take()?, AttachmentGeneration(self.allocate_id()));
+        let gateway = record.handoff_gateway.take()?;
+        let generation = AttachmentGeneration(self.allocate_id());
         record.config.attachment = Some(Attachment { generation, ..standby });
-        (record.config.standby, record.config.takeover) = (None, Some(Takeover { standby_generation, generation }));
-        let detail = format!("gateway={gateway} took over with generation={generation}");
+        record.config.writer = None;
+        record.config.standby = None;
+        record.config.takeover = Some(Takeover { standby_generation, generation });
+        let detail = format!("took over with generation={generation}");
         record.reserved_gateway = record.reserved_gateway.and(Some(gateway));
-        self.log_event(EventKind::Handoff, Some(&record.config.name), None, detail);
+        self.log_gateway_event(EventKind::Handoff, &record.config.name, standby.gateway_id, &detail);
+        self.publish_with_fences(record)
+    }
+
+    pub(super) fn record_writer(
+        &mut self,
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+        writer: Option<WriterRecord>,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id).filter(|record| record.config.writer != writer)?;
+        record.config.attachment.filter(|holder| holder.generation == generation)?;
+        record.config.writer = writer;
         self.publish_volume(record)
     }
 
-    pub(super) fn detach_volume(&mut self, volume_id: VolumeId, generation: AttachmentGeneration) -> Option<()> {
+    /// The caller must publish the record.
+    pub(super) fn end_attachment(
+        &mut self,
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+    ) -> Option<VolumeRecord> {
         let mut record = self.copy_volume(volume_id)?;
-        if record.config.standby.is_some_and(|standby| standby.generation == generation) {
+        let attachment = record.config.iter_attachments().find(|attachment| attachment.generation == generation)?;
+        if record.config.standby == Some(attachment) {
             record.config.standby = None;
         } else {
-            record.config.attachment.take_if(|attachment| attachment.generation == generation)?;
+            record.config.attachment = None;
+            record.config.writer = None;
         }
-        self.log_event(EventKind::Detached, Some(&record.config.name), None, format!("generation={generation}"));
-        self.publish_volume(record)
+        self.log_gateway_event(
+            EventKind::Detached,
+            &record.config.name,
+            attachment.gateway_id,
+            &format!("generation={generation}"),
+        );
+        Some(record)
+    }
+
+    fn log_gateway_event(&mut self, kind: EventKind, volume: &str, gateway_id: GatewayId, detail: &str) {
+        let gateway = self.state.find_gateway_name(gateway_id).map_or(format!("{:x}", gateway_id.0), str::to_owned);
+        let event = self.log_event(kind, Some(volume), None, format!("gateway={gateway} {detail}"));
+        event.actor = Some(gateway);
     }
 }

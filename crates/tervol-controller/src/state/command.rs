@@ -6,7 +6,7 @@ use tervol_protocol::{
     ReplicaId, Revision, SealReport, ServerId, Session, SessionEndReason, VolumeId,
 };
 
-use crate::api::{RebuildLimits, ServerMode};
+use crate::api::{RebuildLimits, ServerMode, SpaceLevel, SpaceLimits};
 
 /// Each command names the state that it was based on, so a stale or duplicate one has no effect.
 ///
@@ -18,19 +18,25 @@ pub enum Command {
         unix_milliseconds: u64,
     },
     Register {
-        registration: Registration,
+        registration: Box<Registration>,
         previous_boot_id: Option<BootId>,
-        /// The highest WAL position that the leader heard from the previous boot.
-        previous_wal_position: u64,
+        /// The highest WAL positions that the leader heard from the previous boot.
+        previous_wal_positions: tervol_protocol::WalPositions,
+        /// False only in entries of format version 2, whose replay must not restore a vote.
+        #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+        tracks_absent_disks: bool,
     },
-    RecordWalPositions(Vec<(ServerId, BootId, u64)>),
+    RecordWalPositions(Vec<(ServerId, BootId, tervol_protocol::WalPositions)>),
     CreateVolume {
         name: String,
         size_bytes: u64,
         token: u64,
         servers: Vec<ServerId>,
         revision: Revision,
+        #[serde(default)]
+        import_token: Option<u64>,
     },
+    /// Retains nothing.
     DeleteVolume {
         volume_id: VolumeId,
         #[serde(default)]
@@ -78,13 +84,7 @@ pub enum Command {
         reason: SessionEndReason,
         has_progressed: bool,
     },
-    Attach {
-        gateway_id: GatewayId,
-        boot_id: BootId,
-        request_id: u64,
-        name: String,
-        is_forced: bool,
-    },
+    Attach(super::AttachCommand),
     Detach {
         volume_id: VolumeId,
         generation: AttachmentGeneration,
@@ -158,9 +158,85 @@ pub enum Command {
         holder: String,
         min_serial: u64,
     },
+    /// Every leader starts with this command, so that fences also cover the attachments of format 2.
+    EnableFences,
+    /// `holder` has called the API.
+    RecordApiClient {
+        holder: String,
+    },
+    SetSpaceLimits {
+        previous_version: u64,
+        limits: SpaceLimits,
+    },
+    /// Only logs an event.
+    LogSpaceLevel {
+        server_id: ServerId,
+        level: SpaceLevel,
+        free_bytes: u64,
+    },
+    /// A hint for the next leader. The leader corrects the effect of a stale one.
+    SetPendingBalance(Option<BalanceScope>),
+    RecordCloneReport {
+        volume_id: VolumeId,
+        report: tervol_protocol::CloneReport,
+    },
+    /// Without `delay`, the server's flag is cleared. The leader corrects the effect of a stale one.
+    SetSlowFlag {
+        server_id: ServerId,
+        delay: Option<super::SlowDelay>,
+    },
+    /// The gateway corrects the effect of a stale one.
+    RecordWriter {
+        volume_id: VolumeId,
+        generation: AttachmentGeneration,
+        writer: Option<tervol_protocol::WriterRecord>,
+    },
+    /// Deletes a volume reversibly.
+    RetainVolume {
+        volume_id: VolumeId,
+        config_revision: Revision,
+        with_snapshots: bool,
+    },
+    RestoreVolume {
+        retention_id: u64,
+        name: String,
+    },
+    Purge {
+        retention_id: u64,
+        cause: super::PurgeCause,
+    },
+    AdvanceRetentionClock {
+        clock_seconds: u64,
+    },
+    SetRetention {
+        previous_version: u64,
+        settings: crate::api::RetentionSettings,
+    },
+    /// Only logs an event.
+    LogThrottle {
+        volume_id: VolumeId,
+        throttle: tervol_protocol::Throttle,
+    },
+    Recover(super::RecoveryCommand),
+    /// `command`, on behalf of the API client `actor`.
+    Attributed {
+        actor: String,
+        command: Box<Command>,
+    },
+    /// Only logs an event.
+    LogRepair {
+        server_id: ServerId,
+        report: tervol_protocol::RepairReport,
+    },
+    Release {
+        gateway_id: GatewayId,
+        release: tervol_protocol::Release,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]
+#[strum_discriminants(name(ElectionKind), derive(PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray))]
+#[strum_discriminants(serde(rename_all = "snake_case"))]
 pub enum ElectionCause {
     #[display("the primary resigned")]
     Resigned,
@@ -180,6 +256,14 @@ pub enum ElectionCause {
     ForcedRecovery,
     #[display("handover to replica_id={target}")]
     Handover { target: ReplicaId },
+    #[display("a guest waits, and the primary's server does not answer the controller's pings")]
+    Unresponsive,
+    #[display("the primary's server is much slower than its peers: cause={cause}")]
+    Slow { cause: tervol_protocol::DelayCause },
+    #[display("a guest waits, and the primary is cut off from its gateway or from all backups")]
+    PathCut,
+    #[display("a guest waits, and the primary's disk has stalled")]
+    DiskStalled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
@@ -188,6 +272,18 @@ pub enum MoveCause {
     Drain,
     #[display("capacity is rebalanced")]
     Rebalance,
-    #[display("the backup stays slow")]
-    SlowBackup,
+    #[display("the server stays slow")]
+    SlowServer,
+    #[display("the server is filling up")]
+    Filling,
+    #[display("the server has many clones of the same image")]
+    Crowded,
+}
+
+/// What balancing moves. Each scope includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BalanceScope {
+    FillingServers,
+    Primaries,
+    Replicas,
 }

@@ -45,6 +45,7 @@ impl Transaction<'_> {
     pub(super) fn advance_epoch(&mut self, record: &mut VolumeRecord, cause: ElectionCause) {
         let previous_server = record.find_primary_server();
         record.election_cause = Some(cause);
+        *self.state.election_counts.entry(cause.into()).or_default() += 1;
         record.increment_config_version();
         let config = &mut record.config;
         config.epoch.0 += 1;
@@ -70,7 +71,8 @@ impl Transaction<'_> {
         record.config.primary = Some(Primary { replica_id: winner.replica_id, boot_id: winner.boot_id });
         // A member that missed the first election may never create its replica. As a member without a vote it would
         // block elections after one more failure; no record exists yet, so it can simply leave the set.
-        if std::mem::take(&mut record.config.is_new) {
+        if record.config.is_new {
+            record.config.is_new = false;
             let is_absent = |member: &mut Member| !supporters.contains(&member.location.replica_id);
             for Member { location, .. } in record.config.members.extract_if(.., is_absent) {
                 let detail = format!("replica_id={}: it missed the first election", location.replica_id);

@@ -101,6 +101,10 @@ impl Transaction<'_> {
                 self.log_event(EventKind::Retirement, Some(&record.config.name), Some(location.server_id), detail);
                 continue;
             }
+            let detail = match proposal.evictions.iter().find(|eviction| eviction.replica_id == location.replica_id) {
+                Some(eviction) => format!("{detail}: {}", eviction.cause),
+                None => detail,
+            };
             self.log_event(EventKind::Eviction, Some(&record.config.name), Some(location.server_id), detail);
             if !record.replicas[&location.replica_id].is_disk_replaced {
                 record.config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
@@ -119,6 +123,7 @@ impl Transaction<'_> {
             proof.replica_id,
             ReplicaRecord { joined_revision, proof: Some(proof), ..ReplicaRecord::default() },
         );
+        record.config.has_failed_proof = false;
         let proof = ProofRecord::from(proof);
         let event = self.log_replica_event(EventKind::Promotion, record, proof.replica_id, proof.to_string());
         event.proof = Some(proof);
@@ -211,8 +216,7 @@ impl Transaction<'_> {
         learner.session_id = None;
         if let SessionEndReason::DigestMismatch { regions } = reason {
             learner.recopy_regions = Some(regions.clone());
-            // The origin's copy on that server may be the damaged part, so no further learner starts from one.
-            record.config.origin = None;
+            record.config.has_failed_proof = true;
             let replica = record.replicas.get_mut(&replica_id)?;
             replica.mismatch_count += 1;
             if replica.mismatch_count >= MAX_MISMATCH_COUNT {

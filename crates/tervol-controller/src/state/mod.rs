@@ -2,15 +2,25 @@
 
 mod access;
 mod attachment;
+mod attribution;
 mod clone;
 mod command;
 mod election;
+mod event_log;
+mod fence;
 mod membership;
+mod reconstruction;
 mod record;
 mod recovery;
 mod refusal;
 mod registration;
+mod release;
+mod repair_log;
+mod retention;
+mod shard_key;
+mod slowness;
 mod snapshot;
+mod space;
 mod transaction;
 mod update;
 mod volume;
@@ -22,20 +32,26 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{ClusterId, Revision, ServerId, VolumeId};
 
 pub(crate) use self::access::validate_grant;
+pub use self::attachment::AttachCommand;
 pub use self::clone::CloneCommand;
-pub use self::command::{Command, ElectionCause, MoveCause};
+pub use self::command::{BalanceScope, Command, ElectionCause, ElectionKind, MoveCause};
 pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::membership::is_proposal_resolved;
+pub use self::reconstruction::RecoveryCommand;
 pub(crate) use self::record::ReplicaRecord;
 pub use self::record::{ServerLoad, ServerRecord, VolumeRecord};
 pub(crate) use self::recovery::RecoveryOrder;
+pub(crate) use self::registration::is_next_boot;
+pub use self::retention::PurgeCause;
+pub(crate) use self::retention::{RetainedItem, parse_deleted_name};
+pub use self::slowness::SlowDelay;
 pub(crate) use self::snapshot::validate_snapshot_name;
 pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
 use self::transaction::Transaction;
 pub use self::transaction::{Applied, VolumeChange};
 pub use self::update::VolumeUpdate;
 pub(crate) use self::volume::{validate_name, validate_volume};
-use crate::api::{Event, EventKind, RebuildLimits};
+use crate::api::{Event, EventKind, RebuildLimits, SpaceLimits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterState {
@@ -48,20 +64,50 @@ pub struct ClusterState {
     volume_ids_by_name: BTreeMap<String, VolumeId>,
     /// Volumes in an election, with learners, or without exactly three voting members.
     unsettled_volumes: BTreeSet<VolumeId>,
+    /// The IDs of a source and of its clone, for each config with an origin.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    clone_links: BTreeSet<(VolumeId, VolumeId)>,
     limits: RebuildLimits,
     limits_version: u64,
     access: access::AccessState,
     unix_milliseconds: u64,
-    events: VecDeque<Event>,
+    event_log: event_log::EventLog,
     event_counts: BTreeMap<EventKind, u64>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    election_counts: BTreeMap<ElectionKind, u64>,
+    /// False while log entries of format 2 are replayed, which fenced only open connections.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    has_fences: bool,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    space_limits: SpaceLimits,
+    /// What faults have left uneven.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pending_balance: Option<BalanceScope>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    retention: retention::RetentionState,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    reconstruction: reconstruction::Reconstruction,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    deferred_actors: attribution::DeferredActors,
+    /// The `report_id` of the last repair that was logged for each replica.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    logged_repairs: BTreeMap<(ServerId, VolumeId), u64>,
 }
 
 impl ClusterState {
     /// Applies `command` if its preconditions hold.
     pub fn apply(&mut self, command: &Command) -> Applied {
         let mut transaction = Transaction { state: self, applied: Applied::default() };
-        transaction.execute(command);
+        transaction.execute_with_actor(command);
         transaction.applied
+    }
+
+    /// Derives the fields that a stored state of format 2 lacks.
+    pub(crate) fn upgrade_format(mut self) -> Self {
+        for server in self.servers.values_mut() {
+            server.last_replica_id.get_or_insert(tervol_protocol::ReplicaId(self.revision.0));
+        }
+        self.index_clones()
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -76,6 +122,15 @@ impl ClusterState {
         self.limits
     }
 
+    pub(crate) fn get_pending_balance(&self) -> Option<BalanceScope> {
+        self.pending_balance
+    }
+
+    pub fn get_space_limits(&self) -> SpaceLimits {
+        self.space_limits
+    }
+
+    /// Counts the changes of the rebuild limits and of the space limits.
     pub(crate) fn get_limits_version(&self) -> u64 {
         self.limits_version
     }
@@ -94,11 +149,19 @@ impl ClusterState {
 
     /// Returns the most recent events, oldest first.
     pub fn get_events(&self) -> &VecDeque<Event> {
-        &self.events
+        self.event_log.get_recent_events()
+    }
+
+    pub(crate) fn get_event_log(&self) -> &event_log::EventLog {
+        &self.event_log
     }
 
     pub fn get_event_counts(&self) -> &BTreeMap<EventKind, u64> {
         &self.event_counts
+    }
+
+    pub fn count_elections(&self, kind: ElectionKind) -> u64 {
+        self.election_counts.get(&kind).copied().unwrap_or(0)
     }
 
     pub fn find_volume(&self, name: &str) -> Option<&VolumeRecord> {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    ConfigVersion, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId, VolumeConfig, VolumeId,
+    BootId, ConfigVersion, DiskId, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId,
+    VolumeConfig, VolumeId,
 };
 
 use super::attachment::AttachRequest;
@@ -13,12 +14,47 @@ use crate::api::ServerMode;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerRecord {
-    /// The current boot's registration. Heartbeats advance its `wal_position`.
+    /// The current boot's registration. Heartbeats advance its `wal_positions`.
     pub registration: Registration,
     pub load: ServerLoad,
     pub mode: ServerMode,
     /// When `mode` was set.
     pub mode_revision: Revision,
+    /// The last registration of each replaced disk that is the `absent_disk` of a replica.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) absent_disks: Vec<Registration>,
+    /// The boot that was registered before the current one.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) previous_boot_id: Option<BootId>,
+    /// The current boot was displaced and has registered again, so two processes have the server's name.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) is_name_contested: bool,
+    /// That of the last event. No decision depends on it.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) logged_space_level: crate::api::SpaceLevel,
+    /// The delay for which a leader has flagged the server as slow.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) slow_flag: Option<super::SlowDelay>,
+    /// This state has placed no replica with a greater ID on the server. `None` only while format 2 is decoded.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(super) last_replica_id: Option<ReplicaId>,
+}
+
+impl ServerRecord {
+    pub(super) fn new(registration: Registration) -> Self {
+        Self {
+            registration,
+            load: ServerLoad::default(),
+            mode: ServerMode::default(),
+            mode_revision: Revision::default(),
+            absent_disks: Vec::new(),
+            previous_boot_id: None,
+            last_replica_id: Some(ReplicaId(0)),
+            is_name_contested: false,
+            logged_space_level: Default::default(),
+            slow_flag: None,
+        }
+    }
 }
 
 /// An index over the configs that name a server.
@@ -52,10 +88,20 @@ pub struct VolumeRecord {
     pub(crate) reserved_gateway: Option<String>,
     /// The gateway whose attach makes it the standby.
     pub(crate) handoff_gateway: Option<String>,
-    /// Of the last `Command::UpdateVolume`.
+    /// The token of the last `Command::UpdateVolume`.
     pub(crate) update_token: u64,
     /// The latest stale sessions that have an event, each with the server that refused it.
     pub(super) logged_refusals: VecDeque<(ServerId, tervol_protocol::Session)>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) fences: super::fence::Fences,
+    /// Set while an import has left the content incomplete. Only a client with this lock token may attach.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) import_token: Option<u64>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(super) deletion: Option<super::retention::Deletion>,
+    /// The volume refuses deletion and rollback.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) is_protected: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +109,20 @@ pub(crate) struct ReplicaRecord {
     /// The revision at which the replica last became a member.
     pub joined_revision: Option<Revision>,
     pub is_disk_replaced: bool,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub absent_disk: Option<AbsentDisk>,
     pub mismatch_count: u32,
-    /// Of the replica's last promotion. It outlives the event.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub is_flattened: bool,
+    /// The proof of the replica's last promotion. It outlives the event.
     pub proof: Option<tervol_protocol::Proof>,
+}
+
+/// The disk that held a replica when its server started with another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AbsentDisk {
+    pub disk_id: DiskId,
+    pub had_vote: bool,
 }
 
 impl VolumeRecord {

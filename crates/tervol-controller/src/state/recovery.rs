@@ -58,10 +58,15 @@ impl Transaction<'_> {
         let joined_revision = Some(Revision(self.allocate_id()));
         record.replicas.insert(order.survivor_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
         let config = &mut record.config;
-        (config.members, config.learners) = (vec![Member { location, has_vote: true }], Vec::new());
-        (config.retiring_member, config.is_new) = (None, false);
+        config.members = vec![Member { location, has_vote: true }];
+        config.learners = Vec::new();
+        config.retiring_member = None;
+        config.is_new = false;
+        if order.damage.snapshot_ids.iter().any(|snapshot_id| snapshot_id.is_image()) {
+            config.sharing = config.sharing.max(tervol_protocol::Sharing::NoImage);
+        }
         config.recovery =
             Some(ForcedRecovery { epoch: config.epoch, position: order.position, damage: order.damage.clone() });
-        self.publish_volume(record)
+        self.publish_with_fences(record)
     }
 }

@@ -1,8 +1,9 @@
-//! Server restarts, and the loss of votes by old, empty or damaged disks.
+//! Server restarts, the loss of votes by old, empty or damaged disks, and the return of absent disks.
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{BootId, Registration, ReplicaId, Revision, ServerId, VolumeId};
+use tervol_protocol::{BootId, DiskId, Registration, ReplicaId, Revision, ServerId, VolumeId, WalPositions};
 
+use super::record::AbsentDisk;
 use super::{ElectionCause, ServerRecord, Transaction, VolumeRecord};
 use crate::api::{EventKind, ServerMode};
 
@@ -14,20 +15,64 @@ enum DiskState {
     RolledBack,
     #[display("the disk was replaced")]
     Replaced,
+    #[display("an absent disk has returned unchanged")]
+    Returned,
 }
 
-fn classify_disk(recorded: &Registration, observed_wal_position: u64, registration: &Registration) -> DiskState {
-    // After a rollback the recorded numbers are lower again, so a copy from the abandoned timeline exceeds them. Only
-    // its boot IDs show that it does not descend from the recorded boot.
-    let is_forked = || {
-        let index = (registration.boot_generation - recorded.boot_generation) as usize;
-        registration.recent_boot_ids.get(index).is_some_and(|boot_id| *boot_id != recorded.boot_id)
-    };
+/// How the disk of a registration relates to that of the previous one.
+#[derive(Clone, Copy)]
+struct DiskChange {
+    state: DiskState,
+    /// The previous disk, if it is another one and is to be remembered.
+    absent_disk_id: Option<DiskId>,
+}
+
+impl DiskState {
+    fn is_other_disk(self) -> bool {
+        matches!(self, Self::Replaced | Self::Returned)
+    }
+}
+
+/// Returns whether the disk of `registration` is current and was not opened since the `recorded` boot.
+pub(crate) fn is_next_boot(
+    recorded: &Registration,
+    observed_wal_positions: &WalPositions,
+    registration: &Registration,
+) -> bool {
+    classify_disk(recorded, observed_wal_positions, registration) == DiskState::Current
+        && registration.boot_generation - recorded.boot_generation == 1
+}
+
+/// Yields the boot generation and the recent boot IDs of each shard.
+fn iter_shard_boots(registration: &Registration) -> impl Iterator<Item = (u64, &[BootId])> {
+    let further_boots = registration.shards.further_boots.iter();
+    std::iter::once((registration.boot_generation, registration.recent_boot_ids.as_slice()))
+        .chain(further_boots.map(|boots| (boots.boot_generation, boots.recent_boot_ids.as_slice())))
+}
+
+/// Returns whether each shard of the `recorded` boot still exists and descends from it.
+fn descends_from_boot(recorded: &Registration, registration: &Registration) -> bool {
+    let mut shards = iter_shard_boots(registration);
+    iter_shard_boots(recorded).all(|(recorded_generation, _)| {
+        // After a rollback the recorded numbers are lower again, so a copy from the abandoned timeline exceeds them. Only
+        // its boot IDs show that it does not descend from the recorded boot.
+        shards.next().is_some_and(|(generation, boot_ids)| {
+            let index = generation.saturating_sub(recorded_generation) as usize;
+            index > 0 && boot_ids.get(index).is_none_or(|boot_id| *boot_id == recorded.boot_id)
+        })
+    })
+}
+
+fn classify_disk(
+    recorded: &Registration,
+    observed_wal_positions: &WalPositions,
+    registration: &Registration,
+) -> DiskState {
     if registration.disk_id != recorded.disk_id {
         DiskState::Replaced
-    } else if registration.boot_generation <= recorded.boot_generation
-        || is_forked()
-        || registration.wal_position < recorded.wal_position.max(observed_wal_position)
+    } else if !descends_from_boot(recorded, registration)
+        || registration.wal_positions.is_behind(&recorded.wal_positions)
+        || registration.wal_positions.is_behind(observed_wal_positions)
     {
         DiskState::RolledBack
     } else {
@@ -40,7 +85,8 @@ impl Transaction<'_> {
         &mut self,
         registration: &Registration,
         previous_boot_id: Option<BootId>,
-        previous_wal_position: u64,
+        previous_wal_positions: &WalPositions,
+        tracks_absent_disks: bool,
     ) -> Option<()> {
         let server_id = ServerId::from_name(&registration.name);
         let recorded = self.state.servers.get(&server_id).map(|server| &server.registration);
@@ -48,24 +94,47 @@ impl Transaction<'_> {
         if recorded_boot_id != previous_boot_id || recorded_boot_id == Some(registration.boot_id) {
             return None;
         }
-        let disk_state = recorded
+        let mut disk_state = recorded
             .filter(|_| !mutation::is_enabled(Mutation::SkipOldDiskCheck))
-            .map_or(DiskState::Current, |recorded| classify_disk(recorded, previous_wal_position, registration));
+            .map_or(DiskState::Current, |recorded| classify_disk(recorded, previous_wal_positions, registration));
 
-        let previous = self.state.servers.remove(&server_id);
-        let (load, mode, mode_revision) =
-            previous.map(|server| (server.load, server.mode, server.mode_revision)).unwrap_or_default();
-        let volume_ids = load.volumes.clone();
-        self.state
-            .servers
-            .insert(server_id, ServerRecord { registration: registration.clone(), load, mode, mode_revision });
+        let server = self.state.servers.entry(server_id).or_insert_with(|| ServerRecord::new(registration.clone()));
+        let mut previous = std::mem::replace(&mut server.registration, registration.clone());
+        server.is_name_contested = server.previous_boot_id == Some(registration.boot_id);
+        server.previous_boot_id = previous_boot_id;
+        // A disk gets one comparison. Once an older copy of it has run, its WAL position proves nothing.
+        for absent in server.absent_disks.extract_if(.., |absent| absent.disk_id == registration.disk_id) {
+            if classify_disk(&absent, &WalPositions::default(), registration) == DiskState::Current {
+                disk_state = DiskState::Returned;
+            }
+        }
+        let absent_disk_id = (tracks_absent_disks && disk_state.is_other_disk()).then_some(previous.disk_id);
+        if absent_disk_id.is_some() {
+            previous.wal_positions.advance_to(previous_wal_positions);
+            server.absent_disks.push(previous);
+        }
+        let volume_ids = server.load.volumes.clone();
         self.allocate_id();
+        if disk_state != DiskState::Current {
+            self.state.reconstruction.forget_inventory(server_id);
+        }
         self.applied.registered_server = Some(server_id);
         let detail = format!("boot_generation={}: {disk_state}", registration.boot_generation);
         self.log_event(EventKind::ServerRegistered, None, Some(server_id), detail);
         for volume_id in volume_ids {
-            self.restart_replica(volume_id, server_id, &registration.address, disk_state);
+            self.restart_replica(volume_id, server_id, registration, DiskChange { state: disk_state, absent_disk_id });
         }
+        self.remove_unused_absent_disks(server_id)
+    }
+
+    fn remove_unused_absent_disks(&mut self, server_id: ServerId) -> Option<()> {
+        let ServerRecord { absent_disks, load, .. } = self.state.servers.get_mut(&server_id)?;
+        let find_absent_disk = |volume_id| {
+            let record: &VolumeRecord = &self.state.volumes[volume_id];
+            record.replicas[&record.find_replica(server_id)?].absent_disk
+        };
+        absent_disks
+            .retain(|disk| load.volumes.iter().filter_map(find_absent_disk).any(|used| used.disk_id == disk.disk_id));
         Some(())
     }
 
@@ -78,7 +147,8 @@ impl Transaction<'_> {
         self.state.servers.get(&server_id).filter(|server| server.mode_revision == previous_mode_revision)?;
         let revision = Revision(self.allocate_id());
         let server = self.state.servers.get_mut(&server_id)?;
-        (server.mode, server.mode_revision) = (mode, revision);
+        server.mode = mode;
+        server.mode_revision = revision;
         self.log_event(EventKind::ServerModeChanged, None, Some(server_id), format!("mode={mode}"));
         Some(())
     }
@@ -87,18 +157,21 @@ impl Transaction<'_> {
         &mut self,
         volume_id: VolumeId,
         server_id: ServerId,
-        address: &str,
-        disk_state: DiskState,
+        registration: &Registration,
+        change: DiskChange,
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
         let replica_id = record.find_replica(server_id)?;
+        let address = &registration.address;
+        let disk_state = track_absent_disk(&mut record, replica_id, registration.disk_id, change)?;
         let config = &mut record.config;
         if let Some(learner) = config.learners.iter_mut().find(|learner| learner.location.replica_id == replica_id) {
-            if disk_state == DiskState::Replaced {
+            if disk_state == DiskState::Replaced && record.replicas[&replica_id].absent_disk.is_none() {
                 return self.remove_learner(record, replica_id, &disk_state.to_string());
             }
             learner.location.address = address.to_owned();
-            if learner.session_id.take().is_some() {
+            let session_id = learner.session_id.take();
+            if session_id.is_some() {
                 record.increment_config_version();
                 self.log_replica_event(EventKind::SessionEnded, &record, replica_id, "the learner restarted".into());
             }
@@ -120,12 +193,12 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
-    pub(super) fn record_wal_positions(&mut self, positions: &[(ServerId, BootId, u64)]) -> Option<()> {
-        for (server_id, boot_id, wal_position) in positions {
+    pub(super) fn record_wal_positions(&mut self, positions: &[(ServerId, BootId, WalPositions)]) -> Option<()> {
+        for (server_id, boot_id, wal_positions) in positions {
             if let Some(ServerRecord { registration, .. }) = self.state.servers.get_mut(server_id)
                 && registration.boot_id == *boot_id
             {
-                registration.wal_position = registration.wal_position.max(*wal_position);
+                registration.wal_positions.advance_to(wal_positions);
             }
         }
         Some(())
@@ -162,4 +235,38 @@ impl Transaction<'_> {
             self.advance_epoch(record, ElectionCause::VoteLost);
         }
     }
+}
+
+/// Remembers the disk that held the replica, or undoes its replacement. Returns what `change` means for this replica.
+///
+/// A member without a vote counts in no quorum, and is dropped when it is evicted. So if it is still a member when its
+/// unchanged disk returns, the volume is in a state that it could also have reached while the server was offline.
+fn track_absent_disk(
+    record: &mut VolumeRecord,
+    replica_id: ReplicaId,
+    disk_id: DiskId,
+    change: DiskChange,
+) -> Option<DiskState> {
+    if !change.state.is_other_disk() {
+        return Some(change.state);
+    }
+    let had_vote = record.has_vote(replica_id);
+    let is_member = record.config.find_member(replica_id).is_some();
+    let replica = record.replicas.get_mut(&replica_id)?;
+    let returned_disk = replica.absent_disk.take_if(|absent| absent.disk_id == disk_id);
+    if let Some(returned_disk) = returned_disk.filter(|_| change.state == DiskState::Returned) {
+        replica.is_disk_replaced = false;
+        for member in record.config.members.iter_mut().filter(|member| member.location.replica_id == replica_id) {
+            member.has_vote = returned_disk.had_vote;
+        }
+        record.increment_config_version();
+        return Some(DiskState::Current);
+    }
+    // A former member stays a learner, because a forced recovery may need its data.
+    let has_data = !record.config.is_new && (is_member || replica.joined_revision.is_some());
+    if let Some(disk_id) = change.absent_disk_id.filter(|_| has_data && !replica.is_disk_replaced) {
+        replica.is_disk_replaced = true;
+        replica.absent_disk = Some(AbsentDisk { disk_id, had_vote });
+    }
+    Some(DiskState::Replaced)
 }

@@ -11,8 +11,9 @@ use tervol_protocol::{
     SnapshotOperation, SnapshotReport, VolumeId,
 };
 
+use super::retention::Retention;
 use super::{ClusterState, Transaction, VolumeRecord, validate_name};
-use crate::api::{ApiError, EventKind};
+use crate::api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
 
 /// A request can be repeated safely until this many later operations of its volume have ended.
 const TOKEN_HISTORY_CAPACITY: usize = 64;
@@ -23,7 +24,7 @@ const MAX_READER_COUNT: usize = 128;
 pub struct SnapshotRegistry {
     /// Oldest first.
     pub snapshots: Vec<SnapshotRecord>,
-    /// Of the operation in the config, or else of the last one.
+    /// The ID of the operation in the config, or else of the last one.
     pub(crate) last_operation_id: Revision,
     /// The request behind the operation in the config.
     pending: Option<SnapshotCommand>,
@@ -41,6 +42,9 @@ pub struct SnapshotRecord {
     pub lsn: Lsn,
     pub size_bytes: u64,
     pub unix_milliseconds: u64,
+    /// Set for the hidden snapshot that a reversible rollback leaves.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub retention: Option<Retention>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +64,19 @@ pub enum SnapshotCommandKind {
     Delete,
     #[display("rollback to")]
     Rollback,
+    /// Two operations: the creation of a hidden snapshot, then the rollback.
+    #[display("rollback to")]
+    ReversibleRollback,
 }
 
 impl SnapshotRegistry {
     pub fn find_snapshot(&self, name: &str) -> Option<&SnapshotRecord> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    /// Omits the hidden snapshots, which can only be addressed by name.
+    pub fn iter_visible_snapshots(&self) -> impl Iterator<Item = &SnapshotRecord> {
+        self.snapshots.iter().filter(|snapshot| snapshot.retention.is_none())
     }
 
     pub fn has_completed(&self, token: u64) -> bool {
@@ -79,6 +91,18 @@ impl VolumeRecord {
         self.registry.find_snapshot(name).ok_or_else(create_error)
     }
 
+    /// Checks that the request with `token` can add a snapshot.
+    fn validate_catalog_room(&self, token: u64) -> Result<(), ApiError> {
+        let volume = self.config.name.clone();
+        if self.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            return Err(ApiError::TooManySnapshots { volume, snapshot_limit: MAX_SNAPSHOT_COUNT });
+        }
+        if self.registry.refused_token == Some(token) {
+            return Err(ApiError::TooManyRollbacks { volume, interval_limit: MAX_INTERVAL_COUNT });
+        }
+        Ok(())
+    }
+
     /// Returns the origin of a clone that has had no primary yet. Its replicas may still have to copy from it.
     pub(crate) fn find_pending_origin(&self) -> Option<CloneOrigin> {
         self.config.origin.filter(|_| self.config.is_new)
@@ -86,14 +110,23 @@ impl VolumeRecord {
 
     /// A guest must not write before a pending rollback, and a pending clone may yet be abandoned.
     pub(crate) fn is_attachment_delayed(&self) -> bool {
-        let action = self.config.snapshot_operation.map(|operation| operation.action);
+        let kind = self.registry.pending.as_ref().map(|command| command.kind);
+        let is_rollback = matches!(kind, Some(SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback));
         let is_rollback_awaited = !mutation::is_enabled(Mutation::AttachDuringRollback);
-        self.find_pending_origin().is_some()
-            || matches!(action, Some(SnapshotAction::Rollback(_))) && is_rollback_awaited
+        self.find_pending_origin().is_some() || is_rollback && is_rollback_awaited
     }
 }
 
 impl ClusterState {
+    /// For a snapshot without a requested value. The time keeps it apart from the snapshots of other clusters.
+    fn derive_content_id(&self, snapshot_id: SnapshotId) -> u64 {
+        // The replay of a format 2 entry must give the same value again.
+        if self.revision.get_generation() == 0 {
+            return self.unix_milliseconds.rotate_right(24) ^ snapshot_id.0;
+        }
+        ((self.unix_milliseconds << 16) ^ snapshot_id.0) % EXACT_INTEGER_LIMIT
+    }
+
     /// Returns whether a pending clone needs `snapshot_id` or, without one, any snapshot of the volume.
     pub(crate) fn has_pending_clone(&self, volume_id: VolumeId, snapshot_id: Option<SnapshotId>) -> bool {
         let mut origins = self.unsettled_volumes.iter().filter_map(|id| self.volumes[id].find_pending_origin());
@@ -106,32 +139,34 @@ impl ClusterState {
         record: &VolumeRecord,
         command: &SnapshotCommand,
     ) -> Result<bool, ApiError> {
-        let (volume, name) = (&record.config.name, &command.snapshot_name);
+        let volume = &record.config.name;
+        let name = &command.snapshot_name;
         validate_snapshot_name(name)?;
         if record.config.snapshot_operation.is_some() || record.config.is_new {
             return Ok(false);
         }
         match command.kind {
+            SnapshotCommandKind::Create if record.import_token.is_some() => {
+                Err(ApiError::VolumeIncomplete { name: volume.clone() })
+            }
             SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
                 Err(ApiError::SnapshotExists { volume: volume.clone(), name: name.clone() })
             }
-            SnapshotCommandKind::Create if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT => {
-                Err(ApiError::TooManySnapshots { volume: volume.clone(), snapshot_limit: MAX_SNAPSHOT_COUNT })
-            }
-            SnapshotCommandKind::Create if record.registry.refused_token == Some(command.token) => {
-                Err(ApiError::TooManyRollbacks { volume: volume.clone(), interval_limit: MAX_INTERVAL_COUNT })
-            }
-            SnapshotCommandKind::Create => Ok(true),
+            SnapshotCommandKind::Create => record.validate_catalog_room(command.token).map(|()| true),
             SnapshotCommandKind::Delete => {
                 Ok(!self.has_pending_clone(record.config.volume_id, Some(record.get_snapshot(name)?.id)))
             }
-            SnapshotCommandKind::Rollback => {
+            SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback => {
                 record.get_snapshot(name)?;
-                record
-                    .config
-                    .iter_attachments()
-                    .next()
-                    .map_or(Ok(true), |_| Err(ApiError::VolumeAttached { name: volume.clone() }))
+                record.validate_unprotected()?;
+                if record.config.iter_attachments().next().is_some() {
+                    return Err(ApiError::VolumeAttached { name: volume.clone() });
+                }
+                if command.kind == SnapshotCommandKind::ReversibleRollback {
+                    let result = record.validate_catalog_room(command.token);
+                    result.map_err(|error| ApiError::RollbackNotReversible { reason: error.to_string() })?;
+                }
+                Ok(true)
             }
         }
     }
@@ -143,7 +178,7 @@ pub(crate) fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
 
 impl Transaction<'_> {
     pub(super) fn add_reader(&mut self, volume_id: VolumeId, gateway_id: GatewayId) -> Option<()> {
-        let mut record = self.copy_volume(volume_id)?;
+        let mut record = self.state.find_live_volume(volume_id)?.clone();
         let config = &mut record.config;
         if config.readers.contains(&gateway_id) || !self.state.is_granted(gateway_id, &config.name) {
             return None;
@@ -179,22 +214,51 @@ impl Transaction<'_> {
         let id = Revision(self.allocate_id());
         let existing_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
         let action = match command.kind {
-            SnapshotCommandKind::Create => SnapshotAction::Create(SnapshotId(id.0)),
+            SnapshotCommandKind::Create | SnapshotCommandKind::ReversibleRollback => {
+                SnapshotAction::Create(SnapshotId(id.0))
+            }
             SnapshotCommandKind::Delete => SnapshotAction::Delete(existing_id?),
             SnapshotCommandKind::Rollback => SnapshotAction::Rollback(existing_id?),
         };
         record.config.snapshot_operation = Some(SnapshotOperation { id, action });
-        (record.registry.last_operation_id, record.registry.pending) = (id, Some(command.clone()));
+        record.registry.last_operation_id = id;
+        record.registry.pending = Some(command.clone());
         self.publish_volume(record)
     }
 
     /// Makes the registry follow a log that may lack saved records.
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
         if record.config.snapshot_operation.is_none() && record.registry.last_operation_id != Revision(0) {
-            let id = Revision(self.allocate_id());
-            record.config.snapshot_operation = Some(SnapshotOperation { id, action: SnapshotAction::Synchronize });
-            record.registry.last_operation_id = id;
+            self.start_synchronization(record);
         }
+    }
+
+    pub(super) fn start_synchronization(&mut self, record: &mut VolumeRecord) {
+        let id = Revision(self.allocate_id());
+        record.config.snapshot_operation = Some(SnapshotOperation { id, action: SnapshotAction::Synchronize });
+        record.registry.last_operation_id = id;
+    }
+
+    /// Hides the new snapshot `id`, and starts the second operation of `command`. Fails if either snapshot is missing.
+    fn start_retained_rollback(
+        &mut self,
+        record: &mut VolumeRecord,
+        id: SnapshotId,
+        command: &SnapshotCommand,
+    ) -> Option<()> {
+        let registry = &mut record.registry;
+        let index = registry.snapshots.iter().position(|snapshot| snapshot.id == id)?;
+        let format_name = |retention: &Retention| format!("before-rollback-{}", retention.id);
+        let mut candidates = std::iter::repeat_with(|| self.start_retention());
+        let retention = candidates.find(|retention| registry.find_snapshot(&format_name(retention)).is_none())?;
+        registry.snapshots[index].name = format_name(&retention);
+        registry.snapshots[index].retention = Some(retention);
+
+        let action = SnapshotAction::Rollback(registry.find_snapshot(&command.snapshot_name)?.id);
+        registry.last_operation_id = Revision(self.allocate_id());
+        registry.pending = Some(command.clone());
+        record.config.snapshot_operation = Some(SnapshotOperation { id: registry.last_operation_id, action });
+        Some(())
     }
 
     pub(super) fn finish_snapshot_operation(&mut self, report: &SnapshotReport) -> Option<()> {
@@ -203,18 +267,18 @@ impl Transaction<'_> {
         let is_current = record.config.epoch == report.epoch && report.snapshots.len() <= MAX_SNAPSHOT_COUNT;
         let is_reported = |operation: &mut SnapshotOperation| is_current && operation.id == report.operation_id;
         let action = record.config.snapshot_operation.take_if(is_reported)?.action;
-        let (registry, unix_milliseconds) = (&mut record.registry, self.state.unix_milliseconds);
-        let (command, previous) = (registry.pending.take(), std::mem::take(&mut registry.snapshots));
+        let registry = &mut record.registry;
+        let unix_milliseconds = self.state.unix_milliseconds;
+        let command = registry.pending.take();
+        let previous = std::mem::take(&mut registry.snapshots);
         for saved in &report.snapshots {
             let known = previous.iter().find(|snapshot| snapshot.id == saved.id).cloned();
             registry.snapshots.push(known.unwrap_or_else(|| {
                 let creation = command.as_ref().filter(|_| action == SnapshotAction::Create(saved.id));
                 // Forced recovery from a stale replica revives the snapshots that were deleted since.
                 let name = creation.map_or(format!("recovered-{}", saved.id), |command| command.snapshot_name.clone());
-                // Without a requested value, the time keeps it apart from the snapshots of other clusters.
-                let content_id = creation
-                    .and_then(|command| command.content_id)
-                    .unwrap_or(unix_milliseconds.rotate_right(24) ^ saved.id.0);
+                let content_id =
+                    creation.and_then(|command| command.content_id).unwrap_or(self.state.derive_content_id(saved.id));
                 SnapshotRecord {
                     id: saved.id,
                     content_id,
@@ -222,22 +286,37 @@ impl Transaction<'_> {
                     lsn: saved.lsn,
                     size_bytes: saved.size_bytes,
                     unix_milliseconds,
+                    retention: None,
                 }
             }));
         }
         let is_saved = |id| report.snapshots.iter().any(|saved| saved.id == id);
+        let rollback = command.as_ref().filter(|command| command.kind == SnapshotCommandKind::ReversibleRollback);
         let event_kind = match action {
+            SnapshotAction::Create(id) if let Some(rollback) = rollback => {
+                let is_started = self.start_retained_rollback(&mut record, id, rollback).is_some();
+                if is_started {
+                    return self.publish_volume(record);
+                }
+                None
+            }
             SnapshotAction::Create(id) => is_saved(id).then_some(EventKind::SnapshotCreated),
             SnapshotAction::Delete(_) => Some(EventKind::SnapshotDeleted),
             SnapshotAction::Rollback(id) => is_saved(id).then_some(EventKind::RolledBack),
             SnapshotAction::Synchronize => None,
         };
+        if event_kind == Some(EventKind::RolledBack) {
+            record.import_token = None;
+        }
+        let registry = &mut record.registry;
         registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
         if let Some((kind, command)) = event_kind.zip(command) {
             registry.completed_tokens.push_front(command.token);
             registry.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
             self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
         }
-        self.publish_volume(record)
+        self.publish_volume(record);
+        self.release_orphaned_images(report.volume_id);
+        Some(())
     }
 }

@@ -5,8 +5,6 @@ use tervol_protocol::{AttachError, ConfigVersion, ReplicaId, Revision, ServerId,
 use super::{ClusterState, Command, VolumeRecord};
 use crate::api::{Event, EventKind};
 
-const EVENT_CAPACITY: usize = 10_000;
-
 /// The effects of one command that the leader must publish.
 #[derive(Debug, Default)]
 pub struct Applied {
@@ -31,6 +29,9 @@ pub(super) struct Transaction<'a> {
 impl Transaction<'_> {
     pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
         match command {
+            Command::Attributed { .. } => self.execute_with_actor(command),
+            Command::LogRepair { server_id, report } => self.log_repair(*server_id, report),
+            Command::Release { gateway_id, release } => self.release_attachment(*gateway_id, release),
             Command::InitializeCluster { cluster_id } => {
                 self.state.cluster_id.get_or_insert(*cluster_id);
                 Some(())
@@ -46,12 +47,12 @@ impl Transaction<'_> {
                 self.state.unix_milliseconds = *unix_milliseconds;
                 Some(())
             }
-            Command::Register { registration, previous_boot_id, previous_wal_position } => {
-                self.register_server(registration, *previous_boot_id, *previous_wal_position)
+            Command::Register { registration, previous_boot_id, previous_wal_positions, tracks_absent_disks } => {
+                self.register_server(registration, *previous_boot_id, previous_wal_positions, *tracks_absent_disks)
             }
             Command::RecordWalPositions(positions) => self.record_wal_positions(positions),
-            Command::CreateVolume { name, size_bytes, token, servers, revision } => {
-                self.create_volume(name, *size_bytes, *token, servers, *revision)
+            Command::CreateVolume { name, size_bytes, token, servers, revision, import_token } => {
+                self.create_volume(name, *size_bytes, *token, servers, *revision, *import_token)
             }
             Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
             Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
@@ -62,8 +63,19 @@ impl Transaction<'_> {
             Command::FinishSnapshotOperation(report) => self.finish_snapshot_operation(report),
             Command::AddReader { volume_id, gateway_id } => self.add_reader(*volume_id, *gateway_id),
             Command::CloneVolume(command) => self.clone_volume(command),
+            Command::RecordCloneReport { volume_id, report } => self.record_clone_report(*volume_id, *report),
             Command::AbandonClone { volume_id } => self.abandon_clone(*volume_id),
             Command::DeleteVolume { volume_id, with_snapshots } => self.delete_volume(*volume_id, *with_snapshots),
+            Command::RetainVolume { volume_id, config_revision, with_snapshots } => {
+                self.retain_volume(*volume_id, *config_revision, *with_snapshots)
+            }
+            Command::RestoreVolume { retention_id, name } => self.restore_volume(*retention_id, name),
+            Command::Purge { retention_id, cause } => self.purge_item(*retention_id, *cause),
+            Command::AdvanceRetentionClock { clock_seconds } => self.advance_retention_clock(*clock_seconds),
+            Command::SetRetention { previous_version, settings } => {
+                self.set_retention_settings(*previous_version, *settings)
+            }
+            Command::Recover(command) => self.execute_recovery_command(command),
             Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),
             Command::Elect { winner, reports } => self.elect_primary(winner, reports),
             Command::SurrenderVote { volume_id, replica_id, revision } => {
@@ -82,9 +94,12 @@ impl Transaction<'_> {
             Command::EndSession { volume_id, replica_id, session, reason, has_progressed } => {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
             }
-            Command::Attach { gateway_id, boot_id, request_id, name, is_forced } => {
-                self.attach_volume(*gateway_id, *boot_id, *request_id, name, *is_forced)
+            Command::Attach(command) => self.attach_volume(command),
+            Command::EnableFences => {
+                self.state.has_fences = true;
+                Some(())
             }
+            Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)
             }
@@ -92,7 +107,23 @@ impl Transaction<'_> {
                 self.update_volume(*volume_id, [*previous_token, *token], update)
             }
             Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),
-            Command::Detach { volume_id, generation } => self.detach_volume(*volume_id, *generation),
+            Command::Detach { volume_id, generation } => {
+                let record = self.end_attachment(*volume_id, *generation)?;
+                self.publish_volume(record)
+            }
+            Command::RecordWriter { volume_id, generation, writer } => {
+                self.record_writer(*volume_id, *generation, *writer)
+            }
+            Command::SetPendingBalance(scope) => {
+                self.state.pending_balance = *scope;
+                Some(())
+            }
+            Command::SetSpaceLimits { previous_version, limits } => self.set_space_limits(*previous_version, *limits),
+            Command::SetSlowFlag { server_id, delay } => self.set_slow_flag(*server_id, *delay),
+            Command::LogThrottle { volume_id, throttle } => self.log_throttle(*volume_id, *throttle),
+            Command::LogSpaceLevel { server_id, level, free_bytes } => {
+                self.log_space_level(*server_id, *level, *free_bytes)
+            }
             Command::SetRebuildLimits { previous_version, limits } => (*previous_version == self.state.limits_version)
                 .then(|| {
                     self.state.limits = *limits;
@@ -123,6 +154,8 @@ impl Transaction<'_> {
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);
+        self.state.retention.index_volume(&record);
+        self.state.clone_links.extend(record.find_clone_link());
         if !record.is_settled() {
             self.state.unsettled_volumes.insert(volume_id);
         }
@@ -134,6 +167,10 @@ impl Transaction<'_> {
     pub(super) fn remove_volume(&mut self, volume_id: VolumeId) -> Option<VolumeRecord> {
         let record = self.state.volumes.remove(&volume_id)?;
         self.update_loads(&record, false);
+        self.state.retention.unindex_volume(&record);
+        if let Some(link) = record.find_clone_link() {
+            self.state.clone_links.remove(&link);
+        }
         self.state.unsettled_volumes.remove(&volume_id);
         Some(record)
     }
@@ -152,7 +189,7 @@ impl Transaction<'_> {
                 load.volumes.remove(&config.volume_id);
             }
             load.config_fingerprint ^= fingerprint;
-            adjust(&mut load.provisioned_bytes, config.size_bytes);
+            adjust(&mut load.provisioned_bytes, if record.is_deleted() { 0 } else { config.size_bytes });
             if record.is_primary(location.replica_id) {
                 adjust(&mut load.primary_count, 1);
             }
@@ -174,7 +211,7 @@ impl Transaction<'_> {
         let state = &mut *self.state;
         *state.event_counts.entry(kind).or_default() += 1;
         let event = Event {
-            sequence: state.events.back().map_or(1, |event| event.sequence + 1),
+            sequence: state.event_log.get_next_sequence(),
             revision: state.revision,
             unix_milliseconds: state.unix_milliseconds,
             volume: volume.map(str::to_owned),
@@ -182,12 +219,10 @@ impl Transaction<'_> {
             server: server.map(|server_id| state.get_server_name(server_id).to_owned()),
             detail,
             proof: None,
+            actor: None,
+            is_administrative: false,
         };
-        if state.events.len() == EVENT_CAPACITY {
-            state.events.pop_front();
-        }
-        state.events.push_back(event);
-        state.events.back_mut().expect("an event was just pushed")
+        state.event_log.push_event(event)
     }
 
     pub(super) fn log_replica_event(

@@ -14,7 +14,7 @@ pub enum VolumeUpdate {
         size_bytes: u64,
     },
     SetLimits(IoLimits),
-    /// Reserves the volume for `gateway`. `is_forced` fences another one.
+    /// Reserves the volume for `gateway`, and lifts its fence. `is_forced` fences another one.
     Attach {
         gateway: String,
         is_forced: bool,
@@ -28,6 +28,20 @@ pub enum VolumeUpdate {
         gateway: Option<String>,
     },
     Recover(RecoveryOrder),
+    /// Marks the content as incomplete.
+    StartImport {
+        import_token: u64,
+    },
+    FinishImport {
+        import_token: u64,
+    },
+    /// Whether several clients of the holding gateway may write at once.
+    SetMultiWriter(bool),
+    SetRebuildPriority(bool),
+    /// Makes a clone independent of its source. Has no effect on any other volume.
+    Flatten,
+    /// Whether the volume refuses deletion and rollback.
+    SetProtection(bool),
 }
 
 impl VolumeRecord {
@@ -43,7 +57,8 @@ impl VolumeRecord {
     }
 
     pub(crate) fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
-        let (config, name) = (&self.config, self.config.name.clone());
+        let config = &self.config;
+        let name = self.config.name.clone();
         let identify_gateway = |gateway: &String| match validate_name(gateway) {
             Ok(()) => Ok(GatewayId::from_name(gateway)),
             Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),
@@ -86,7 +101,26 @@ impl VolumeRecord {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
+            VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) => {}
+            VolumeUpdate::Flatten => {
+                if self.find_pending_origin().is_some() {
+                    return Err(ApiError::MalformedRequest {
+                        reason: format!("the clone name={name} is still being created"),
+                    });
+                }
+            }
             VolumeUpdate::Recover(ref order) => order.validate(self)?,
+            VolumeUpdate::StartImport { import_token } | VolumeUpdate::FinishImport { import_token } => {
+                if self.import_token.is_some_and(|current| current != import_token) {
+                    return Err(ApiError::VolumeIncomplete { name });
+                }
+            }
+            VolumeUpdate::SetMultiWriter(is_enabled) => {
+                // The gateway assigns the right to write when a connection opens.
+                if config.is_multi_writer && !is_enabled && config.iter_attachments().next().is_some() {
+                    return Err(ApiError::VolumeInUse { name });
+                }
+            }
         }
         Ok(())
     }
@@ -94,6 +128,7 @@ impl VolumeRecord {
     /// Fences every gateway but `kept_id`, and ends a handoff to another one.
     pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
         self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
+        self.config.writer = self.config.attachment.and(self.config.writer);
         self.config.standby.take_if(|standby| Some(standby.gateway_id) != kept_id);
         self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
         self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
@@ -107,7 +142,8 @@ impl Transaction<'_> {
         [previous_token, token]: [u64; 2],
         update: &VolumeUpdate,
     ) -> Option<()> {
-        let mut record = self.copy_volume(volume_id).filter(|record| record.update_token == previous_token)?;
+        let mut record =
+            self.state.find_live_volume(volume_id).filter(|record| record.update_token == previous_token)?.clone();
         record.validate_update(update).ok()?;
         record.update_token = token;
         let (kind, detail) = match update {
@@ -132,6 +168,8 @@ impl Transaction<'_> {
                 if record.is_held_by_other(gateway_id) {
                     record.revoke_gateways(Some(gateway_id));
                 }
+                record.fences.lift_fence(gateway_id);
+                record.fences.readmit_displaced_machines();
                 record.reserved_gateway = Some(gateway.clone());
                 (EventKind::Attached, format!("reserved for gateway={gateway} is_forced={is_forced}"))
             }
@@ -140,6 +178,7 @@ impl Transaction<'_> {
                 (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
             }
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
+                record.fences.lift_fence(GatewayId::from_name(gateway));
                 record.handoff_gateway = Some(gateway.clone());
                 (EventKind::Handoff, format!("gateway={gateway} may take over"))
             }
@@ -147,10 +186,32 @@ impl Transaction<'_> {
                 record.config.standby = None;
                 (EventKind::Handoff, format!("cancelled for gateway={}", record.handoff_gateway.take()?))
             }
+            VolumeUpdate::SetRebuildPriority(is_enabled) => {
+                record.config.has_rebuild_priority = *is_enabled;
+                (EventKind::LimitsChanged, format!("has_rebuild_priority={is_enabled}"))
+            }
+            VolumeUpdate::SetProtection(is_enabled) => {
+                record.is_protected = *is_enabled;
+                (EventKind::LimitsChanged, format!("is_protected={is_enabled}"))
+            }
+            VolumeUpdate::Flatten => return self.drop_image(record, tervol_protocol::Sharing::Flattened),
             VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
+            VolumeUpdate::StartImport { import_token } => {
+                record.import_token = Some(*import_token);
+                return self.publish_volume(record);
+            }
+            VolumeUpdate::FinishImport { .. } => {
+                record.import_token = None;
+                return self.publish_volume(record);
+            }
+            VolumeUpdate::SetMultiWriter(is_enabled) => {
+                record.config.is_multi_writer = *is_enabled;
+                (EventKind::LimitsChanged, format!("is_multi_writer={is_enabled}"))
+            }
         };
         self.log_event(kind, Some(&record.config.name), None, detail);
-        self.publish_volume(record)
+        // The only client of an incomplete volume is its import, which fails when it loses its attachment.
+        if record.import_token.is_some() { self.publish_volume(record) } else { self.publish_with_fences(record) }
     }
 
     pub(super) fn finish_resize(&mut self, volume_id: VolumeId, size_bytes: u64) -> Option<()> {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tervol_protocol::{
-    BLOCK_BYTES, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision, ServerId, VolumeConfig,
-    VolumeId,
+    BLOCK_BYTES, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision, ServerId, ShardKey,
+    VolumeConfig, VolumeId,
 };
 
-use super::{ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
+use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
 use crate::api::{ApiError, EventKind};
 
 const MAX_NAME_LENGTH: usize = 64;
@@ -27,8 +27,33 @@ pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiErro
 }
 
 impl VolumeRecord {
+    /// All replicas of `config` count as members since `joined_revision`.
+    pub(super) fn new(config: VolumeConfig, creation_token: u64, joined_revision: Revision) -> Self {
+        let replica = ReplicaRecord { joined_revision: Some(joined_revision), ..ReplicaRecord::default() };
+        Self {
+            registry: Default::default(),
+            creation_token,
+            last_elected: None,
+            election_cause: None,
+            replicas: config.iter_locations().map(|location| (location.replica_id, replica)).collect(),
+            last_proposal: None,
+            logged_refusals: VecDeque::new(),
+            attach_requests: VecDeque::new(),
+            reserved_gateway: None,
+            handoff_gateway: None,
+            update_token: 0,
+            fences: Default::default(),
+            import_token: None,
+            deletion: None,
+            is_protected: false,
+            config,
+        }
+    }
+
     pub(crate) fn validate_deletion(&self, with_snapshots: bool) -> Result<(), ApiError> {
-        let (name, snapshot_count) = (self.config.name.clone(), self.registry.snapshots.len());
+        let name = self.config.name.clone();
+        let snapshot_count = self.registry.iter_visible_snapshots().count();
+        self.validate_unprotected()?;
         if self.is_attached() {
             return Err(ApiError::VolumeAttached { name });
         }
@@ -47,10 +72,12 @@ impl Transaction<'_> {
         creation_token: u64,
         servers: &[ServerId],
         revision: Revision,
+        import_token: Option<u64>,
     ) -> Option<()> {
         (servers.len() == REPLICA_COUNT).then_some(())?;
-        let record = self.build_volume(name, size_bytes, creation_token, servers, revision)?;
-        self.publish_volume(record)
+        let shard_key = self.state.choose_shard_key(servers);
+        let record = self.build_volume(name, size_bytes, creation_token, servers, revision, shard_key)?;
+        self.publish_volume(VolumeRecord { import_token, ..record })
     }
 
     /// Takes the name and the IDs of a new volume. The caller must publish the record.
@@ -61,6 +88,7 @@ impl Transaction<'_> {
         creation_token: u64,
         servers: &[ServerId],
         revision: Revision,
+        shard_key: ShardKey,
     ) -> Option<VolumeRecord> {
         validate_volume(name, size_bytes).ok()?;
         let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.state.servers.contains_key(id)).collect();
@@ -70,44 +98,53 @@ impl Transaction<'_> {
         {
             return None;
         }
-        let volume_id = VolumeId(self.allocate_id());
+        let volume_id = VolumeId::new(Revision(self.allocate_id()), shard_key);
         let members: Vec<_> =
             servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
-        let replica = ReplicaRecord { joined_revision: Some(self.state.revision), ..ReplicaRecord::default() };
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
-        Some(VolumeRecord {
-            registry: Default::default(),
-            creation_token,
-            last_elected: None,
-            election_cause: None,
-            replicas: members.iter().map(|member| (member.location.replica_id, replica)).collect(),
-            last_proposal: None,
-            logged_refusals: VecDeque::new(),
-            attach_requests: VecDeque::new(),
-            reserved_gateway: None,
-            handoff_gateway: None,
-            update_token: 0,
-            config: VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members),
-        })
+        let config = VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members);
+        Some(VolumeRecord::new(config, creation_token, self.state.revision))
     }
 
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId, with_snapshots: bool) -> Option<()> {
-        self.state.volumes.get(&volume_id)?.validate_deletion(with_snapshots).ok()?;
+        self.state.find_live_volume(volume_id)?.validate_deletion(with_snapshots).ok()?;
         if self.state.has_pending_clone(volume_id, None) {
             return None;
         }
-        let config = self.remove_volume(volume_id)?.config;
-        self.state.volume_ids_by_name.remove(&config.name);
-        self.remove_volume_grants(&config.name);
+        let name = self.state.volumes[&volume_id].config.name.clone();
+        self.release_name(&name);
+        self.log_event(EventKind::VolumeDeleted, Some(&name), None, format!("volume_id={volume_id}"));
+        self.unpublish_volume(volume_id)
+    }
+
+    /// Returns the gateways whose grants of exactly this name have ended.
+    pub(super) fn release_name(&mut self, name: &str) -> Vec<String> {
+        self.state.volume_ids_by_name.remove(name);
         self.state.last_deletion_revision = Revision(self.allocate_id());
-        self.log_event(EventKind::VolumeDeleted, Some(&config.name), None, format!("volume_id={volume_id}"));
+        self.remove_volume_grants(name)
+    }
+
+    /// Makes the servers delete the volume's replicas. The revision must already exceed that of its config.
+    pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+        let config = self.remove_volume(volume_id)?.config;
+        let origin = config.origin;
         self.applied.changes.push(VolumeChange { volume_id, previous_config: Some(config) });
+        for source_id in origin.map(|origin| origin.volume_id).into_iter().chain([volume_id]) {
+            self.release_orphaned_images(source_id);
+        }
         Some(())
     }
 
     pub(super) fn allocate_replica(&mut self, server_id: ServerId) -> ReplicaLocation {
-        let address = self.state.servers[&server_id].registration.address.clone();
-        ReplicaLocation { replica_id: ReplicaId(self.allocate_id()), server_id, address }
+        let replica_id = ReplicaId(self.allocate_id());
+        self.state.servers.entry(server_id).and_modify(|server| server.last_replica_id = Some(replica_id));
+        self.state.locate_replica(server_id, replica_id)
+    }
+}
+
+impl ClusterState {
+    pub(super) fn locate_replica(&self, server_id: ServerId, replica_id: ReplicaId) -> ReplicaLocation {
+        ReplicaLocation { replica_id, server_id, address: self.servers[&server_id].registration.address.clone() }
     }
 }

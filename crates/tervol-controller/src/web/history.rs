@@ -1,9 +1,10 @@
 //! The leader's recent samples of rebuild progress and guest latency.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use indexmap::IndexMap;
 use maud::{Markup, html};
 use tervol_protocol::{GuestLatency, Timestamp};
 
@@ -27,6 +28,7 @@ struct Sample {
     /// In the order of `LATENCY_LABELS`.
     latencies: [Option<Duration>; 4],
     rebuild_bytes_per_second: f64,
+    rebuild_count: usize,
     /// The session ID, volume and completed fraction of the oldest sessions.
     rebuilds: Vec<(u64, String, f64)>,
 }
@@ -49,6 +51,7 @@ impl History {
             time,
             latencies: quantiles.map(|(histogram, quantile)| histogram.estimate_quantile(quantile)),
             rebuild_bytes_per_second: rebuilds.iter().map(|rebuild| rebuild.bytes_per_second).sum(),
+            rebuild_count: rebuilds.len(),
             rebuilds: (rebuilds.iter().take(SERIES_CAPACITY))
                 .map(|rebuild| (rebuild.session_id, rebuild.volume.to_owned(), rebuild.completed_fraction))
                 .collect(),
@@ -67,11 +70,17 @@ impl History {
     pub(super) fn render_plots(&self) -> Markup {
         let oldest_age = self.samples.front().map_or(0.0, |sample| self.get_age_seconds(sample));
         let window_seconds = oldest_age.max(MIN_WINDOW_SECONDS);
-        let rebuilds = self.samples.iter().flat_map(|sample| &sample.rebuilds);
-        let volumes_by_session: BTreeMap<_, _> =
+        // The newest sample comes first, so an ended session never displaces a running one.
+        let rebuilds = self.samples.iter().rev().flat_map(|sample| &sample.rebuilds);
+        let mut volumes_by_session: IndexMap<_, _> =
             rebuilds.map(|(session_id, volume, _)| (*session_id, volume)).collect();
-        let ended_count = volumes_by_session.len().saturating_sub(SERIES_CAPACITY);
-        let progress_series = volumes_by_session.into_iter().skip(ended_count).map(|(session_id, volume)| {
+        volumes_by_session.truncate(SERIES_CAPACITY);
+        volumes_by_session.sort_keys();
+        let progress_title = match self.samples.back().map_or(0, |sample| sample.rebuild_count) {
+            ..=SERIES_CAPACITY => "Rebuild progress".into(),
+            rebuild_count => format!("Rebuild progress, {SERIES_CAPACITY} of {rebuild_count} running"),
+        };
+        let progress_series = volumes_by_session.into_iter().map(|(session_id, volume)| {
             self.build_series(volume, |sample| Some(sample.rebuilds.iter().find(|rebuild| rebuild.0 == session_id)?.2))
         });
         let latency_series = LATENCY_LABELS
@@ -81,7 +90,7 @@ impl History {
         let plots = [
             Plot {
                 id: "rebuild-progress",
-                title: "Rebuild progress",
+                title: &progress_title,
                 axis: Axis::Fraction,
                 format_value: |fraction| format!("{:.0}%", fraction * 100.0),
                 series: progress_series.collect(),
@@ -95,16 +104,32 @@ impl History {
             },
             Plot {
                 id: "latency",
-                title: "Guest latency at the primaries",
+                title: "Guest latency of all volumes, at the primaries",
                 axis: Axis::Logarithmic,
-                format_value: |seconds| match seconds {
-                    ..0.000_999 => format!("{:.0} µs", seconds * 1e6),
-                    ..0.999 => format!("{:.1} ms", seconds * 1e3).replace(".0 ", " "),
-                    _ => format!("{seconds:.1} s").replace(".0 ", " "),
-                },
+                format_value: super::plot::format_latency,
                 series: latency_series.collect(),
             },
         ];
         html! { @for plot in plots { (plot.render_section(window_seconds)) } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plot_a_running_rebuild_after_newer_ones_have_ended() {
+        let build_sample = |session_ids: &[u64]| Sample {
+            time: Timestamp::default(),
+            latencies: [None; 4],
+            rebuild_bytes_per_second: 0.0,
+            rebuild_count: session_ids.len(),
+            rebuilds: session_ids.iter().map(|id| (*id, format!("volume-{id}"), 0.5)).collect(),
+        };
+        let samples = (2..10).map(|session_id| build_sample(&[1, session_id])).chain([build_sample(&[1])]).collect();
+        let html = History { samples, ..History::default() }.render_plots().into_string();
+        assert!(html.contains("volume-1 <b>50%"), "{html}");
+        assert_eq!(html.matches("volume-").count(), SERIES_CAPACITY);
     }
 }

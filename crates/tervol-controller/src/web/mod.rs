@@ -1,32 +1,59 @@
-//! The read-only web page. It is rendered here and has no script; `maud` escapes every name and label.
+//! The read-only web page. It is rendered here, where `maud` escapes every name and label. `refresh.js` updates it.
 
+mod activity;
+mod events;
+mod gateways;
 mod history;
 mod plot;
 mod sections;
 
+use std::sync::LazyLock;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 pub use self::history::{History, SAMPLE_INTERVAL};
 use crate::StatusReader;
-use crate::api::{ApiError, ClusterStatus, Event, EventQuery, ServerStatus, VolumeStatus};
+use crate::api::{
+    ApiError, ClusterStatus, Event, EventQuery, GatewayStatus, Health, Latency, ServerStatus, TopOrder, TopQuery,
+    TopStatus, VolumePage, VolumeQuery, VolumeStatus,
+};
 
-const VOLUME_ROW_COUNT: usize = 12;
-const SERVER_VOLUME_ROW_COUNT: usize = 200;
+const OVERVIEW_ROW_COUNT: usize = 12;
+const LIST_ROW_COUNT: usize = 200;
 const EVENT_ROW_COUNT: usize = 10;
+const SCRIPT: &str = include_str!("refresh.js");
 
-/// For every response that carries the page. It allows no script, frame, form or external resource.
-pub const RESPONSE_HEADERS: [(&str, &str); 5] = [
-    ("content-type", "text/html; charset=utf-8"),
-    (
-        "content-security-policy",
-        "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'none'; base-uri 'none'; frame-ancestors 'none'",
-    ),
-    ("referrer-policy", "no-referrer"),
-    ("x-content-type-options", "nosniff"),
-    ("cache-control", "no-store"),
-];
+/// For every response that carries the page. They allow no frame, no external resource and no script but `SCRIPT`.
+pub fn get_response_headers() -> [(&'static str, &'static str); 5] {
+    static CONTENT_POLICY: LazyLock<String> = LazyLock::new(|| {
+        let script_hash = BASE64_STANDARD.encode(digest(&SHA256, SCRIPT.as_bytes()));
+        format!(
+            "default-src 'none'; script-src 'sha256-{script_hash}'; connect-src 'self'; style-src 'unsafe-inline'; \
+             img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+        )
+    });
+    [
+        ("content-type", "text/html; charset=utf-8"),
+        ("content-security-policy", CONTENT_POLICY.as_str()),
+        ("referrer-policy", "no-referrer"),
+        ("x-content-type-options", "nosniff"),
+        ("cache-control", "no-store"),
+    ]
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, strum::Display, strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum PageView {
+    Top,
+    Gateways,
+    Events,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -35,13 +62,35 @@ pub struct PageQuery {
     pub server: Option<String>,
     /// Lists only this volume and its events.
     pub volume: Option<String>,
+    /// Lists the volumes whose names contain this text, ignoring case.
+    pub search: Option<String>,
     /// Lists the volumes whose names are greater than this one.
     pub after: Option<String>,
-    /// Stops the page from reloading itself.
+    /// Lists only the volumes with this health.
+    pub health: Option<Health>,
+    /// Shows one list instead of the servers and volumes.
+    #[param(inline)]
+    pub view: Option<PageView>,
+    /// The order of the view `top`.
+    #[param(inline)]
+    pub sort: Option<TopOrder>,
+    /// Lists only this actor's events.
+    pub actor: Option<String>,
+    /// Lists the first events with a greater sequence number.
+    pub after_sequence: Option<u64>,
+    /// Lists the last events with a lower sequence number.
+    pub before_sequence: Option<u64>,
+    /// Stops the page from updating itself.
     pub is_paused: bool,
 }
 
 impl PageQuery {
+    fn is_overview(&self) -> bool {
+        [&self.server, &self.volume, &self.search, &self.after].into_iter().all(Option::is_none)
+            && self.health.is_none()
+            && self.view.is_none()
+    }
+
     /// The link is relative, so it also works behind a proxy.
     fn format_link(&self) -> String {
         format!("?{}", serde_urlencoded::to_string(self).expect("every field is a scalar"))
@@ -54,57 +103,123 @@ pub struct Page {
     pub status: ClusterStatus,
     servers: Vec<ServerStatus>,
     volumes: Vec<VolumeStatus>,
+    /// The volumes that match `query`, on all pages.
+    match_count: usize,
     /// The `after` parameter of the link to further volumes.
     next_after: Option<String>,
     events: Vec<Event>,
+    /// Only in the view `top`.
+    top: Option<TopStatus>,
+    /// Only in the view `gateways`.
+    gateways: Vec<GatewayStatus>,
+    /// The age and value of each sample of `query.volume`.
+    latencies: Vec<(std::time::Duration, Latency)>,
 }
 
 impl Page {
     pub fn collect(reader: &StatusReader, query: PageQuery) -> Result<Self, ApiError> {
         let status = reader.get_cluster_status();
-        let (volumes, next_after) = match &query {
-            PageQuery { volume: Some(name), .. } => (vec![reader.get_volume(name)?], None),
-            PageQuery { server: Some(name), .. } => (reader.list_server_volumes(name, SERVER_VOLUME_ROW_COUNT)?, None),
-            PageQuery { after: None, .. } if !status.degraded_volumes.is_empty() => {
-                (status.degraded_volumes.iter().take(VOLUME_ROW_COUNT).cloned().collect(), Some(String::new()))
+        let (page, match_count) = match &query.volume {
+            Some(name) => (VolumePage { volumes: vec![reader.get_volume(name)?], next_after: None }, 1),
+            None if query.is_overview() && !status.degraded_volumes.is_empty() => {
+                let volumes = status.degraded_volumes.iter().take(OVERVIEW_ROW_COUNT).cloned().collect();
+                (VolumePage { volumes, next_after: Some(String::new()) }, reader.count_degraded_volumes())
             }
-            PageQuery { after, .. } => {
-                let page = reader.list_volumes(after.as_deref().unwrap_or_default(), VOLUME_ROW_COUNT);
-                (page.volumes, page.next_after)
-            }
+            None => reader.search_volumes(&VolumeQuery {
+                server: query.server.clone(),
+                health: query.health,
+                search: query.search.clone(),
+                after: query.after.clone().unwrap_or_default(),
+                limit: if query.is_overview() || query.view.is_some() { OVERVIEW_ROW_COUNT } else { LIST_ROW_COUNT },
+            })?,
         };
-        let (server, volume) = (query.server.clone(), query.volume.clone());
-        let events =
-            reader.list_events(&EventQuery { server, volume, limit: EVENT_ROW_COUNT, ..EventQuery::default() })?;
-        Ok(Self { query, status, servers: reader.list_all_servers(), volumes, next_after, events })
+        let VolumePage { volumes, next_after } = page;
+        let events = reader.list_events(&EventQuery {
+            server: query.server.clone(),
+            volume: query.volume.clone(),
+            actor: query.actor.clone(),
+            after: query.after_sequence.unwrap_or(0),
+            is_forward: query.after_sequence.is_some() && query.before_sequence.is_none(),
+            before: query.before_sequence,
+            limit: if query.view == Some(PageView::Events) { LIST_ROW_COUNT } else { EVENT_ROW_COUNT },
+            ..EventQuery::default()
+        })?;
+        let top_query =
+            TopQuery { sort: query.sort.unwrap_or_default(), server: query.server.clone(), ..TopQuery::default() };
+        let top = (query.view == Some(PageView::Top)).then(|| reader.get_top(&top_query)).transpose()?;
+        let gateways = if query.view == Some(PageView::Gateways) { reader.list_gateways() } else { Vec::new() };
+        let latencies = if query.volume.is_some() { reader.list_latencies(volumes[0].volume_id) } else { Vec::new() };
+        Ok(Self {
+            query,
+            status,
+            servers: reader.list_all_servers(),
+            volumes,
+            match_count,
+            next_after,
+            events,
+            top,
+            gateways,
+            latencies,
+        })
     }
 
     pub fn render_html(&self, history: &History) -> String {
         let toggled_query = PageQuery { is_paused: !self.query.is_paused, ..self.query.clone() };
         let body = html! {
             header {
-                h1 { a href="?" { "Tervol" } }
+                (render_navigation(&self.query))
                 span { "leader " (self.status.leader) }
                 a #pause href=(toggled_query.format_link()) { @if self.query.is_paused { "Resume" } @else { "Pause" } }
             }
             (self.render_summary())
-            div.plots { (history.render_plots()) }
-            div.columns {
-                (self.render_racks())
-                div { (self.render_volumes()) (self.render_events()) }
+            // The plots cover the whole cluster, so a filtered view omits them.
+            @if self.query.is_overview() { div.plots { (history.render_plots()) } }
+            @if self.query.volume.is_some() { (self.render_volume_io(&self.volumes[0])) }
+            @match self.query.view {
+                Some(PageView::Top) => { @if let Some(top) = &self.top { (self.render_top(top)) } }
+                Some(PageView::Gateways) => (self.render_gateways()),
+                Some(PageView::Events) => (self.render_events()),
+                None => div.columns {
+                    (self.render_racks())
+                    div { (self.render_volumes()) (self.render_events()) }
+                },
             }
         };
         render_document(&self.status.health.to_string(), self.query.is_paused, body)
     }
 }
 
-/// Unlike a browser's own error page, this one reloads until the cluster answers again.
+fn render_navigation(query: &PageQuery) -> Markup {
+    html! {
+        h1 { a href="?" { "Tervol" } }
+        @for view in <PageView as strum::VariantArray>::VARIANTS {
+            a.view href=(PageQuery { view: Some(*view), is_paused: query.is_paused, ..PageQuery::default() }.format_link()) { (view) }
+        }
+        form role="search" {
+            input type="search" name="search" value=[&query.search] placeholder="Volume name" aria-label="Volume name";
+            @if query.is_paused { input type="hidden" name="is_paused" value="true"; }
+            button { "Search" }
+        }
+        span #age {}
+    }
+}
+
+/// Unlike a browser's own error page, this one is replaced when the cluster answers again.
 pub fn render_error(message: &str) -> String {
     let body = html! {
-        header { h1 { a href="?" { "Tervol" } } }
-        section #verdict .unavailable { h2 { "No current status" } p { (message) } }
+        header { (render_navigation(&PageQuery::default())) }
+        section #verdict .unavailable { h2 { "No current status" } p #error { (message) } }
     };
     render_document("error", false, body)
+}
+
+/// For a query that names an unknown volume or server.
+pub fn render_not_found(message: &str) -> String {
+    let body = html! {
+        header { (render_navigation(&PageQuery::default())) }
+        section #not-found { h2 { "Not found" } p { (message) } p.legend { a href="?after=" { "All volumes" } } }
+    };
+    render_document("not found", false, body)
 }
 
 fn render_document(title: &str, is_paused: bool, body: Markup) -> String {
@@ -114,12 +229,16 @@ fn render_document(title: &str, is_paused: bool, body: Markup) -> String {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if !is_paused { meta http-equiv="refresh" content="2"; }
+                @if !is_paused { noscript { meta http-equiv="refresh" content="2"; } }
                 title { "Tervol: " (title) }
                 link rel="icon" href="data:,";
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body { (body) }
+            body data-paused[is_paused] {
+                p #stale { "The age of this status is unknown, because the page's script is not running." }
+                main data-title=(title) { (body) }
+                script #refresh { (PreEscaped(SCRIPT)) }
+            }
         }
     };
     document.into_string()

@@ -26,15 +26,19 @@ pub(super) struct Series {
     pub points: Vec<Option<(f64, f64)>>,
 }
 
-pub(super) struct Plot {
+pub(super) struct Plot<'a> {
     pub id: &'static str,
-    pub title: &'static str,
+    pub title: &'a str,
     pub axis: Axis,
     pub format_value: fn(f64) -> String,
     pub series: Vec<Series>,
 }
 
-impl Plot {
+pub(super) fn format_latency(seconds: f64) -> String {
+    crate::api::format_microseconds((seconds * 1e6).round() as u64)
+}
+
+impl Plot<'_> {
     fn iter_values(&self) -> impl Iterator<Item = f64> {
         self.series.iter().flat_map(|series| series.points.iter().flatten()).map(|(_, value)| *value)
     }
@@ -56,7 +60,8 @@ impl Plot {
     pub fn render_section(&self, window_seconds: f64) -> Markup {
         let ticks = self.compute_ticks();
         let transform = |value: f64| if matches!(self.axis, Axis::Logarithmic) { value.log10() } else { value };
-        let (lowest, highest) = (transform(ticks[0]), transform(ticks[ticks.len() - 1]));
+        let lowest = transform(ticks[0]);
+        let highest = transform(ticks[ticks.len() - 1]);
         let compute_y =
             |value: f64| BOTTOM - (BOTTOM - TOP) * ((transform(value) - lowest) / (highest - lowest)).clamp(0.0, 1.0);
         let compute_x = |age: f64| RIGHT - (RIGHT - LEFT) * age / window_seconds;

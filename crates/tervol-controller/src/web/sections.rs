@@ -1,13 +1,12 @@
-//! The page's summary, racks, volumes and events.
+//! The page's summary, racks and volumes.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 use maud::{Markup, html};
 
 use super::{Page, PageQuery};
-use crate::api::{ServerMode, ServerStatus, VolumeStatus, format_seconds};
+use crate::api::{Health, ServerMode, ServerStatus, SpaceLevel, VolumeStatus, format_seconds};
 
 /// In a larger cluster, a server is a small square with a tooltip.
 const MAX_LABELLED_SERVER_COUNT: usize = 48;
@@ -25,7 +24,7 @@ enum ServerClass {
 fn classify_server(server: &ServerStatus) -> ServerClass {
     match server {
         ServerStatus { is_online: false, .. } => ServerClass::Offline,
-        _ if server.is_disk_full || server.is_slow => ServerClass::Impaired,
+        _ if server.space_level > SpaceLevel::Normal || server.is_slow => ServerClass::Impaired,
         _ if server.mode != ServerMode::Active => ServerClass::Inactive,
         _ => ServerClass::Online,
     }
@@ -33,38 +32,56 @@ fn classify_server(server: &ServerStatus) -> ServerClass {
 
 fn describe_server(server: &ServerStatus) -> String {
     let ServerStatus { name, mode, host, replica_count, primary_count, .. } = server;
-    let (state, free_space) = (server.describe_state(), ByteSize(server.free_bytes));
+    let state = server.describe_state();
+    let free_space = ByteSize(server.free_bytes);
     format!("{name} on {host}: {state}, {mode}, {replica_count} replicas, {primary_count} primaries, {free_space} free")
 }
 
 impl Page {
-    fn link_server(&self, name: &str) -> String {
+    pub(super) fn link_server(&self, name: &str) -> String {
         PageQuery { server: Some(name.into()), is_paused: self.query.is_paused, ..PageQuery::default() }.format_link()
     }
 
-    fn link_volume(&self, name: &str) -> String {
+    pub(super) fn link_volume(&self, name: &str) -> String {
         PageQuery { volume: Some(name.into()), is_paused: self.query.is_paused, ..PageQuery::default() }.format_link()
     }
 
     pub(super) fn render_summary(&self) -> Markup {
         let status = &self.status;
-        let healthy_count = status.volume_count - status.degraded_volume_count - status.unavailable_volume_count;
+        let healthy_count = status.volume_count
+            - status.degraded_volume_count
+            - status.unavailable_volume_count
+            - status.incomplete_volume_count;
         let reachable_count = status.controllers.iter().filter(|controller| controller.is_reachable).count();
-        let online_servers = self.servers.iter().filter(|server| server.is_online);
-        let free_bytes = online_servers.fold(0_u64, |sum, server| sum.saturating_add(server.free_bytes));
         let ratios = [
             (healthy_count, status.volume_count, "volumes healthy"),
             (status.online_server_count, status.server_count, "servers online"),
             (reachable_count, status.controllers.len(), "controllers up"),
         ];
+        let volume_advice = self.query.volume.as_ref().and_then(|_| status.describe_advice(&self.volumes));
+        let advice = volume_advice.or_else(|| status.describe_advice(&status.degraded_volumes));
         html! {
             section #verdict class=(status.health) {
                 div {
                     h2 { (status.describe_safety()) }
                     p { "Rebuilds: " (status.describe_repair().join("; ")) }
+                    @if let Some(advice) = advice { p #advice { b { (advice) } } }
+                    @for warning in status.describe_expiring_credentials() { p.expiry { b { (warning) } } }
+                    @for controller in &status.controllers {
+                        @if !controller.is_reachable {
+                            p.controller { b { (controller.name) " is unreachable." } " See TervolControllerUnreachable in docs/runbook.md." }
+                        } @else if !controller.is_caught_up {
+                            p.controller { (controller.name) " is catching up." }
+                        }
+                    }
                 }
                 @for (count, total, label) in ratios { p.figure { b { (count) small { " / " (total) } } (label) } }
-                p.figure { b { (ByteSize(free_bytes)) } "free" }
+                p.figure { b { (ByteSize(status.space.free_bytes)) } "free" }
+                @if status.space.retained_item_count > 0 {
+                    p.figure #retained title="Deleted volumes and rollbacks that can be undone: see tervol retention list" {
+                        b { (ByteSize(status.space.retained_bytes)) } "retained"
+                    }
+                }
             }
         }
     }
@@ -99,7 +116,7 @@ impl Page {
                     }
                 }
                 p.legend {
-                    span { i.online {} "online" } span { i.impaired {} "slow or full" }
+                    span { i.online {} "online" } span { i.impaired {} "slow, filling or full" }
                     span { i.offline {} "offline" } span { i.inactive {} "not active" }
                 }
             }
@@ -112,13 +129,20 @@ impl Page {
         html! {
             section #volumes {
                 h2 { @if is_filtered_by_health { "Volumes that are degraded or rebuilding, worst first" } @else { "Volumes" } }
-                @if let Some(server) = server { p { (describe_server(server)) } }
+                @if let Some(server) = server { p #server-details { (describe_server(server)) ". " a href=(self.link_top(None)) { "Its busiest volumes" } } }
+                p #health-filter {
+                    @for health in [Health::Healthy, Health::Degraded, Health::Unavailable] {
+                        @let query = PageQuery { health: Some(health), volume: None, after: None, ..self.query.clone() };
+                        a href=(query.format_link()) { @if self.query.health == Some(health) { b { "only " (health) } } @else { "only " (health) } } " "
+                    }
+                }
                 table {
                     tr { th { "Name" } th { "Size" } th { "Health" } th { "Replicas (primary in bold)" } th { "Rebuild" } }
                     @for volume in &self.volumes { (self.render_volume(volume)) }
                 }
-                @if let Some(after) = self.next_after.clone() {
-                    p.legend {
+                p.legend {
+                    span { "Showing " (self.volumes.len()) " of " (self.match_count) }
+                    @if let Some(after) = self.next_after.clone() {
                         a href=(PageQuery { after: Some(after), ..self.query.clone() }.format_link()) {
                             @if is_filtered_by_health { "All volumes" } @else { "Next page" }
                         }
@@ -131,7 +155,7 @@ impl Page {
     fn render_volume(&self, volume: &VolumeStatus) -> Markup {
         html! {
             tr {
-                td { a href=(self.link_volume(&volume.name)) { (volume.name) } }
+                td { a href=(self.link_volume(&volume.name)) { (volume.name) } @if let Some(holder) = &volume.attachment { br; small.gateway { "on " (holder.describe_gateway()) } } }
                 td.unbroken { (ByteSize(volume.size_bytes)) }
                 td { span class={ "badge " (volume.health) } { (volume.health) } }
                 td {
@@ -147,28 +171,8 @@ impl Page {
                             @if let Some(seconds) = rebuild.remaining_seconds { " " (format_seconds(seconds)) " left" }
                         }
                     }
+                    @if volume.is_out_of_space { "Writes fail: no space on " (volume.full_servers.join(", ")) ". " }
                     @if let Some(error) = &volume.placement_error { (error) }
-                }
-            }
-        }
-    }
-
-    pub(super) fn render_events(&self) -> Markup {
-        html! {
-            section #events {
-                h2 { "Latest events" }
-                table {
-                    tr { th { "Time (UTC)" } th { "Kind" } th { "Volume" } th { "Server" } th { "Detail" } }
-                    @for event in self.events.iter().rev() {
-                        @let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(event.unix_milliseconds)).to_string();
-                        tr {
-                            td.unbroken { (time.replace('T', " ").trim_end_matches('Z')) }
-                            td { (event.kind) }
-                            td.unbroken { @if let Some(name) = &event.volume { a href=(self.link_volume(name)) { (name) } } }
-                            td.unbroken { @if let Some(name) = &event.server { a href=(self.link_server(name)) { (name) } } }
-                            td.detail { (event.detail) }
-                        }
-                    }
                 }
             }
         }

@@ -31,6 +31,7 @@ fn repeat_creation_only_with_same_token() {
             name: "db".into(),
             size_bytes: 4096,
             idempotency_token: Some(token),
+            import_token: None,
         })
     };
     let reply = fixture.execute(build_request(1)).unwrap();
@@ -101,7 +102,7 @@ fn keep_later_volume_when_deletion_is_repeated() {
     let mut fixture = Fixture::new(3);
     fixture.create_volume("db").unwrap();
     let volume_id = Some(fixture.get_config().volume_id.0);
-    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, volume_id };
+    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, volume_id };
     let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
     assert_eq!(fixture.execute(deletion.clone()), Ok(AdminReply::Done));
     fixture.create_volume("db").unwrap();
@@ -112,7 +113,8 @@ fn keep_later_volume_when_deletion_is_repeated() {
 fn delete_only_detached_volume() {
     let (mut fixture, servers) = Fixture::with_volume(3);
     let volume_id = fixture.get_config().volume_id;
-    let deletion = AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() };
+    let query = tervol_controller::api::DeleteVolumeQuery { is_purged: true, ..Default::default() };
+    let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
     assert_eq!(fixture.execute(deletion.clone()), Err(ApiError::VolumeAttached { name: "db".into() }));
     fixture
         .execute(AdminRequest::UpdateVolume {
@@ -182,8 +184,8 @@ fn report_verification_outcome_or_interruption() {
 
     let verify_id = start_verification(&mut fixture);
     assert!(fixture.sent.contains(&(NodeId::Server(primary), ControlCommand::Verify { volume_id, verify_id })));
-    let outcome =
-        Some(VerifyOutcome::Different { replica_id: fixture.get_replica(backup), regions: 1..END_REGION, lsn: Lsn(7) });
+    let differences = vec![ReplicaDifference { replica_id: fixture.get_replica(backup), regions: 1..END_REGION }];
+    let outcome = Some(VerifyOutcome::Different { differences, lsn: Lsn(7) });
     let report = ControlRequest::VerifyReport(VerifyReport {
         volume_id,
         verify_id,
@@ -195,12 +197,26 @@ fn report_verification_outcome_or_interruption() {
     assert_eq!(get_outcome(&fixture, verify_id), None);
     fixture.send(primary, report);
     let server = fixture.servers[&backup].registration.name.clone();
+    let byte_range = REGION_BYTES..VOLUME_BYTES;
+    let differences =
+        vec![tervol_controller::api::DifferentRange { server: server.clone(), byte_range: byte_range.clone() }];
     assert_eq!(
         get_outcome(&fixture, verify_id),
-        Some(VerifyResult::Different { server, byte_range: REGION_BYTES..VOLUME_BYTES, lsn: Lsn(7) })
+        Some(VerifyResult::Different { server, byte_range, lsn: Lsn(7), differences })
     );
 
     let verify_id = start_verification(&mut fixture);
     fixture.suspect_primary(GATEWAY);
     assert_eq!(get_outcome(&fixture, verify_id), Some(VerifyResult::Interrupted));
+}
+
+#[test]
+fn keep_verify_id_exact_in_json_after_a_long_log() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    fixture.core.start_leading(fixture.now, 3 << 21);
+    fixture.run_for(TIMEOUT);
+    let Ok(AdminReply::Verify(status)) = fixture.execute(AdminRequest::StartVerify { name: "db".into() }) else {
+        panic!("the verification did not start");
+    };
+    assert!(fixture.core.read_status(fixture.now).unwrap().get_verification(status.verify_id as f64 as u64).is_ok());
 }

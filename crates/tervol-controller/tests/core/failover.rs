@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use tervol_controller::ElectionKind;
 use tervol_controller::api::{EventKind, Health};
 use tervol_protocol::*;
 
@@ -81,6 +82,8 @@ fn back_off_and_rotate_while_gateway_reaches_no_server() {
     fixture.kill_server(primary);
     fixture.suspect_primary(GATEWAY);
     assert!(fixture.find_primary().is_some_and(|server_id| server_id != primary), "no backoff for a dead primary");
+    let kinds = [ElectionKind::SuspectedByGateway, ElectionKind::SuspectedAndLost];
+    assert_eq!(kinds.map(|kind| fixture.core.get_state().count_elections(kind)), [8, 1]);
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub struct Fixture {
     pub now: Timestamp,
     pub servers: BTreeMap<ServerId, Server>,
     pub is_seal_automatic: bool,
+    /// What each member of a volume holds. Learners hold nothing.
+    pub data_bytes: BTreeMap<VolumeId, u64>,
     /// Every applied command.
     pub log: Vec<Command>,
     /// Every sent message except heartbeat replies.
@@ -45,7 +47,8 @@ pub fn build_registration(index: usize, host: String, rack: String) -> Registrat
         rack,
         disk_id: DiskId(1),
         boot_generation: 1,
-        wal_position: 0,
+        wal_positions: 0.into(),
+        shards: Default::default(),
         capacity_bytes: 1 << 44,
         free_bytes: 1 << 44,
     }
@@ -79,6 +82,7 @@ impl Fixture {
             now: Timestamp::default(),
             servers: registrations.map(build_server).collect(),
             is_seal_automatic: true,
+            data_bytes: BTreeMap::new(),
             log: Vec::new(),
             sent: Vec::new(),
             term: 0,
@@ -211,18 +215,35 @@ impl Fixture {
         }
     }
 
+    fn build_space_report(&self, server_id: ServerId) -> SpaceReport {
+        let Server { registration, is_disk_full, .. } = &self.servers[&server_id];
+        let mut report = SpaceReport {
+            capacity_bytes: registration.capacity_bytes,
+            is_full: *is_disk_full,
+            ..SpaceReport::default()
+        };
+        for (&volume_id, &live_bytes) in &self.data_bytes {
+            let Some(record) = self.core.get_state().get_volumes().get(&volume_id) else { continue };
+            if record.config.members.iter().any(|member| member.location.server_id == server_id) {
+                let usage = SpaceUsage { live_bytes, ..SpaceUsage::default() };
+                report.usage += usage;
+                report.replicas.push(ReplicaSpace { volume_id, usage, ..ReplicaSpace::default() });
+            }
+        }
+        report.free_bytes = registration.free_bytes.checked_sub(report.usage.live_bytes).expect("the data fits");
+        report
+    }
+
     pub fn build_heartbeat(&self, server_id: ServerId) -> Heartbeat {
-        let Server { registration, is_disk_full, is_disk_stalled, reports, .. } = &self.servers[&server_id];
+        let Server { registration, is_disk_stalled, reports, .. } = &self.servers[&server_id];
         let record = self.core.get_state().get_servers().get(&server_id);
         Heartbeat {
-            used_bytes: Vec::new(),
             boot_id: registration.boot_id,
+            holdings: Default::default(),
             has_assignments: true,
             config_fingerprint: record.map_or(0, |record| record.load.config_fingerprint),
-            wal_position: registration.wal_position,
-            capacity_bytes: registration.capacity_bytes,
-            free_bytes: registration.free_bytes,
-            is_disk_full: *is_disk_full,
+            wal_positions: registration.wal_positions.clone(),
+            space: self.build_space_report(server_id),
             is_disk_stalled: *is_disk_stalled,
             volumes: reports.clone(),
             telemetry: None,
@@ -277,7 +298,10 @@ impl Fixture {
 
     pub fn suspect_primary(&mut self, source: NodeId) {
         let config = self.get_config();
-        self.deliver(source, ControlRequest::SuspectPrimary { volume_id: config.volume_id, epoch: config.epoch });
+        self.deliver(
+            source,
+            ControlRequest::SuspectPrimary { volume_id: config.volume_id, epoch: config.epoch, is_provisional: false },
+        );
         self.run_until_idle();
     }
 
@@ -296,6 +320,7 @@ impl Fixture {
             });
         let members = servers.iter().map(|server_id| self.get_replica(*server_id)).collect();
         MembershipProposal {
+            evictions: Vec::new(),
             volume_id: config.volume_id,
             epoch: config.epoch,
             config_version: config.config_version,
@@ -326,7 +351,7 @@ impl Fixture {
             epoch: config.epoch,
             is_serving: true,
             unreachable_members,
-            slow_members: Vec::new(),
+            throttle: None,
             rebuilds,
         };
         self.get_server(self.find_primary().unwrap()).reports = vec![report];
@@ -339,8 +364,28 @@ impl Fixture {
         request_id: u64,
         is_forced: bool,
     ) -> Option<Result<Attachment, AttachError>> {
+        self.attach_instance(gateway, Default::default(), request_id, is_forced)
+    }
+
+    pub fn attach_instance(
+        &mut self,
+        gateway: NodeId,
+        instance: tervol_protocol::GatewayInstance,
+        request_id: u64,
+        is_forced: bool,
+    ) -> Option<Result<Attachment, AttachError>> {
         self.sent.clear();
-        self.deliver(gateway, ControlRequest::Attach { boot_id: BootId(1), request_id, name: "db".into(), is_forced });
+        self.deliver(
+            gateway,
+            ControlRequest::Attach {
+                boot_id: BootId(1),
+                request_id,
+                name: "db".into(),
+                is_forced,
+                instance,
+                lock_token: None,
+            },
+        );
         self.run_until_idle();
         self.sent.iter().find_map(|(_, command)| match command {
             ControlCommand::AttachResult { result, .. } => {
@@ -365,5 +410,10 @@ impl Fixture {
 }
 
 pub fn build_creation(name: &str, size_bytes: u64) -> AdminRequest {
-    AdminRequest::CreateVolume(CreateVolumeRequest { name: name.into(), size_bytes, idempotency_token: None })
+    AdminRequest::CreateVolume(CreateVolumeRequest {
+        name: name.into(),
+        size_bytes,
+        idempotency_token: None,
+        import_token: None,
+    })
 }

@@ -48,7 +48,7 @@ fn hide_and_refuse_volume_without_grant() {
     for request in [
         ControlRequest::GetVolume { volume_id },
         ControlRequest::Detach { volume_id, generation },
-        ControlRequest::SuspectPrimary { volume_id, epoch: expected.epoch },
+        ControlRequest::SuspectPrimary { volume_id, epoch: expected.epoch, is_provisional: false },
     ] {
         assert!(matches!(exchange_request(&mut fixture, request), ControlCommand::NotGranted { .. }));
     }
@@ -80,4 +80,31 @@ fn drop_grant_with_its_volume() {
     fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
     fixture.create_volume("db").unwrap();
     assert!(list_names(&mut fixture, None).is_empty());
+}
+
+#[test]
+fn refuse_machine_that_its_clone_has_displaced() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    add_grant(&mut fixture, "db");
+    let mut request_id = 0;
+    let mut attach = |fixture: &mut Fixture, kernel_boot_id, is_forced| {
+        request_id += 1;
+        let instance = GatewayInstance { installation_id: 1, kernel_boot_id };
+        fixture.attach_instance(RESTRICTED, instance, request_id, is_forced).unwrap()
+    };
+    let expected = Err(AttachError::OtherInstance { name: "db".into() });
+    attach(&mut fixture, 1, true).unwrap();
+    // A restart of the process, then a reboot or a clone, then a restart there.
+    for kernel_boot_id in [1, 2, 2] {
+        attach(&mut fixture, kernel_boot_id, false).unwrap();
+    }
+    assert_eq!(attach(&mut fixture, 1, false), expected);
+
+    let config = fixture.get_config();
+    fixture.commit(Command::Detach { volume_id: config.volume_id, generation: config.attachment.unwrap().generation });
+    assert_eq!(attach(&mut fixture, 1, false), expected);
+    attach(&mut fixture, 2, false).unwrap();
+    attach(&mut fixture, 1, true).unwrap();
+    attach(&mut fixture, 1, false).unwrap();
+    assert_eq!(attach(&mut fixture, 2, false), expected);
 }

@@ -1,14 +1,21 @@
 //! The controller's rules, tested on `ControllerCore` with simulated time and scripted servers.
 
+mod activity;
 mod admin;
+mod controller_recovery;
 mod election;
+mod events;
 mod failover;
 mod fixture;
 mod grants;
 mod membership;
 mod observation;
 mod operations;
+mod performance;
 mod registration;
 mod repair;
 mod replay;
+mod retention;
 mod scale;
+mod shards;
+mod space;

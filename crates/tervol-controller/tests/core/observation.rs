@@ -113,6 +113,23 @@ fn page_and_filter_a_bounded_event_log() {
     assert!(error.contains("kind=\"evict\"") && error.contains("eviction"), "{error}");
 }
 
+#[test]
+fn page_through_the_volumes_of_a_server_and_of_a_search() {
+    let mut fixture = Fixture::new(3);
+    (0..210).for_each(|index| _ = fixture.create_volume(&format!("volume-{index:03}")).unwrap());
+    fixture.run_for(TIMEOUT);
+    let render_page = |query| Page::collect(&read_status(&fixture), query).unwrap().render_html(&History::default());
+    for query in [
+        PageQuery { server: Some("server-1".into()), ..PageQuery::default() },
+        PageQuery { search: Some(" LUME".into()), ..PageQuery::default() },
+    ] {
+        let html = render_page(query.clone());
+        assert!(html.contains("Showing 200 of 210") && html.contains("after=volume-199"), "query={query:?}");
+        let html = render_page(PageQuery { after: Some("volume-199".into()), ..query });
+        assert!(html.contains("Showing 10 of 210") && !html.contains("Next page"), "{html}");
+    }
+}
+
 /// `TERVOL_PAGE_OUTPUT` names a file for the page.
 #[test]
 fn render_every_server_of_a_fleet_with_the_failed_rack_first() {

@@ -10,16 +10,20 @@ fn get_name(fixture: &Fixture, server_id: ServerId) -> String {
     fixture.servers[&server_id].registration.name.clone()
 }
 
-fn set_mode(fixture: &mut Fixture, server_id: ServerId, mode: ServerMode) -> Result<AdminReply, ApiError> {
+pub fn set_mode(fixture: &mut Fixture, server_id: ServerId, mode: ServerMode) -> Result<AdminReply, ApiError> {
     fixture.execute(AdminRequest::SetServerMode { name: get_name(fixture, server_id), mode })
 }
 
-fn get_details(fixture: &Fixture, server_id: ServerId) -> ServerDetails {
+pub fn get_details(fixture: &Fixture, server_id: ServerId) -> ServerDetails {
     fixture.core.read_status(fixture.now).unwrap().get_server(&get_name(fixture, server_id)).unwrap()
 }
 
 /// Answers as the primaries would, until all requested handovers, admitted rebuilds and retirements are done.
-fn complete_work(fixture: &mut Fixture) {
+pub fn complete_work(fixture: &mut Fixture) {
+    complete_work_with_members(fixture, REPLICA_COUNT);
+}
+
+pub fn complete_work_with_members(fixture: &mut Fixture, min_member_count: usize) {
     loop {
         let mut requests = Vec::new();
         for (destination, command) in std::mem::take(&mut fixture.sent) {
@@ -31,7 +35,7 @@ fn complete_work(fixture: &mut Fixture) {
             let VolumeConfig { volume_id, epoch, config_version, .. } = *config;
             let primary = config.find_primary_location().unwrap();
             let mut members: Vec<_> = config.members.iter().map(|member| member.location.replica_id).collect();
-            assert!(members.len() >= REPLICA_COUNT, "config={config:?}");
+            assert!(members.len() >= min_member_count, "config={config:?}");
             let proof = config.learners.iter().find_map(|learner| {
                 let (replica_id, session) = (learner.location.replica_id, Session { epoch, id: learner.session_id? });
                 Some(Proof { replica_id, session, base_lsn: Lsn(1), target_lsn: Lsn(2), digest: Digest([0; 32]) })
@@ -43,7 +47,8 @@ fn complete_work(fixture: &mut Fixture) {
                 }
                 None => continue,
             }
-            let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof };
+            let proposal =
+                MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof };
             requests.push((NodeId::Server(primary.server_id), ControlRequest::ProposeMembers(proposal)));
         }
         if requests.is_empty() {
@@ -151,49 +156,4 @@ fn rebalance_by_capacity_within_rack_constraints() {
     let page = reader.list_servers("", 11);
     let last_page = reader.list_servers(&page.next_after.unwrap(), 11);
     assert_eq!((page.servers.len(), last_page.servers.len(), last_page.next_after), (11, 1, None));
-}
-
-/// Reports the current session at a steady rate, for `second_count` or until it ends.
-fn copy_at_rate(fixture: &mut Fixture, bytes_per_second: u64, second_count: u64) {
-    let (server_id, session) = fixture.find_session().unwrap();
-    let replica_id = fixture.get_replica(server_id);
-    for second in 0..second_count {
-        let report = RebuildReport {
-            replica_id,
-            session,
-            state: RebuildState {
-                phase: RebuildPhase::Copying,
-                base_lsn: Lsn(1),
-                transferred_bytes: bytes_per_second * second,
-                completed_bytes: bytes_per_second * second,
-                total_bytes: VOLUME_BYTES,
-                ..RebuildState::default()
-            },
-        };
-        fixture.set_report(&[], vec![report]);
-        fixture.run_for(TIMEOUT);
-    }
-}
-
-#[test]
-fn replace_only_one_learner_that_is_much_slower_than_an_earlier_one() {
-    for (bytes_per_second, is_replaced) in [(1 << 20, true), (25 << 20, false)] {
-        let (mut fixture, [primary, first, second]) = Fixture::with_volume(7);
-        set_mode(&mut fixture, first, ServerMode::Draining).unwrap();
-        let (fast, _) = fixture.find_session().unwrap();
-        copy_at_rate(&mut fixture, 100 << 20, 8);
-        complete_work(&mut fixture);
-
-        fixture.kill_server(second);
-        fixture.propose_members(&[primary, fast]);
-        set_mode(&mut fixture, second, ServerMode::Removed).unwrap();
-        let (slow, _) = fixture.find_session().unwrap();
-        copy_at_rate(&mut fixture, bytes_per_second, 20);
-        let (current, _) = fixture.find_session().unwrap();
-        assert_eq!((current != slow, get_details(&fixture, slow).status.is_slow), (is_replaced, is_replaced));
-        if is_replaced {
-            copy_at_rate(&mut fixture, bytes_per_second, 60);
-            assert_eq!(fixture.find_session().unwrap().0, current);
-        }
-    }
 }

@@ -11,11 +11,11 @@ fn remove_vote_of_old_or_replaced_disk_only() {
         (|_| {}, true),
         (|registration| registration.disk_id = DiskId(2), false),
         (|registration| registration.boot_generation -= 1, false),
-        (|registration| registration.wal_position -= 1, false),
+        (|registration| registration.wal_positions = 99.into(), false),
     ];
     for (index, (change_disk, expected_vote)) in cases.into_iter().enumerate() {
         let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
-        fixture.get_server(backup).registration.wal_position = 100;
+        fixture.get_server(backup).registration.wal_positions = 100.into();
         fixture.run_for(TIMEOUT / 2);
         let previous_version = fixture.get_config().config_version;
         fixture.restart_server(backup, change_disk);
@@ -57,10 +57,10 @@ fn refuse_other_disk_at_other_address_until_server_is_replaceable() {
 #[test]
 fn detect_rollback_under_a_later_leader() {
     let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
-    fixture.get_server(backup).registration.wal_position = 100;
+    fixture.get_server(backup).registration.wal_positions = 100.into();
     fixture.run_for(TIMEOUT * 6);
     fixture.replace_leader();
-    fixture.restart_server(backup, |registration| registration.wal_position = 99);
+    fixture.restart_server(backup, |registration| registration.wal_positions = 99.into());
     assert!(!fixture.has_vote(backup));
 }
 
@@ -70,7 +70,7 @@ fn ignore_delayed_registration_of_earlier_boot() {
     fixture.restart_server(backup, |_| {});
     let delayed_heartbeat = fixture.build_heartbeat(backup);
     let delayed_registration = fixture.log.iter().rev().find_map(|command| match command {
-        tervol_controller::Command::Register { registration, .. } => Some(registration.clone()),
+        tervol_controller::Command::Register { registration, .. } => Some(Registration::clone(registration)),
         _ => None,
     });
     fixture.restart_server(backup, |_| {});
@@ -126,4 +126,89 @@ fn resend_assignments_on_fingerprint_mismatch() {
         assert_eq!(fixture.sent.len(), expected_count);
     }
     assert!(matches!(&fixture.sent[0].1, ControlCommand::Assignments { configs, .. } if *configs == [config]));
+}
+
+/// Starts a process with the disk and the address of `registration`, and returns whether it is refused.
+fn start_process(fixture: &mut Fixture, server_id: ServerId, registration: &Registration) -> bool {
+    fixture.sent.clear();
+    fixture.restart_server(server_id, |current| *current = registration.clone());
+    let is_refused = fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::NameInUse { .. }));
+    let recorded = &fixture.core.get_state().get_servers()[&server_id].registration;
+    assert_eq!(recorded.boot_id != registration.boot_id, is_refused);
+    is_refused
+}
+
+fn build_next_boot(registration: &Registration, boot_id: u64) -> Registration {
+    Registration { boot_id: BootId(boot_id), boot_generation: registration.boot_generation + 1, ..registration.clone() }
+}
+
+/// Returns a backup whose WAL position the leader has heard, and its registration.
+fn start_with_written_backup() -> (Fixture, ServerId, Registration) {
+    let (mut fixture, [_, backup, _]) = Fixture::with_volume(3);
+    fixture.get_server(backup).registration.wal_positions = 100.into();
+    fixture.run_for(TIMEOUT / 2);
+    let registration = fixture.get_server(backup).registration.clone();
+    (fixture, backup, registration)
+}
+
+#[test]
+fn restore_vote_only_if_absent_disk_returns_unchanged() {
+    // Each case has the WAL positions with which the disk returns, and whether the member had surrendered its vote.
+    let cases = [(&[100][..], false, true), (&[100], true, false), (&[99], false, false), (&[99, 500], false, false)];
+    for (wal_positions, has_surrendered, expected_vote) in cases {
+        let (mut fixture, backup, mut original) = start_with_written_backup();
+        let VolumeConfig { volume_id, revision, .. } = fixture.get_config();
+        if has_surrendered {
+            let replica_id = fixture.get_replica(backup);
+            fixture.send(backup, ControlRequest::SurrenderVote { volume_id, replica_id, revision });
+        }
+        for &wal_position in wal_positions {
+            for disk_id in [2, 2, 3] {
+                fixture.restart_server(backup, |registration| registration.disk_id = DiskId(disk_id));
+                assert!(!fixture.has_vote(backup));
+            }
+            fixture.replace_leader();
+            original = Registration { wal_positions: wal_position.into(), ..build_next_boot(&original, wal_position) };
+            assert!(!start_process(&mut fixture, backup, &original));
+        }
+        assert_eq!(fixture.has_vote(backup), expected_vote, "wal_positions={wal_positions:?}");
+    }
+}
+
+#[test]
+fn keep_former_member_while_its_disk_is_absent() {
+    let (mut fixture, [primary, backup, other]) = Fixture::with_volume(3);
+    let replica_id = fixture.get_replica(backup);
+    fixture.kill_server(backup);
+    fixture.propose_members(&[primary, other]);
+    for disk_id in [2, 1] {
+        fixture.restart_server(backup, |registration| registration.disk_id = DiskId(disk_id));
+    }
+    assert_eq!(fixture.get_config().learners[0].location.replica_id, replica_id);
+}
+
+#[test]
+fn refuse_copied_directory_at_other_address_until_original_is_absent() {
+    let (mut fixture, backup, original) = start_with_written_backup();
+    let copy = Registration { address: "copy:7000".into(), wal_positions: 99.into(), ..build_next_boot(&original, 50) };
+    assert!(start_process(&mut fixture, backup, &copy) && fixture.has_vote(backup));
+    fixture.kill_server(backup);
+    fixture.run_for(TIMEOUT * 10);
+    assert!(!start_process(&mut fixture, backup, &copy));
+}
+
+#[test]
+fn stop_mutual_displacement_of_copies_with_equal_addresses() {
+    let (mut fixture, backup, original) = start_with_written_backup();
+    let copy = build_next_boot(&original, 50);
+    assert!(!start_process(&mut fixture, backup, &copy) && !start_process(&mut fixture, backup, &original));
+    fixture.replace_leader();
+    for boot in [&copy, &build_next_boot(&copy, 51)] {
+        assert!(start_process(&mut fixture, backup, boot));
+    }
+    fixture.kill_server(backup);
+    fixture.run_for(TIMEOUT * 10);
+    for boot_id in [60, 61] {
+        assert!(!start_process(&mut fixture, backup, &build_next_boot(&original, boot_id)));
+    }
 }

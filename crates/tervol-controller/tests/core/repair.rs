@@ -149,6 +149,7 @@ fn admit_fewest_survivors_first_within_slots() {
         fixture.send(
             primary,
             ControlRequest::ProposeMembers(MembershipProposal {
+                evictions: Vec::new(),
                 volume_id,
                 epoch,
                 config_version,
@@ -164,7 +165,7 @@ fn admit_fewest_survivors_first_within_slots() {
         epoch: critical.epoch,
         is_serving: false,
         unreachable_members: vec![replica_id],
-        slow_members: Vec::new(),
+        throttle: None,
         rebuilds: Vec::new(),
     };
     fixture.get_server(critical.find_primary_location().unwrap().server_id).reports = vec![report];
@@ -177,6 +178,10 @@ fn admit_fewest_survivors_first_within_slots() {
     };
     assert_ne!(critical.name, "a");
     assert_eq!(list_rebuilding(&fixture), [critical.name.as_str()]);
+    let preferred = *names.iter().rfind(|name| **name != critical.name).unwrap();
+    let update = tervol_controller::VolumeUpdate::SetRebuildPriority(true);
+    fixture.execute(AdminRequest::UpdateVolume { name: preferred.into(), update }).unwrap();
+    assert!(list_rebuilding(&fixture).contains(&preferred.into()));
     set_target_slots(&mut fixture, Some(3));
     assert_eq!(list_rebuilding(&fixture).len(), 3);
     set_target_slots(&mut fixture, None);
@@ -199,7 +204,7 @@ fn admit_next_rebuild_after_a_session_proposal_has_no_effect() {
     let get_waiting = |fixture: &Fixture| fixture.core.get_state().find_volume("waiting").unwrap().config.clone();
     let propose_members = |fixture: &mut Fixture, config: &VolumeConfig, members, proof| {
         let VolumeConfig { volume_id, epoch, config_version, .. } = *config;
-        let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof };
+        let proposal = MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof };
         fixture.commit(Command::ProposeMembers { sender: config.find_primary_location().unwrap().server_id, proposal });
     };
     for config in [fixture.get_config(), get_waiting(&fixture)] {
@@ -257,4 +262,39 @@ fn postpone_replacement_during_mass_outage() {
         }
         assert!(fixture.find_session().is_some());
     }
+}
+
+/// The primary cannot reach its last backup, which the controller still hears. Returns when a full copy has started.
+fn fail_sessions_of_last_backup() -> (Fixture, ServerId) {
+    let (mut fixture, [primary, backup, _]) = evict_dead_backup(5);
+    fixture.propose_members(&[primary]);
+    end_sessions_for(&mut fixture, backup, TIMEOUT / 2);
+    assert_ne!(fixture.find_session().unwrap().0, backup);
+    (fixture, backup)
+}
+
+/// Returns the number of sessions that `server_id` got.
+fn end_sessions_for(fixture: &mut Fixture, server_id: ServerId, duration: std::time::Duration) -> u32 {
+    let (end_time, mut session_count) = (fixture.now + duration, 0);
+    while fixture.now < end_time {
+        if fixture.find_session().is_some_and(|(target, _)| target == server_id) {
+            fixture.end_session(SessionEndReason::Interrupted);
+            session_count += 1;
+        }
+        fixture.run_for(TIMEOUT / 20);
+    }
+    session_count
+}
+
+#[test]
+fn switch_back_to_a_former_member_after_a_burst_of_failed_sessions() {
+    let (mut fixture, backup) = fail_sessions_of_last_backup();
+    fixture.run_for(TIMEOUT);
+    assert_eq!(fixture.find_session().unwrap().0, backup);
+}
+
+#[test]
+fn interrupt_a_copy_at_doubling_intervals_for_a_former_member_that_keeps_failing() {
+    let (mut fixture, backup) = fail_sessions_of_last_backup();
+    assert_eq!(end_sessions_for(&mut fixture, backup, TIMEOUT * 100), 7);
 }

@@ -52,7 +52,11 @@ fn lose_rack(server_count: usize, volume_count: usize) {
             let backup = config.iter_locations().find(|location| !is_in_rack(location)).unwrap().server_id;
             fixture.deliver(
                 NodeId::Server(backup),
-                ControlRequest::SuspectPrimary { volume_id: config.volume_id, epoch: config.epoch },
+                ControlRequest::SuspectPrimary {
+                    volume_id: config.volume_id,
+                    epoch: config.epoch,
+                    is_provisional: false,
+                },
             );
         }
         fixture.run_until_idle();
@@ -65,7 +69,8 @@ fn lose_rack(server_count: usize, volume_count: usize) {
             .collect();
         assert_eq!(members.len(), 2);
         let VolumeConfig { volume_id, epoch, config_version, .. } = config;
-        let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof: None };
+        let proposal =
+            MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof: None };
         fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
     }
     fixture.run_for(REPLACEMENT_DELAY - TIMEOUT / 2);
@@ -88,7 +93,7 @@ fn survive_rack_loss() {
     lose_rack(240, 1000);
 }
 
-fn create_paired_fleet() -> Fixture {
+fn create_fleet() -> Fixture {
     let build_server = |index| build_registration(index, format!("host-{index}"), format!("rack-{index}"));
     let mut fixture = Fixture::with_servers((0..120).map(build_server));
     (0..2000).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
@@ -96,31 +101,23 @@ fn create_paired_fleet() -> Fixture {
 }
 
 #[test]
-fn share_one_connection_per_volume_and_scatter_third_replicas() {
-    let fixture = create_paired_fleet();
+fn spread_replicas_primaries_and_peers_evenly() {
+    let fixture = create_fleet();
     let state = fixture.core.get_state();
-    let ring: Vec<_> = state.get_servers().keys().collect();
-    let mut paired_count = 0;
-    for (index, (server_id, server)) in state.get_servers().iter().enumerate() {
-        let partners = [ring[(index + 1) % ring.len()], ring[(index + ring.len() - 1) % ring.len()]];
+    for server in state.get_servers().values() {
         let configs = || server.load.volumes.iter().map(|volume_id| &state.get_volumes()[volume_id].config);
-        let led_configs = configs().filter(|config| config.find_primary_location().unwrap().server_id == *server_id);
-        paired_count += led_configs
-            .filter(|config| config.iter_locations().any(|location| partners.contains(&&location.server_id)))
-            .count();
         let peers: BTreeSet<_> =
             configs().flat_map(VolumeConfig::iter_locations).map(|location| location.server_id).collect();
         let (replica_count, primary_count) = (server.load.volumes.len(), server.load.primary_count);
         assert!((47..=53).contains(&replica_count), "replica_count={replica_count}");
         assert!((13..=20).contains(&primary_count), "primary_count={primary_count}");
-        assert!(peers.len() >= 35, "peer_count={}", peers.len());
+        assert!(peers.len() >= 55, "peer_count={}", peers.len());
     }
-    assert!(paired_count >= 1950, "paired_count={paired_count}");
 }
 
 /// Returns the number of rebuilds that each primary leads one timeout after the replacement of a dead server.
-fn replace_dead_server(is_handover_answered: bool) -> Vec<usize> {
-    let mut fixture = create_paired_fleet();
+fn replace_dead_server() -> Vec<usize> {
+    let mut fixture = create_fleet();
     let (&dead_id, server) = fixture.core.get_state().get_servers().first_key_value().unwrap();
     let volume_ids = server.load.volumes.clone();
     let list_configs = |fixture: &Fixture| {
@@ -132,18 +129,12 @@ fn replace_dead_server(is_handover_answered: bool) -> Vec<usize> {
         let VolumeConfig { volume_id, epoch, config_version, .. } = config;
         let survivors = config.iter_locations().filter(|location| location.server_id != dead_id);
         let members = survivors.map(|location| location.replica_id).collect();
-        let proposal = MembershipProposal { volume_id, epoch, config_version, members, proof: None };
+        let proposal =
+            MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof: None };
         fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
     }
     while fixture.count_events(EventKind::LearnerPlaced) < volume_ids.len() as u64 {
         fixture.run_for(TIMEOUT / 2);
-    }
-    for (destination, command) in std::mem::take(&mut fixture.sent) {
-        if let ControlCommand::PrepareHandover { volume_id, epoch, target } = command
-            && is_handover_answered
-        {
-            fixture.deliver(destination, ControlRequest::HandoverReady { volume_id, epoch, target });
-        }
     }
     fixture.run_for(TIMEOUT);
     assert_eq!(fixture.count_events(EventKind::SessionStarted), volume_ids.len() as u64);
@@ -154,11 +145,9 @@ fn replace_dead_server(is_handover_answered: bool) -> Vec<usize> {
 }
 
 #[test]
-fn move_primaries_off_the_partners_of_a_dead_server() {
-    let rebuild_counts = replace_dead_server(true);
+fn spread_rebuilds_of_a_dead_server_over_primaries() {
+    let rebuild_counts = replace_dead_server();
     assert!(rebuild_counts.iter().all(|count| *count <= 4), "rebuild_counts={rebuild_counts:?}");
-    let rebuild_counts = replace_dead_server(false);
-    assert!(rebuild_counts.iter().any(|count| *count >= 8), "rebuild_counts={rebuild_counts:?}");
 }
 
 #[test]
@@ -166,4 +155,14 @@ fn move_primaries_off_the_partners_of_a_dead_server() {
 fn measure_rack_loss_at_fleet_size() {
     lose_rack(2400, 40_000);
     lose_rack(9600, 160_000);
+}
+
+#[test]
+fn send_nothing_while_all_heartbeats_are_late() {
+    let mut fixture = Fixture::new(20);
+    for _ in 0..5 {
+        fixture.now = fixture.now + TIMEOUT / 4;
+        fixture.core.advance(fixture.now);
+        assert_eq!(fixture.core.poll_network_output(), None);
+    }
 }

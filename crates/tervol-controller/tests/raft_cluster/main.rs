@@ -30,7 +30,7 @@ async fn keep_volumes_across_leader_loss_and_full_restart() {
     wait_until(async || client.get_status().await.unwrap().online_server_count == 3).await;
     client.create_volume("second", 1 << 30).await.unwrap();
     client.create_volume("third", 1 << 30).await.unwrap();
-    client.delete_volume("third", false).await.unwrap();
+    client.delete_volume("third", false, false).await.unwrap();
 
     NAMES.into_iter().filter(|name| *name != leader).for_each(|name| cluster.stop_controller(name));
     NAMES.into_iter().for_each(|name| cluster.start_controller(name));

@@ -2,7 +2,7 @@
 
 use tervol_protocol::{
     BootId, ControlCommand, ControlRequest, DiskId, Heartbeat, Lane, Message, NodeId, Position, Registration,
-    SealReport, ServerId,
+    SealReport, ServerId, SpaceReport,
 };
 use tervol_transport::{Network, NetworkEvent};
 
@@ -17,8 +17,9 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
         tokio::select! {
             () = network.receive_events(&mut events) => {}
             _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
-                boot_id, has_assignments: false, config_fingerprint: 0, wal_position: 0, capacity_bytes, free_bytes,
-                is_disk_full: false, is_disk_stalled: false, used_bytes: Vec::new(), volumes: Vec::new(), telemetry: None,
+                boot_id, has_assignments: false, config_fingerprint: 0, wal_positions: 0.into(),
+                space: SpaceReport { capacity_bytes, free_bytes, ..SpaceReport::default() },
+                is_disk_stalled: false, volumes: Vec::new(), telemetry: None, holdings: Default::default(),
             })),
         }
         for event in events {
@@ -35,7 +36,8 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                         disk_id: DiskId(1),
                         boot_generation: 1,
                         recent_boot_ids: Vec::new(),
-                        wal_position: 0,
+                        wal_positions: 0.into(),
+                        shards: Default::default(),
                         capacity_bytes,
                         free_bytes,
                     }))

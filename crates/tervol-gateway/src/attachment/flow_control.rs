@@ -1,64 +1,91 @@
-//! Starts queued operations as far as the volume's limits and its shares of common resources allow.
+//! Starts queued operations as far as the volume's limits and its window allow.
+//!
+//! Connections and disks serve volumes in turn. The window only keeps a volume's backlog in the gateway, where it takes
+//! no memory of a server, delays no failover, and eventually blocks the guest's socket.
 
-use tervol_protocol::{GuestRequestBody, MAX_STREAM_BYTES, MAX_TRANSFER_BYTES, Timestamp};
+use std::time::Duration;
+
+use tervol_flow::ThroughputWindow;
+use tervol_protocol::{
+    GuestRequestBody, MAX_STREAM_BYTES, MAX_TRANSFER_BYTES, OperationError, OperationOutput, Timestamp,
+};
 
 use super::{AttachedVolume, Role, StreamState};
-use crate::fair_share::compute_cost;
 use crate::outputs::Outputs;
+use crate::rate_limiter::RateLimiter;
 
-/// The streams to one server get equal shares of this many unanswered bytes, so that together they fit the queue of
-/// their connection. Unlike a common pool, a share cannot be held by a stalled volume.
-const MAX_SERVER_BYTES: u64 = 256 << 20;
+/// Two large operations, so that one is transferred while the other is written.
+const MIN_WINDOW_BYTES: u64 = 2 * MAX_TRANSFER_BYTES;
+/// The window also holds what the volume completes in this time.
+const WINDOW_DELAY: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ServerLoad {
-    /// The attached volumes that the server leads.
-    pub volume_count: u64,
-    /// When it last completed an operation.
-    pub last_progress: Timestamp,
+pub(super) struct FlowControl {
+    limiter: RateLimiter,
+    window: ThroughputWindow,
+    /// When the limits allow the operation that waits for them.
+    limit_deadline: Option<Timestamp>,
+    /// Since when an operation has waited without interruption.
+    backlog_start: Option<Timestamp>,
+}
+
+impl FlowControl {
+    pub fn new() -> Self {
+        let window = ThroughputWindow::new(MIN_WINDOW_BYTES, WINDOW_DELAY);
+        Self { limiter: RateLimiter::default(), window, limit_deadline: None, backlog_start: None }
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.limit_deadline
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.backlog_start.is_some() && self.limit_deadline.is_none()
+    }
 }
 
 impl AttachedVolume {
-    /// Applies the state that this volume shares with the others on its primary's server.
-    pub fn update_server_load(&mut self, load: ServerLoad) {
-        self.detector.record_server_progress(load.last_progress);
-        self.queue.byte_limit = (MAX_SERVER_BYTES / load.volume_count).clamp(MAX_TRANSFER_BYTES, MAX_STREAM_BYTES);
-    }
-
-    /// Another volume uses this gateway or one of the volume's servers.
-    pub fn record_contention(&mut self, now: Timestamp) {
-        if !self.config.limits.is_sharing_disabled {
-            self.fair_share.record_contention(now + self.timeouts.failure_timeout / 2);
-        }
-    }
-
     pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        self.fair_share.record_load(now, self.queue.get_load());
-        self.start_operations(now, outputs);
-        self.fair_share.record_load(now, self.queue.get_load());
-    }
-
-    fn start_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
-        self.limit_deadline = None;
+        self.queue.set_arrival_times(now);
+        self.flow.limiter.set_limits(self.config.limits);
+        self.flow.limit_deadline = None;
+        self.queue.byte_limit = match self.config.limits.is_sharing_disabled {
+            true => MAX_STREAM_BYTES,
+            false => self.flow.window.get_size(now).min(MAX_STREAM_BYTES),
+        };
         while let StreamState::Open { request_count, .. } = &mut self.stream_state
             && self.role != Role::TakingOver
             && let Some((charged_count, charged_bytes)) = self.queue.find_next_cost()
         {
-            let in_flight = self.queue.get_load().in_flight;
-            if in_flight > 0
-                && self.fair_share.find_window().is_some_and(|window| in_flight + compute_cost(charged_bytes) > window)
-            {
-                return;
+            if self.flow.limiter.get_ready_time() > now {
+                self.flow.limit_deadline = Some(self.flow.limiter.get_ready_time());
+                break;
             }
-            if self.limiter.get_ready_time() > now {
-                self.limit_deadline = Some(self.limiter.get_ready_time());
-                return;
-            }
-            let Some(operation) = self.queue.start_operation(*request_count + 1) else { return };
-            self.limiter.charge_operation(now, charged_count, charged_bytes);
+            let Some(operation) = self.queue.start_operation(now, *request_count + 1) else { break };
+            self.flow.limiter.charge_operation(now, charged_count, charged_bytes);
             *request_count += 1;
             let body = GuestRequestBody::Operation { sequence: *request_count, operation };
             self.send_request(body, outputs);
+        }
+        self.flow.backlog_start = self.queue.find_next_cost().map(|_| self.flow.backlog_start.unwrap_or(now));
+    }
+
+    pub(super) fn finish_operation(
+        &mut self,
+        now: Timestamp,
+        sequence: u64,
+        result: Result<OperationOutput, OperationError>,
+        outputs: &mut Outputs,
+    ) {
+        let in_flight_bytes = self.queue.get_in_flight_bytes();
+        self.queue.finish_operation(now, sequence, result, outputs);
+        self.flow.window.record_completion(now, in_flight_bytes - self.queue.get_in_flight_bytes());
+    }
+
+    /// Tells the primary of a backlog that outlasts a burst, so that it can report the cause.
+    pub(super) fn report_backlog(&self, now: Timestamp, outputs: &mut Outputs) {
+        let has_backlog = self.flow.backlog_start.is_some_and(|start| now - start >= self.timeouts.ping_interval);
+        if has_backlog && matches!(self.stream_state, StreamState::Open { .. }) {
+            self.send_request(GuestRequestBody::Backlog { is_at_limit: self.flow.limit_deadline.is_some() }, outputs);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The part of an attachment that survives a restart of the gateway.
 
-use tervol_protocol::{Position, StreamId, Timestamp, VolumeConfig};
+use tervol_protocol::{Position, StreamId, Timestamp, VolumeConfig, Writer};
 
-use super::AttachedVolume;
+use super::{AttachedVolume, WriteAccess};
 use crate::outputs::Outputs;
 use crate::timeouts::Timeouts;
 
@@ -13,6 +13,8 @@ pub(crate) struct SavedAttachment {
     stream_id: StreamId,
     last_saved: Position,
     lock_token: Option<u64>,
+    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
+    absent_writers: Vec<Writer>,
 }
 
 impl AttachedVolume {
@@ -22,13 +24,16 @@ impl AttachedVolume {
             stream_id: self.stream_id,
             last_saved: self.last_saved,
             lock_token: self.lock_token,
+            absent_writers: self.write_access.list_writers_absent_after_restart(),
         }
     }
 
     pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
         let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
-        (volume.stream_id.sequence, volume.last_saved) = (saved.stream_id.sequence + 1, saved.last_saved);
+        volume.stream_id.sequence = saved.stream_id.sequence + 1;
+        volume.last_saved = saved.last_saved;
         volume.lock_token = saved.lock_token;
+        volume.write_access = WriteAccess::new(saved.absent_writers);
         volume
     }
 }

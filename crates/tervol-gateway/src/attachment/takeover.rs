@@ -30,7 +30,8 @@ impl AttachedVolume {
     }
 
     pub(super) fn request_takeover(&self, outputs: &mut Outputs) {
-        let (volume_id, generation) = (self.config.volume_id, self.get_generation());
+        let volume_id = self.config.volume_id;
+        let generation = self.get_generation();
         outputs.send_control(ControlRequest::TakeOver { volume_id, generation });
     }
 
@@ -41,7 +42,8 @@ impl AttachedVolume {
         if takeover.standby_generation != own.generation || !config.has_attachment(successor) {
             return false;
         }
-        (self.role, self.stream_id.generation) = (Role::Holder, takeover.generation);
+        self.role = Role::Holder;
+        self.stream_id.generation = takeover.generation;
         outputs.counters.takeovers += 1;
         true
     }

@@ -3,7 +3,7 @@
 use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, VolumeConfig};
 
 use super::GatewayCore;
-use crate::attachment::AttachedVolume;
+use crate::attachment::{AttachedVolume, WriteAccess};
 use crate::control_requests::PendingAttach;
 use crate::{ClientId, ControlError, GuestEvent, IoError, QueryId};
 
@@ -56,14 +56,20 @@ impl GatewayCore {
         if let Some(volume) = self.volumes.get_mut(&config.volume_id)
             && config.revision > volume.config.revision
         {
-            let (volume_id, own) = (config.volume_id, Attachment { gateway_id, generation: volume.get_generation() });
-            if !volume.update_config(now, own, config, &mut self.outputs) {
+            let volume_id = config.volume_id;
+            let own = Attachment { gateway_id, generation: volume.get_generation() };
+            let is_attached = volume.update_config(now, own, config, &mut self.outputs);
+            if !is_attached {
                 self.end_attachment(volume_id, IoError::Fenced);
             }
         }
     }
 
     fn finish_attach(&mut self, now: Timestamp, attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
+        if attach.has_token_changed {
+            let request_id = self.common.allocate_id();
+            return self.control_requests.restart_attach(now, request_id, attach);
+        }
         let result = result.and_then(|config| {
             match config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id) {
                 Some(attachment) => Ok((config, attachment.generation)),
@@ -72,12 +78,14 @@ impl GatewayCore {
         });
         let result = result.map_err(ControlError::from).map(|(config, generation)| {
             let volume_id = config.volume_id;
+            let absent_writer = self.find_inherited_writer(&config);
             self.end_attachment(volume_id, IoError::Fenced);
             self.control_requests.finish_detach_if(volume_id, |_| true);
             self.outputs.counters.attachments += 1;
             let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
             volume.client_count = attach.clients.len();
             volume.lock_token = attach.lock_token;
+            volume.write_access = WriteAccess::new(absent_writer);
             self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
             let summary = volume.get_summary();
             self.volumes.insert(volume_id, volume);

@@ -1,14 +1,17 @@
 //! Carries attachments from one gateway process to the next.
 //!
 //! The successor keeps each generation and opens a later stream, as after a reset. So it needs no controller, and a
-//! client that was fenced stays fenced, even if its volume is free again.
+//! client that was fenced stays fenced, even if its volume is free again. The state names no shard, so the successor
+//! may have another number of them.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ControlRequest, SnapshotListing, SnapshotSummary, Timestamp, VolumeId};
+use tervol_protocol::{ControlRequest, Timestamp};
 
 use super::GatewayCore;
+use super::shards::select_shard;
 use crate::attachment::{AttachedVolume, SavedAttachment};
 use crate::control_requests::Detach;
+use crate::readers::SavedClient;
 use crate::{ClientId, IoError};
 
 #[derive(Serialize, Deserialize)]
@@ -18,52 +21,65 @@ pub struct SavedState {
     clients: Vec<SavedClient>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum SavedClient {
-    Volume(Result<VolumeId, IoError>),
-    Reader(Box<(SnapshotListing, SnapshotSummary)>),
-}
-
 impl GatewayCore {
-    /// `client_ids` must have no request in flight. Other clients are left out, as if they had been released. Once the
-    /// state is restored elsewhere, this core must send nothing more.
-    pub fn save_state(&self, client_ids: &[ClientId]) -> SavedState {
+    /// No request of `client_ids` gets an answer from the successor. Other clients are left out, as if they had been
+    /// released. Once the state is restored elsewhere, `shards` must send nothing more.
+    pub fn save_state(shards: &[&Self], client_ids: &[ClientId]) -> SavedState {
         let save_client = |client_id: &ClientId| {
-            let client = self.clients.get(client_id).copied().unwrap_or(Err(IoError::NotAttached));
-            self.readers.save_client(*client_id).unwrap_or(SavedClient::Volume(client))
+            let find_client = |shard: &&Self| {
+                shard.clients.get(client_id).copied().map(SavedClient::Volume).or(shard.readers.save_client(*client_id))
+            };
+            shards.iter().find_map(find_client).unwrap_or(SavedClient::Volume(Err(IoError::NotAttached)))
         };
+        let volumes = shards.iter().flat_map(|shard| shard.volumes.values());
         SavedState {
-            attachments: self.volumes.values().map(AttachedVolume::save_state).collect(),
-            detaches: self.control_requests.list_detaches(),
+            attachments: volumes.map(AttachedVolume::save_state).collect(),
+            detaches: shards.iter().flat_map(|shard| shard.control_requests.list_detaches()).collect(),
             clients: client_ids.iter().map(save_client).collect(),
         }
     }
 
-    /// Must precede all other calls. Returns the new IDs of the saved clients, in order.
-    pub fn restore_state(&mut self, now: Timestamp, state: SavedState) -> Vec<ClientId> {
+    /// `shards` must have no client yet. Returns the shard index and the new ID of each saved client, in order.
+    pub fn restore_state(shards: &mut [&mut Self], now: Timestamp, state: SavedState) -> Vec<(usize, ClientId)> {
+        let select_emptiest = |shards: &[&mut Self]| select_shard(shards, "");
         for attachment in state.attachments {
-            let volume = AttachedVolume::restore_state(now, attachment, self.timeouts, &mut self.outputs);
-            let volume_id = volume.config.volume_id;
-            // A config that was pushed during the restart is lost.
-            self.outputs.send_control(ControlRequest::GetVolume { volume_id });
-            self.volumes.insert(volume_id, volume);
+            shards[select_emptiest(shards)].restore_attachment(now, attachment);
         }
         for detach in state.detaches {
-            self.control_requests.start_detach(now, detach);
+            shards[0].control_requests.start_detach(now, detach);
         }
+        shards.iter_mut().for_each(|shard| shard.deadline = now);
         let restore_client = |client| {
-            let client_id = ClientId(self.allocate_id());
-            match client {
-                SavedClient::Reader(reader) => self.readers.restore_client(now, client_id, reader.0, reader.1),
-                SavedClient::Volume(client) => {
-                    if let Ok(volume_id) = client {
-                        self.volumes.get_mut(&volume_id).expect("a client's volume is attached").client_count += 1;
-                    }
-                    self.clients.insert(client_id, client);
+            let shard_index = match client {
+                SavedClient::Volume(Ok(volume_id)) => {
+                    shards.iter().position(|shard| shard.volumes.contains_key(&volume_id)).expect("it is attached")
                 }
-            }
-            client_id
+                _ => select_emptiest(shards),
+            };
+            (shard_index, shards[shard_index].restore_client(now, client))
         };
         state.clients.into_iter().map(restore_client).collect()
+    }
+
+    fn restore_attachment(&mut self, now: Timestamp, attachment: SavedAttachment) {
+        let volume = AttachedVolume::restore_state(now, attachment, self.timeouts, &mut self.outputs);
+        let volume_id = volume.config.volume_id;
+        // A config that was pushed during the restart is lost.
+        self.outputs.send_control(ControlRequest::GetVolume { volume_id });
+        self.volumes.insert(volume_id, volume);
+    }
+
+    fn restore_client(&mut self, now: Timestamp, client: SavedClient) -> ClientId {
+        let client_id = ClientId(self.common.allocate_id());
+        match client {
+            SavedClient::Reader(reader) => self.readers.restore_client(now, client_id, reader.0, reader.1),
+            SavedClient::Volume(client) => {
+                if let Ok(volume_id) = client {
+                    self.volumes.get_mut(&volume_id).expect("a client's volume is attached").client_count += 1;
+                }
+                self.clients.insert(client_id, client);
+            }
+        }
+        client_id
     }
 }

@@ -1,43 +1,123 @@
-//! Presents the core's volumes as NBD exports.
+//! Presents the core's volumes as exports, for NBD and vhost-user alike.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use tervol_nbd::{
-    Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError,
+    Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError, ExportMemory,
 };
-use tervol_protocol::{AttachError, LatencyKind, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
+use tervol_protocol::{AttachError, LatencyKind, NbdPeer, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
+use tokio::net::unix::UCred;
 use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
+use super::export_filter::ExportFilter;
+use super::shards::Shards;
+use super::socket_peer::{build_user_filter, has_process_exited, identify_process};
+use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
 
 pub(super) struct VolumeBackend {
-    pub shared: Arc<SharedCore>,
-    pub is_attach_forced: bool,
+    pub shards: Arc<Shards>,
+    is_attach_forced: bool,
+    is_user_isolated: bool,
+    peer: NbdPeer,
+    /// Added to the name of every volume that the client opens.
+    lock_token: Option<u64>,
+    filter: Option<ExportFilter>,
+    /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is released.
+    writer: OnceLock<Arc<ClientGuard>>,
 }
 
 impl VolumeBackend {
+    pub fn new(shards: Arc<Shards>, is_attach_forced: bool, is_user_isolated: bool) -> Self {
+        Self {
+            shards,
+            is_attach_forced,
+            is_user_isolated,
+            peer: NbdPeer::Unknown,
+            lock_token: None,
+            filter: None,
+            writer: OnceLock::new(),
+        }
+    }
+
+    /// Returns the backend for one connection over TLS.
+    pub fn bind_tls_peer(&self, peer: NbdPeer, lock_token: u64, filter: ExportFilter) -> Self {
+        Self {
+            shards: self.shards.clone(),
+            peer,
+            lock_token: Some(lock_token),
+            filter: Some(filter),
+            writer: OnceLock::new(),
+            ..*self
+        }
+    }
+
+    pub fn mark_peer_unreachable(&self) {
+        if let Some(writer) = self.writer.get() {
+            writer.shared.lock_state().core.mark_client_unreachable(writer.client_id);
+        }
+    }
+
+    fn check_export(&self, name: &str) -> Result<(), ExportError> {
+        self.filter.as_ref().map_or(Ok(()), |filter| filter.check_export(name))
+    }
+
+    /// Returns a read-only export.
+    async fn attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shards.select_shard(name, Arc::clone).wait_for_socket_events().await;
+        // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
+        let mut export = self.shards.select_shard(name, |shard| {
+            let client_id = shard.update_state(|state| {
+                let client_id = state.core.attach_volume(shard.get_time(), name, is_forced);
+                state.mailboxes.insert(client_id, Mailbox { attach_sender: Some(sender), ..Mailbox::default() });
+                client_id
+            });
+            VolumeExport::new(shard, client_id)
+        });
+        let result = receiver.await.expect("the mailbox holds the sender");
+        export.size_bytes = result?.size_bytes;
+        Ok(export)
+    }
+
     async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ExportError> {
         let (sender, receiver) = oneshot::channel();
-        let now = self.shared.get_time();
-        self.shared.update_state(|state| {
+        let shard = self.shards.select_shard(name.unwrap_or_default(), Arc::clone);
+        shard.update_state(|state| {
+            let now = shard.get_time();
             let query_id = match name {
                 Some(name) => state.core.describe_volume(now, name),
                 None => state.core.list_volumes(now),
             };
             state.query_senders.insert(query_id, sender);
         });
-        receiver.await.expect("`shared` holds the sender").map_err(convert_control_error)
+        receiver.await.expect("`shard` holds the sender").map_err(convert_control_error)
     }
 }
 
 impl Backend for VolumeBackend {
     type Export = VolumeExport;
 
+    async fn bind_peer(self: Arc<Self>, credentials: UCred) -> std::io::Result<Arc<Self>> {
+        let build_backend = move || {
+            let filter = if self.is_user_isolated { build_user_filter(credentials) } else { None };
+            Arc::new(Self {
+                shards: self.shards.clone(),
+                peer: identify_process(credentials),
+                filter,
+                writer: OnceLock::new(),
+                ..*self
+            })
+        };
+        Ok(tokio::task::spawn_blocking(build_backend).await?)
+    }
+
     async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
-        Ok(self.query_volumes(None).await?.into_iter().map(|volume| volume.name).collect())
+        self.filter.as_ref().map_or(Ok(()), ExportFilter::check_listing)?;
+        let names = self.query_volumes(None).await?.into_iter().map(|volume| volume.name);
+        Ok(names.filter(|name| self.check_export(name).is_ok()).collect())
     }
 
     fn is_read_only(&self, name: &str) -> bool {
@@ -50,7 +130,7 @@ impl Backend for VolumeBackend {
             return Ok(Vec::new());
         }
         let export = self.open_export(name).await?;
-        let state = self.shared.lock_state();
+        let state = export.shared.lock_state();
         let snapshots =
             state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
         Ok(snapshots.map(|snapshot| Bitmap { name: snapshot.name.clone(), id: snapshot.id.0 }).collect())
@@ -61,51 +141,80 @@ impl Backend for VolumeBackend {
             // Opening a snapshot has no effect on the cluster.
             return Ok(self.open_export(name).await?.get_size_bytes());
         }
-        let volumes = self.query_volumes(Some(name)).await?;
+        self.check_export(name)?;
+        let volumes = self.query_volumes(Some(name.strip_suffix(READ_ONLY_SUFFIX).unwrap_or(name))).await?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
     }
 
     async fn open_export(&self, name: &str) -> Result<VolumeExport, ExportError> {
-        let (sender, receiver) = oneshot::channel();
-        let now = self.shared.get_time();
-        let client_id = self.shared.update_state(|state| {
-            let client_id = state.core.attach_volume(now, name, self.is_attach_forced);
-            let mailbox = Mailbox {
-                attach_sender: Some(sender),
-                completions: VecDeque::new(),
-                waker: None,
-                arrival_times: Default::default(),
-            };
-            state.mailboxes.insert(client_id, mailbox);
-            client_id
-        });
-        // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
-        let mut export = VolumeExport { shared: self.shared.clone(), client_id, size_bytes: 0 };
-        let result = receiver.await.expect("the mailbox holds the sender");
-        export.size_bytes = result.map_err(convert_control_error)?.size_bytes;
+        self.check_export(name)?;
+        if self.is_read_only(name) {
+            return self.attach_client(name, false).await.map_err(convert_control_error);
+        }
+        let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
+        let may_force = self.is_attach_forced && is_writer;
+        let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
+        let locked_name = self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token));
+        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
+        let result = match self.attach_client(&locked_name, may_force && name.ends_with(FORCE_SUFFIX)).await {
+            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
+                self.attach_client(&locked_name, true).await
+            }
+            result => result,
+        };
+        let mut export = result.map_err(convert_control_error)?;
+        export.remove_exited_writers().await;
+        let peer = is_writer.then_some(self.peer);
+        let may_write = export.shared.update_state(|state| state.core.admit_client(export.client_id, peer));
+        export.writer = may_write.map_err(convert_control_error)?.then_some(self.peer);
+        if matches!(export.writer, Some(NbdPeer::Host(_))) {
+            self.writer.get_or_init(|| export.guard.clone());
+        }
         Ok(export)
     }
 }
 
+/// Releases a client when it is dropped.
+struct ClientGuard {
+    shared: Arc<SharedCore>,
+    client_id: ClientId,
+}
+
 pub(super) struct VolumeExport {
+    guard: Arc<ClientGuard>,
     shared: Arc<SharedCore>,
     pub client_id: ClientId,
     pub size_bytes: u64,
+    /// `None` if the export is read-only.
+    pub writer: Option<NbdPeer>,
 }
 
 impl VolumeExport {
+    /// Returns an empty, read-only export.
+    fn new(shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
+        let guard = Arc::new(ClientGuard { shared: shared.clone(), client_id });
+        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, writer: None }
+    }
+
     /// `client_id` is one that the core has restored.
-    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64) -> Self {
-        shared.lock_state().mailboxes.insert(
-            client_id,
-            Mailbox {
-                attach_sender: None,
-                completions: VecDeque::new(),
-                waker: None,
-                arrival_times: Default::default(),
-            },
-        );
-        Self { shared: shared.clone(), client_id, size_bytes }
+    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64, writer: Option<NbdPeer>) -> Self {
+        shared.update_state(|state| {
+            state.mailboxes.insert(client_id, Mailbox::default());
+            if let Some(peer) = writer {
+                state.core.add_writer(client_id, peer);
+            }
+        });
+        Self { size_bytes, writer, ..Self::new(shared, client_id) }
+    }
+
+    async fn remove_exited_writers(&self) {
+        let absent_writers = self.shared.lock_state().core.list_absent_writers(self.client_id);
+        for writer in absent_writers {
+            let has_exited = tokio::task::spawn_blocking(move || has_process_exited(writer.peer)).await;
+            if has_exited.unwrap_or(false) {
+                self.shared.lock_state().core.remove_absent_writer(self.client_id, writer);
+            }
+        }
     }
 }
 
@@ -114,8 +223,21 @@ impl Export for VolumeExport {
         self.size_bytes
     }
 
-    fn is_polling(&self) -> bool {
-        self.shared.lock_state().is_polling
+    fn get_current_size_bytes(&self) -> u64 {
+        self.shared.lock_state().core.find_size_bytes(self.client_id).unwrap_or(self.size_bytes)
+    }
+
+    fn get_runtime(&self) -> tokio::runtime::Handle {
+        self.shared.runtime.clone()
+    }
+
+    fn get_memory(&self) -> Arc<ExportMemory> {
+        let state = self.shared.lock_state();
+        self.shared.memory_pool.get_export_memory(state.core.find_export_key(self.client_id).unwrap_or_default())
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.writer.is_none()
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
@@ -136,6 +258,9 @@ impl Export for VolumeExport {
             _ => None,
         };
         self.shared.update_state(|state| {
+            if state.is_stopping {
+                return;
+            }
             if let Some((kind, mailbox)) = latency_kind.zip(state.mailboxes.get_mut(&self.client_id)) {
                 mailbox.arrival_times.insert(tag as u64, (kind, self.shared.get_time()));
             }
@@ -154,7 +279,7 @@ impl Export for VolumeExport {
     }
 }
 
-impl Drop for VolumeExport {
+impl Drop for ClientGuard {
     fn drop(&mut self) {
         self.shared.update_state(|state| {
             state.mailboxes.remove(&self.client_id);
@@ -194,9 +319,10 @@ fn convert_control_error(error: ControlError) -> ExportError {
         ControlError::Refused(AttachError::UnknownVolume { name }) | ControlError::UnknownSnapshot { name } => {
             ExportError::Unknown { name }
         }
-        ControlError::Refused(_) | ControlError::Locked { .. } | ControlError::InUse { .. } => {
-            ExportError::Refused { reason: error.to_string() }
-        }
+        ControlError::Refused(_)
+        | ControlError::Locked { .. }
+        | ControlError::InUse { .. }
+        | ControlError::AbsentWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }
 }

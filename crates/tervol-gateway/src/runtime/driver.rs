@@ -1,4 +1,4 @@
-//! The task that performs the core's network I/O and timers, and routes its events to the connections.
+//! The task that performs one shard's network I/O and timers, and routes its events to the connections.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -7,19 +7,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::{GuestLatency, LatencyKind, Node, Timestamp, VolumeSummary};
+use tervol_nbd::MemoryPool;
+use tervol_protocol::{GuestLatency, LatencyKind, Message, NetworkOutput, Node, NodeId, Timestamp, VolumeSummary};
 use tervol_transport::{Network, NetworkEvent};
-use tokio::sync::{oneshot, watch};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, QueryId};
 
+#[derive(Default)]
 pub(super) struct Mailbox {
     pub attach_sender: Option<oneshot::Sender<Result<VolumeSummary, ControlError>>>,
     /// Bounded by the connection's request limit.
     pub completions: VecDeque<(u64, Result<IoOutput, IoError>)>,
     pub waker: Option<Waker>,
-    /// Of the unanswered reads and writes, by tag.
+    /// The kind and the arrival time of each unanswered read and write, by tag.
     pub arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
 }
 
@@ -27,31 +30,34 @@ pub(super) struct State {
     pub core: GatewayCore,
     pub mailboxes: FxHashMap<ClientId, Mailbox>,
     pub query_senders: FxHashMap<QueryId, oneshot::Sender<Result<Vec<VolumeSummary>, ControlError>>>,
+    /// The clients are abandoned, and their requests are ignored until their connections close.
     pub is_stopping: bool,
-    pub is_polling: bool,
     guest_latency: GuestLatency,
     driver_waker: Option<Waker>,
 }
 
-/// The mutex only makes the tasks `Send`. They share one thread, so it is never contended.
+/// The driver and the connections share the shard's thread. The main thread takes the mutex only for a handshake, a
+/// message of the controller, a scrape or a restart.
 pub(super) struct SharedCore {
     origin: Instant,
     state: Mutex<State>,
+    pub runtime: Handle,
+    /// Of all shards.
+    pub memory_pool: Arc<MemoryPool>,
 }
 
 impl SharedCore {
-    pub fn new(core: GatewayCore) -> Self {
+    pub fn new(core: GatewayCore, runtime: Handle, memory_pool: Arc<MemoryPool>) -> Self {
         let (mailboxes, query_senders) = Default::default();
         let state = State {
             core,
             mailboxes,
             query_senders,
             is_stopping: false,
-            is_polling: false,
             guest_latency: GuestLatency::default(),
             driver_waker: None,
         };
-        Self { origin: Instant::now(), state: Mutex::new(state) }
+        Self { origin: Instant::now(), state: Mutex::new(state), runtime, memory_pool }
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -70,9 +76,42 @@ impl SharedCore {
         }
         update(&mut state)
     }
+
+    /// Returns once the shard's connections have seen what reached their sockets before the call. A client that has
+    /// disconnected by then no longer excludes the next one.
+    pub async fn wait_for_socket_events(&self) {
+        // A task resumes from a yield after the runtime has polled its sockets, and from a second one after their tasks.
+        let yield_twice = async {
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
+        };
+        let _ = self.runtime.spawn(yield_twice).await;
+    }
+}
+
+impl AsRef<GatewayCore> for State {
+    fn as_ref(&self) -> &GatewayCore {
+        &self.core
+    }
 }
 
 impl State {
+    pub fn get_counters(&self) -> Counters {
+        Counters { guest_latency: self.guest_latency, ..self.core.get_counters() }
+    }
+
+    fn send_outputs(&mut self, network: &mut Network, control_sender: &mpsc::Sender<Message>) {
+        while let Some(output) = self.core.poll_network_output() {
+            match output {
+                NetworkOutput::Send { destination: NodeId::Controller, message, .. } => {
+                    _ = control_sender.try_send(message)
+                }
+                output => network.perform_output(output),
+            }
+        }
+        network.flush();
+    }
+
     /// An event whose connection has closed is dropped.
     fn route_events(&mut self, now: Timestamp) {
         while let Some(event) = self.core.poll_event() {
@@ -104,18 +143,19 @@ impl State {
 }
 
 /// Returns once `is_stopping` is set and all volumes are detached.
-pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, counters: watch::Sender<Counters>) {
+pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, control_sender: mpsc::Sender<Message>) {
     let mut events: Vec<NetworkEvent> = Vec::new();
     let mut timer = pin!(tokio::time::sleep_until(shared.origin));
     poll_fn(|context| {
         let state = &mut *shared.lock_state();
         loop {
-            let (now, has_events) = (shared.get_time(), !events.is_empty());
+            let now = shared.get_time();
+            let has_events = !events.is_empty();
             for event in events.drain(..) {
                 event.deliver_to(&mut state.core, now);
             }
             let deadline = shared.origin + state.core.advance(now).0;
-            network.send_outputs(&mut state.core);
+            state.send_outputs(&mut network, &control_sender);
             state.route_events(now);
             // The connections send these replies before the next batch is read, so that their guests work in parallel.
             if has_events {
@@ -132,11 +172,6 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
                 break;
             }
         }
-        counters.send_if_modified(|counters| {
-            *counters = Counters { guest_latency: state.guest_latency, ..state.core.get_counters() };
-            false
-        });
-        state.is_polling = network.is_polling();
         state.driver_waker = Some(context.waker().clone());
         if state.is_stopping && !state.core.has_attachments() { Poll::Ready(()) } else { Poll::Pending }
     })

@@ -1,29 +1,32 @@
-//! The graceful restart. On SIGUSR2 the process executes its program again, which may be a new version, and passes on
-//! its NBD socket, connections and attachments. The PID stays, so a service manager needs no cooperation.
+//! The graceful restart. On SIGHUP or SIGUSR2 the process executes its program again, which may be a new version, and
+//! passes on its NBD socket, local connections and attachments. The PID stays, so a service manager needs no cooperation.
 
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
-use tervol_nbd::{ConnectionState, IdleConnection, Listener, Server};
 use tervol_protocol::Revocation;
 use tervol_transport::Credentials;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 
 use super::RuntimeConfig;
-use super::backend::{VolumeBackend, VolumeExport};
-use super::driver::SharedCore;
+use super::backend::VolumeBackend;
+use super::driver::State;
+use super::servers::{SavedServers, Servers};
+use super::shards::Shards;
 use super::tls_listener::ConnectionCounter;
+use crate::GatewayCore;
 use crate::gateway::saved_state::SavedState;
 
 /// Names the descriptor of the file that holds the encoded [`InheritedState`].
@@ -31,7 +34,7 @@ const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
 /// Increment with every change of [`InheritedState`] or of a type in it.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time that guests wait for the requests of other guests to complete.
 const PAUSE_DURATION: Duration = Duration::from_millis(150);
@@ -52,6 +55,8 @@ pub enum RestartError {
     DrainTimeout,
     #[error("it would close tls_connection_count={connection_count}: disconnect them, or set reload_closes_tls = true")]
     TlsConnections { connection_count: usize },
+    #[error("cannot listen on address={address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -63,9 +68,10 @@ struct InheritedState {
     /// The successor serves the attached volumes without a controller, so it cannot wait for the list from one.
     revocations: (Vec<Revocation>, u64),
     tls_connection_count: usize,
-    listener: RawFd,
-    /// With the size of each export, in the order of the core's clients.
-    connections: Vec<(RawFd, u64, ConnectionState)>,
+    servers: SavedServers,
+    /// The TCP addresses that become free at the `exec`. `None` in format 1.
+    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
+    listen_addresses: Option<Vec<SocketAddr>>,
 }
 
 pub struct Restarter {
@@ -73,7 +79,9 @@ pub struct Restarter {
     program: PathBuf,
     identity: (String, PathBuf),
     credentials: Credentials,
+    listen_addresses: Vec<SocketAddr>,
     requests: Signal,
+    hangups: Signal,
     inherited_state: Option<InheritedState>,
     pub(super) tls_connections: ConnectionCounter,
 }
@@ -83,8 +91,12 @@ impl Restarter {
     /// process was started only as a check, and must now exit successfully.
     pub fn initialize(config: &RuntimeConfig, credentials: Credentials) -> Result<Option<Self>, RestartError> {
         let identity = (config.options.name.clone(), config.socket_path.clone());
+        let listen_addresses: Vec<_> =
+            config.tls.iter().map(|tls| tls.listen_address).chain(config.metrics_address).collect();
         if std::env::var_os(CHECK_VARIABLE).is_some() {
-            let connection_count = read_state(io::stdin(), &identity)?.tls_connection_count;
+            let state = read_state(io::stdin(), &identity)?;
+            check_addresses(&listen_addresses, state.listen_addresses.unwrap_or_else(|| listen_addresses.clone()))?;
+            let connection_count = state.tls_connection_count;
             if connection_count > 0 && config.tls.as_ref().is_some_and(|tls| !tls.is_closed_by_reload) {
                 return Err(RestartError::TlsConnections { connection_count });
             }
@@ -97,67 +109,81 @@ impl Restarter {
             credentials.merge_revocations(revocations.iter().cloned(), *version);
         }
         let requests = signal(SignalKind::user_defined2())?;
+        let hangups = signal(SignalKind::hangup())?;
         set_signal_mask(libc::SIG_UNBLOCK);
-        let (program, tls_connections) = (std::env::current_exe()?, ConnectionCounter::default());
-        Ok(Some(Self { program, identity, credentials, requests, inherited_state, tls_connections }))
+        let program = std::env::current_exe()?;
+        let tls_connections = ConnectionCounter::default();
+        Ok(Some(Self {
+            program,
+            identity,
+            credentials,
+            listen_addresses,
+            requests,
+            hangups,
+            inherited_state,
+            tls_connections,
+        }))
     }
 
-    /// Returns the predecessor's server, if there was a predecessor.
-    pub(super) fn restore_server(
+    /// Whether this process has yet to adopt the connections of a predecessor.
+    pub fn is_successor(&self) -> bool {
+        self.inherited_state.is_some()
+    }
+
+    /// Returns the predecessor's servers, if there was a predecessor.
+    pub(super) fn restore_servers(
         &mut self,
+        config: &RuntimeConfig,
         backend: &Arc<VolumeBackend>,
-    ) -> Result<Option<Server<VolumeBackend>>, RestartError> {
+    ) -> Result<Option<Servers>, RestartError> {
         let Some(state) = self.inherited_state.take() else { return Ok(None) };
-        let now = backend.shared.get_time();
-        let client_ids = backend.shared.update_state(|shared| shared.core.restore_state(now, state.core));
-        let mut connections = Vec::new();
-        for (client_id, (descriptor, size_bytes, connection)) in client_ids.into_iter().zip(state.connections) {
-            let export = VolumeExport::restore(&backend.shared, client_id, size_bytes);
-            connections.push(IdleConnection::restore(adopt_descriptor(descriptor)?, export, connection)?);
-        }
-        tracing::info!(connection_count = connections.len(), "graceful restart completed");
-        let listener = Listener::restore(adopt_descriptor(state.listener)?, &self.identity.1)?;
-        Ok(Some(Server::new(listener, backend.clone(), connections)))
+        let mut shards = backend.shards.lock_states();
+        let mut cores: Vec<_> = shards.iter_mut().map(|shard| &mut shard.core).collect();
+        let clients = GatewayCore::restore_state(&mut cores, Default::default(), state.core);
+        drop(shards);
+        let connection_count = clients.len();
+        let servers = Servers::restore_state(state.servers, clients, config, backend)?;
+        tracing::info!(connection_count, "graceful restart completed");
+        Ok(Some(servers))
     }
 
     /// Serves connections and restart requests. A restart that fails leaves this process serving.
-    pub(super) async fn serve_connections(
-        mut self,
-        mut server: Server<VolumeBackend>,
-        shared: &SharedCore,
-    ) -> Infallible {
+    pub(super) async fn serve_connections(mut self, mut servers: Servers, shards: &Shards) -> Infallible {
         loop {
             tokio::select! {
-                never = server.serve_connections() => return never,
+                never = servers.serve_connections() => return never,
                 Some(()) = self.requests.recv() => {}
+                Some(()) = self.hangups.recv() => {}
             }
-            let Err(error) = self.restart_process(&mut server, shared).await;
+            let Err(error) = self.restart_process(&mut servers, shards).await;
             tracing::error!(%error, "graceful restart failed");
         }
     }
 
-    async fn restart_process(
-        &self,
-        server: &mut Server<VolumeBackend>,
-        shared: &SharedCore,
-    ) -> Result<Infallible, RestartError> {
-        let (state_file, checked_tls_count) = (self.save_state(server, shared)?, self.tls_connections.get_count());
+    async fn restart_process(&self, servers: &mut Servers, shards: &Shards) -> Result<Infallible, RestartError> {
+        let state_file = self.save_state(servers, &shards.lock_states(), &mut Vec::new())?;
+        let checked_tls_count = self.tls_connections.get_count();
         tokio::select! {
-            never = server.serve_connections() => match never {},
+            never = servers.serve_connections() => match never {},
             result = self.check_program(state_file) => result?,
         }
-        timeout(DRAIN_TIMEOUT, server.suspend_connections(PAUSE_DURATION))
-            .await
-            .map_err(|_| RestartError::DrainTimeout)?;
+        tokio::select! {
+            never = servers.vhost.serve_connections() => match never {},
+            result = timeout(DRAIN_TIMEOUT, servers.nbd.suspend_connections(PAUSE_DURATION)) => {
+                result.map_err(|_| RestartError::DrainTimeout)?;
+            }
+        }
+        servers.vhost.suspend_connections().await;
         // The check has permitted closing connections over TLS only if it saw one.
         if let (0, connection_count @ 1..) = (checked_tls_count, self.tls_connections.get_count()) {
             return Err(RestartError::TlsConnections { connection_count });
         }
 
-        // Nothing awaits from here on, so the core sends nothing after its state is saved.
-        let state_file = self.save_state(server, shared)?;
-        let sockets = server.get_idle_connections().iter().map(IdleConnection::get_socket);
-        let descriptors: Vec<_> = sockets.chain([server.get_listener().get_socket(), state_file.as_fd()]).collect();
+        // The shards stay locked, so that they send nothing after their state is saved.
+        let locked_shards = shards.lock_states();
+        let mut descriptors = Vec::new();
+        let state_file = self.save_state(servers, &locked_shards, &mut descriptors)?;
+        descriptors.push(state_file.as_fd());
         // Until the successor has a handler, another request would terminate it.
         set_signal_mask(libc::SIG_BLOCK);
         let result = set_descriptor_flags(&descriptors, FdFlags::empty())
@@ -170,7 +196,8 @@ impl Restarter {
     }
 
     fn build_command(&self) -> Command {
-        let (mut command, mut arguments) = (Command::new(&self.program), std::env::args_os());
+        let mut command = Command::new(&self.program);
+        let mut arguments = std::env::args_os();
         command.arg0(arguments.next().unwrap_or_default()).args(arguments).env_remove(STATE_VARIABLE);
         command
     }
@@ -193,19 +220,21 @@ impl Restarter {
         Err(RestartError::Refused { program: self.program.clone(), message })
     }
 
-    fn save_state(&self, server: &Server<VolumeBackend>, shared: &SharedCore) -> Result<File, RestartError> {
-        let connections = server.get_idle_connections();
-        let client_ids: Vec<_> = connections.iter().map(|connection| connection.get_export().client_id).collect();
-        let save_connection = |connection: &IdleConnection<VolumeExport>| {
-            (connection.get_socket().as_raw_fd(), connection.get_export().size_bytes, connection.save_state())
-        };
+    /// Appends the descriptors that the state refers to.
+    fn save_state<'a>(
+        &self,
+        servers: &'a Servers,
+        shards: &[MutexGuard<State>],
+        descriptors: &mut Vec<BorrowedFd<'a>>,
+    ) -> Result<File, RestartError> {
+        let cores: Vec<_> = shards.iter().map(|shard| &shard.core).collect();
         let state = InheritedState {
             identity: self.identity.clone(),
-            core: shared.lock_state().core.save_state(&client_ids),
+            core: GatewayCore::save_state(&cores, &servers.list_client_ids()),
             revocations: self.credentials.list_revocations(),
             tls_connection_count: self.tls_connections.get_count(),
-            listener: server.get_listener().get_socket().as_raw_fd(),
-            connections: connections.iter().map(save_connection).collect(),
+            servers: servers.save_state(descriptors),
+            listen_addresses: Some(self.listen_addresses.clone()),
         };
         let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
         file.write_all(&postcard::to_stdvec(&(FORMAT_VERSION, state))?)?;
@@ -214,11 +243,38 @@ impl Restarter {
     }
 }
 
+/// Logs the error of a successor instead of returning it, because an exit would drop the guests that it has inherited.
+pub fn tolerate_error<T, E: std::fmt::Display>(is_successor: bool, result: Result<T, E>) -> Result<Option<T>, E> {
+    match result {
+        Err(error) if is_successor => {
+            tracing::error!(%error, "the graceful restart is incomplete: correct the cause, and reload again");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Fails unless all `addresses` can be bound at once after the predecessor has closed `released_addresses`.
+fn check_addresses(addresses: &[SocketAddr], mut released_addresses: Vec<SocketAddr>) -> Result<(), RestartError> {
+    let mut listeners = Vec::new();
+    for &address in addresses {
+        match released_addresses.iter().position(|released| *released == address) {
+            Some(index) => _ = released_addresses.swap_remove(index),
+            None => {
+                listeners.push(TcpListener::bind(address).map_err(|error| RestartError::Listen { address, error })?)
+            }
+        }
+    }
+    Ok(())
+}
+
 fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<InheritedState, RestartError> {
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes)?;
     let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
         (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
+        // Its volume configs are those of version 2 of the controller's directory.
+        (1, remainder) => tervol_protocol::decode_stored(remainder, 2)?,
         (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
     };
     if state.identity != *identity {
@@ -227,7 +283,7 @@ fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<Inh
     Ok(state)
 }
 
-fn adopt_descriptor(descriptor: RawFd) -> io::Result<OwnedFd> {
+pub(super) fn adopt_descriptor(descriptor: RawFd) -> io::Result<OwnedFd> {
     // SAFETY: `fcntl` accepts any number. A descriptor that this process opened itself has `FD_CLOEXEC`.
     if descriptor <= libc::STDERR_FILENO || unsafe { libc::fcntl(descriptor, libc::F_GETFD) } != 0 {
         return Err(io::Error::other(format!("descriptor={descriptor} of {STATE_VARIABLE} was not inherited")));
@@ -242,12 +298,13 @@ fn set_descriptor_flags(descriptors: &[BorrowedFd], flags: FdFlags) -> io::Resul
     Ok(descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, flags))?)
 }
 
-/// Blocks or unblocks SIGUSR2 in this thread.
+/// Blocks or unblocks SIGHUP and SIGUSR2 in this thread.
 fn set_signal_mask(operation: libc::c_int) {
     // SAFETY: `sigemptyset` initializes the set, and all pointers are valid or null.
     unsafe {
         let mut signals = std::mem::zeroed();
         libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGHUP);
         libc::sigaddset(&mut signals, libc::SIGUSR2);
         libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
     }

@@ -3,24 +3,31 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tervol_nbd::{Backend, Bitmap, ExportError, await_starttls, serve_secured_connection};
-use tervol_protocol::{GatewayId, SNAPSHOT_SEPARATOR, matches_volume_pattern};
+use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls};
+use tervol_protocol::{GatewayId, NbdPeer};
 use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::RuntimeError;
-use crate::format_locked_name;
+use super::backend::{VolumeBackend, VolumeExport};
+use super::export_filter::ExportFilter;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
 /// Bounds how long a peer without credentials occupies a connection.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keepalive probes are not sent while a reply is unacknowledged, and TCP would retransmit it for about 15 minutes.
+const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -48,6 +55,7 @@ impl ConnectionCounter {
 }
 
 /// Without a configuration, it listens on nothing.
+#[derive(Default)]
 pub(super) struct TlsListener(Option<(TcpListener, Arc<TlsConfig>)>);
 
 impl TlsListener {
@@ -60,9 +68,9 @@ impl TlsListener {
     }
 
     /// Dropping the future closes all connections.
-    pub async fn serve_connections(self, backend: Arc<impl Backend>, counter: ConnectionCounter) -> Infallible {
+    pub async fn serve_connections(self, backend: Arc<VolumeBackend>, counter: ConnectionCounter) -> Infallible {
         let Some((listener, config)) = self.0 else { return std::future::pending().await };
-        let acceptor = TlsAcceptor::from(Arc::new(config.credentials.build_server_config()));
+        let acceptor = TlsAcceptor::from(Arc::new(config.credentials.build_nbd_server_config()));
         let serve_connection = |socket, address| {
             let connection = serve_socket(socket, acceptor.clone(), config.clone(), backend.clone(), counter.clone());
             async move {
@@ -75,14 +83,19 @@ impl TlsListener {
 
 type ConnectionResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
+fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
+    rustix::net::sockopt::set_tcp_user_timeout(socket, ACKNOWLEDGMENT_TIMEOUT.as_millis() as u32)?;
+    socket.set_nodelay(true)
+}
+
 async fn serve_socket(
     mut socket: TcpStream,
     acceptor: TlsAcceptor,
     config: Arc<TlsConfig>,
-    backend: Arc<impl Backend>,
+    backend: Arc<VolumeBackend>,
     counter: ConnectionCounter,
 ) -> ConnectionResult<()> {
-    socket.set_nodelay(true)?;
+    configure_socket(&socket)?;
     let authentication = async {
         let Some(handshake) = await_starttls(&mut socket).await? else { return ConnectionResult::Ok(None) };
         Ok(Some((handshake, acceptor.accept(socket).await?)))
@@ -94,73 +107,59 @@ async fn serve_socket(
         tracing::warn!(client = %peer.identity, "refusing all exports to a client that is not a configured nbd-client");
     }
     let _registration = patterns.map(|_| counter.register_connection());
-    let backend = RestrictedBackend {
-        backend,
-        lock_token: GatewayId::from_name(&peer.identity.name).0,
-        client: peer.identity.to_string(),
-        patterns: patterns.cloned().unwrap_or_default(),
+    // Clients run on different machines, so they exclude each other as gateways do.
+    let lock_token = GatewayId::from_name(&peer.identity.name).0;
+    let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
+    let backend = backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip()), lock_token, filter);
+    let serve_stream = async {
+        match handshake.negotiate_export(&mut stream, &backend).await? {
+            Some(export) => serve_on_shard(stream, export).await,
+            None => Ok(stream),
+        }
     };
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         error = config.credentials.wait_for_refusal(&peer) => return Err(error.into()),
-        result = serve_secured_connection(&mut stream, handshake, &backend) => result?,
+        result = serve_stream => result,
+    };
+    // After an ICMP error, Linux reports that in place of the timeout.
+    if let Err(ConnectionError::Io(error)) = &result
+        && !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
+    {
+        backend.mark_peer_unreachable();
     }
+    drop(backend);
     // The client may have closed its end already.
-    let _ = timeout(CLOSE_TIMEOUT, stream.shutdown()).await;
+    let _ = timeout(CLOSE_TIMEOUT, result?.shutdown()).await;
     Ok(())
 }
 
-/// The exports that one client may see.
-struct RestrictedBackend<B> {
-    backend: Arc<B>,
-    client: String,
-    /// A hash of the client's name. Clients run on different machines, so they exclude each other as gateways do.
-    lock_token: u64,
-    patterns: Vec<String>,
+/// Returns the stream after the client's last request. Dropping the future closes the connection.
+async fn serve_on_shard(
+    mut stream: TlsStream<TcpStream>,
+    export: OpenExport<VolumeExport>,
+) -> Result<TlsStream<TcpStream>, ConnectionError> {
+    let runtime = export.get_export().get_runtime();
+    let serve_requests = async move {
+        // The socket's events must reach this thread directly.
+        let socket = stream.get_mut().0;
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        export.serve_requests(&mut stream).await.map(|()| stream)
+    };
+    let mut task = JoinSet::new();
+    task.spawn_on(serve_requests, &runtime);
+    task.join_next().await.expect("the set has a task").map_err(std::io::Error::from)?
 }
 
-impl<B> RestrictedBackend<B> {
-    /// The export of a snapshot, `volume@snapshot`, follows its volume.
-    fn check_export(&self, name: &str) -> Result<(), ExportError> {
-        let volume_name = name.split_once(SNAPSHOT_SEPARATOR).map_or(name, |(volume_name, _)| volume_name);
-        if self.patterns.iter().any(|pattern| matches_volume_pattern(pattern, volume_name)) {
-            return Ok(());
-        }
-        Err(ExportError::Refused { reason: format!("{} may not use export {name:?} on this gateway", self.client) })
-    }
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl<B: Backend> Backend for RestrictedBackend<B> {
-    type Export = B::Export;
-
-    async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
-        if self.patterns.is_empty() {
-            return Err(ExportError::Refused { reason: format!("{} may not use this gateway", self.client) });
-        }
-        let mut names = self.backend.list_exports().await?;
-        names.retain(|name| self.check_export(name).is_ok());
-        Ok(names)
-    }
-
-    fn is_read_only(&self, name: &str) -> bool {
-        self.backend.is_read_only(name)
-    }
-
-    async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
-        self.check_export(name)?;
-        self.backend.list_bitmaps(name).await
-    }
-
-    async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
-        self.check_export(name)?;
-        self.backend.describe_export(name).await
-    }
-
-    async fn open_export(&self, name: &str) -> Result<B::Export, ExportError> {
-        self.check_export(name)?;
-        if self.is_read_only(name) {
-            return self.backend.open_export(name).await;
-        }
-        self.backend.open_export(&format_locked_name(name, self.lock_token)).await
+    #[tokio::test]
+    async fn bound_the_time_of_unacknowledged_replies() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        configure_socket(&socket).unwrap();
+        assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket), Ok(30_000));
     }
 }

@@ -144,9 +144,9 @@ fn share_a_volume_only_between_equal_lock_tokens() {
     for name in ["db", "db+2"] {
         assert_eq!(scenario.attach_volume(name, true), Err(locked.clone()), "name={name}");
     }
-    let state = scenario.gateway.save_state(&client_ids);
+    let state = tervol_gateway::GatewayCore::save_state(&[&scenario.gateway], &client_ids);
     let mut successor = Scenario::new();
-    successor.gateway.restore_state(successor.now, state);
+    tervol_gateway::GatewayCore::restore_state(&mut [&mut successor.gateway], successor.now, state);
     assert_eq!(successor.attach_volume("db", false), Err(locked));
 
     client_ids.into_iter().for_each(|client_id| scenario.gateway.release_client(client_id));

@@ -39,12 +39,17 @@ fn reset_is_reported_at_once_and_until_the_config_changes() {
 
 #[test]
 fn silence_is_reported_after_one_failure_timeout_and_until_the_primary_answers() {
-    let (mut scenario, _) = Scenario::create_attached();
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.run_for(FAILURE_TIMEOUT / 10);
     let start = scenario.now;
     scenario.unreachable_nodes.push(get_server(0));
+    scenario.gateway.submit_request(client_id, 0, build_write(0, 1, 1));
     scenario.run_for(FAILURE_TIMEOUT * 2);
-    let times = scenario.get_suspicion_times();
-    assert_eq!((times[0], times.len()), (start + FAILURE_TIMEOUT, 6));
+    let mut suspicions = scenario.list_suspicions();
+    assert!(suspicions.len() < 60, "reports do not back off");
+    assert!(scenario.now - suspicions.last().unwrap().0 <= FAILURE_TIMEOUT / 5);
+    suspicions.dedup_by_key(|(_, is_provisional)| *is_provisional);
+    assert_eq!(suspicions, [(start + Duration::from_millis(70), true), (start + FAILURE_TIMEOUT, false)]);
     scenario.unreachable_nodes.clear();
     scenario.run_for(FAILURE_TIMEOUT / 5);
     scenario.sent_messages.clear();
@@ -53,7 +58,7 @@ fn silence_is_reported_after_one_failure_timeout_and_until_the_primary_answers()
 }
 
 #[test]
-fn own_pause_causes_no_suspicion() {
+fn own_pause_causes_at_most_a_provisional_suspicion() {
     for is_reset in [false, true] {
         let (mut scenario, client_id) = Scenario::create_attached();
         scenario.now = scenario.now + FAILURE_TIMEOUT * 30;
@@ -61,7 +66,7 @@ fn own_pause_causes_no_suspicion() {
             scenario.gateway.handle_disconnect(scenario.now, get_server(0));
         }
         assert_eq!(scenario.execute_request(client_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
-        assert_eq!(scenario.get_suspicion_times(), []);
+        assert_eq!(scenario.list_suspicions(), Vec::from_iter(is_reset.then_some((scenario.now, true))));
     }
 }
 
@@ -77,15 +82,15 @@ fn refused_reconnection_after_a_pause_is_reported() {
 }
 
 #[test]
-fn report_new_primary_only_at_its_second_reset() {
-    let (mut scenario, _) = Scenario::create_attached();
-    scenario.cluster.elect_primary(Some(1));
-    scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
-    for expected_count in [0, 1] {
-        scenario.gateway.handle_disconnect(scenario.now, get_server(1));
-        scenario.take_requests();
-        assert_eq!(scenario.get_suspicion_times().len(), expected_count);
+fn count_any_byte_from_the_server_as_liveness() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.unreachable_nodes.push(get_server(0));
+    scenario.gateway.submit_request(client_id, 0, build_write(0, 1, 1));
+    for _ in 0..200 {
+        scenario.run_for(Duration::from_millis(40));
+        scenario.gateway.handle_partial_message(scenario.now, get_server(0));
     }
+    assert_eq!(scenario.get_suspicion_times(), []);
 }
 
 #[test]
@@ -153,7 +158,7 @@ fn lost_reply_is_detected_by_the_next_reply_or_pong() {
 }
 
 #[test]
-fn completions_of_other_volumes_extend_the_silence_timeout_up_to_a_limit() {
+fn report_a_live_server_that_never_answers_for_one_volume() {
     let (mut scenario, client_id) = Scenario::create_attached();
     let start = scenario.now;
     scenario.attach_neighbor(2);

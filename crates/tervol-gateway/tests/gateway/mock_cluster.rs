@@ -57,11 +57,13 @@ impl MockCluster {
         match message {
             Message::ControlRequest(request) => Some(Message::ControlCommand(self.handle_control(*request)?.into())),
             Message::GuestRequest(request) if request.volume_id != self.config.volume_id => None,
+            Message::GuestRequest(GuestRequest { body: GuestRequestBody::Backlog { .. }, .. }) => None,
             Message::GuestRequest(request) => {
                 let (volume_id, stream_id) = (request.volume_id, request.stream_id);
                 let body = self.handle_guest(destination, request);
                 Some(Message::GuestReply(GuestReply { volume_id, stream_id, body }))
             }
+            Message::Ping => Some(Message::Pong),
             message => panic!("a gateway sent message={message:?}"),
         }
     }
@@ -74,7 +76,7 @@ impl MockCluster {
                 let volumes = name.is_none_or(|name| name == "db").then_some(volume).into_iter().collect();
                 return Some(ControlCommand::VolumeList { request_id, volumes });
             }
-            ControlRequest::Attach { boot_id, request_id, name, is_forced } => {
+            ControlRequest::Attach { boot_id, request_id, name, is_forced, .. } => {
                 let result = if name != "db" {
                     Err(AttachError::UnknownVolume { name })
                 } else if !is_forced
@@ -96,7 +98,8 @@ impl MockCluster {
                 self.config.revision.0 += 1;
                 self.config.attachment = None;
             }
-            ControlRequest::SuspectPrimary { .. } => return None,
+            ControlRequest::GatewayReport(_) => return None,
+            ControlRequest::SuspectPrimary { epoch, .. } if epoch == self.config.epoch => return None,
             _ => {}
         }
         Some(ControlCommand::Volume(self.config.clone()))
@@ -114,7 +117,8 @@ impl MockCluster {
         if stream_id > self.stream_id {
             let GuestRequestBody::Open { last_saved } = request.body else { panic!("a request preceded `Opened`") };
             assert!(last_saved <= self.last_saved);
-            (self.stream_id, self.request_count) = (stream_id, Some(0));
+            self.stream_id = stream_id;
+            self.request_count = Some(0);
         }
         let Some(count) = self.request_count.filter(|_| stream_id == self.stream_id) else {
             return GuestReplyBody::StreamClosed;

@@ -44,8 +44,9 @@ fn requests_split_at_block_boundaries() {
     for (request, expected) in cases {
         let (mut scenario, client_id) = Scenario::create_attached();
         scenario.gateway.submit_request(client_id, 0, request);
-        assert_eq!(get_ranges(&scenario.take_requests()), expected);
         assert!(scenario.wait_for_completion().is_ok());
+        let sent: Vec<_> = scenario.sent_messages.drain(..).map(|(_, message)| (NodeId::Controller, message)).collect();
+        assert_eq!(get_ranges(&sent), expected);
     }
 }
 
@@ -75,6 +76,9 @@ fn range_check_follows_a_resize() {
 fn stream_limits_bound_unanswered_requests() {
     for (length, expected_count) in [(512, MAX_STREAM_REQUESTS), (MIB, (MAX_STREAM_BYTES / MIB) as usize)] {
         let (mut scenario, client_id) = Scenario::create_attached();
+        scenario.cluster.config.limits.is_sharing_disabled = true;
+        scenario.cluster.config.revision.0 += 1;
+        scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
         for _ in 0..expected_count + 5 {
             scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length });
         }
@@ -205,11 +209,25 @@ fn operation_error_fails_only_its_request() {
 }
 
 #[test]
-fn streams_to_one_server_share_its_byte_limit() {
+fn window_follows_the_volumes_own_throughput() {
     let (mut scenario, client_id) = Scenario::create_attached();
     (2..=32).for_each(|index| scenario.attach_neighbor(index));
-    for _ in 0..32 {
+    for _ in 0..200 {
         scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length: MIB });
     }
-    assert_eq!(get_operations(&scenario.take_requests()).len(), 256 / 32);
+    let operation_counts = std::array::from_fn(|_| {
+        let requests = scenario.take_requests();
+        let operation_count = get_operations(&requests).len();
+        let replies = scenario.deliver_requests(requests);
+        scenario.deliver_replies(replies);
+        operation_count
+    });
+    assert_eq!(operation_counts, [2, 4, 8, 16, 32, 32, 32]);
+
+    // At ten answers per second, the window shrinks to three operations.
+    for reply in scenario.take_replies() {
+        scenario.now = scenario.now + std::time::Duration::from_millis(100);
+        scenario.deliver_replies(vec![reply]);
+    }
+    assert_eq!(get_operations(&scenario.take_requests()).len(), 3);
 }

@@ -3,12 +3,12 @@
 use std::sync::{Arc, Mutex};
 
 use rand::prelude::*;
-use tervol_gateway::runtime::{RuntimeConfig, run};
-use tervol_gateway::{Counters, GatewayOptions};
+use tervol_gateway::GatewayOptions;
+use tervol_gateway::runtime::{RuntimeConfig, Shards, run};
 use tervol_nbd::client::{ClientError, NbdClient};
 use tervol_protocol::{BootId, Lane, NodeId};
 use tervol_transport::{CertificateAuthority, Identity, Network, NetworkEvent, NetworkOptions, Role};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
 use crate::mock_cluster::{MockCluster, get_server};
 use crate::scenario::FAILURE_TIMEOUT;
@@ -65,18 +65,27 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
 
     let directory = tempfile::tempdir().unwrap();
     let socket_path = directory.path().join("nbd.sock");
-    let options =
-        GatewayOptions { name: "gateway".to_owned(), boot_id: BootId(1), failure_timeout: FAILURE_TIMEOUT * 5 };
+    let options = GatewayOptions {
+        name: "gateway".to_owned(),
+        boot_id: BootId(1),
+        instance: Default::default(),
+        failure_timeout: FAILURE_TIMEOUT * 5,
+    };
     let config = RuntimeConfig {
         options,
         socket_path: socket_path.clone(),
+        shard_count: 3,
+        poll_duration: Default::default(),
         has_group_access: false,
+        is_user_isolated: false,
+        metrics_address: None,
+        request_memory_bytes: 512 << 20,
         tls: None,
         is_attach_forced: false,
     };
-    let (counter_sender, counters) = watch::channel(Counters::default());
+    let shards = Shards::start(&config).await.unwrap();
     let (shutdown_sender, shutdown) = oneshot::channel();
-    let gateway = tokio::spawn(run(config, None, network, counter_sender, async { shutdown.await.unwrap() }));
+    let gateway = tokio::spawn(run(config, None, network, shards.clone(), async { shutdown.await.unwrap() }));
     while !socket_path.exists() && !gateway.is_finished() {
         tokio::task::yield_now().await;
     }
@@ -104,7 +113,7 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
     assert!(cluster.lock().unwrap().config.attachment.is_some());
     shutdown_sender.send(()).unwrap();
     gateway.await.unwrap().unwrap();
-    assert_eq!(cluster.lock().unwrap().config.attachment, None);
+    assert!(cluster.lock().unwrap().config.attachment.is_some(), "the open client may reconnect after a restart");
     assert!(!socket_path.exists());
-    assert_eq!((counters.borrow().read_bytes, counters.borrow().fenced_attachments), (32 << 20, 1));
+    assert_eq!((shards.sum_counters().read_bytes, shards.sum_counters().fenced_attachments), (32 << 20, 1));
 }

@@ -48,8 +48,12 @@ pub fn get_range(operation: &Operation) -> std::ops::Range<u64> {
 
 impl Scenario {
     pub fn new() -> Self {
-        let options =
-            GatewayOptions { name: "gateway".to_owned(), boot_id: BootId(7), failure_timeout: FAILURE_TIMEOUT };
+        let options = GatewayOptions {
+            name: "gateway".to_owned(),
+            boot_id: BootId(7),
+            instance: Default::default(),
+            failure_timeout: FAILURE_TIMEOUT,
+        };
         let (now, unreachable_nodes, sent_messages) = Default::default();
         let (gateway, cluster) = (GatewayCore::new(options), MockCluster::new("server:1"));
         Self { gateway, cluster, now, unreachable_nodes, sent_messages, deadline: now }
@@ -159,10 +163,19 @@ impl Scenario {
     }
 
     pub fn get_suspicion_times(&self) -> Vec<Timestamp> {
-        let is_suspicion = |message: &Message| match message {
-            Message::ControlRequest(request) => matches!(**request, ControlRequest::SuspectPrimary { .. }),
-            _ => false,
+        self.list_suspicions().into_iter().map(|(time, _)| time).collect()
+    }
+
+    /// Returns the time and `is_provisional` of each `SuspectPrimary`.
+    pub fn list_suspicions(&self) -> Vec<(Timestamp, bool)> {
+        let find_suspicion = |(time, message): &(Timestamp, Message)| match message {
+            Message::ControlRequest(request)
+                if let ControlRequest::SuspectPrimary { is_provisional, .. } = **request =>
+            {
+                Some((*time, is_provisional))
+            }
+            _ => None,
         };
-        self.sent_messages.iter().filter(|(_, message)| is_suspicion(message)).map(|(time, _)| *time).collect()
+        self.sent_messages.iter().filter_map(find_suspicion).collect()
     }
 }

@@ -38,7 +38,8 @@ impl AllocationClient {
 
     /// Returns the ascending ranges within `range` that may hold other bytes than zeros.
     pub fn list_data_ranges(&mut self, range: Range<u64>) -> Result<Vec<Range<u64>>, ClientError> {
-        let (mut ranges, mut offset) = (Vec::new(), range.start);
+        let mut ranges = Vec::new();
+        let mut offset = range.start;
         while offset < range.end {
             let payload = self.query_block_status(offset, (range.end - offset).min(MAX_QUERY_BYTES) as u32)?;
             let query_offset = offset;
@@ -59,14 +60,16 @@ impl AllocationClient {
 
     /// Returns the payload of the reply's block status chunk.
     fn query_block_status(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, ClientError> {
-        let (sender, reader, cookie) = (&mut self.0.sender, &mut self.0.receiver.reader, offset);
+        let sender = &mut self.0.sender;
+        let reader = &mut self.0.receiver.reader;
+        let cookie = offset;
         sender.write_header(CMD_BLOCK_STATUS, cookie, offset, length)?;
         sender.flush_requests()?;
         let mut status = Vec::new();
         loop {
             check_field("structured_reply_magic", read_u32(reader)?.into(), STRUCTURED_REPLY_MAGIC.into())?;
-            let (flags, chunk_type) =
-                (u16::from_be_bytes(read_array(reader)?), u16::from_be_bytes(read_array(reader)?));
+            let flags = u16::from_be_bytes(read_array(reader)?);
+            let chunk_type = u16::from_be_bytes(read_array(reader)?);
             check_field("cookie", read_u64(reader)?, cookie)?;
             let chunk_length = read_u32(reader)?;
             if chunk_length > MAX_CHUNK_LENGTH {

@@ -52,7 +52,8 @@ pub(super) fn negotiate_export(
 fn read_option_reply(reader: &mut impl Read, option: u32) -> Result<(u32, Vec<u8>), ClientError> {
     check_field("option_reply_magic", read_u64(reader)?, OPTION_REPLY_MAGIC)?;
     check_field("option", read_u32(reader)?.into(), option.into())?;
-    let (reply_type, length) = (read_u32(reader)?, read_u32(reader)?);
+    let reply_type = read_u32(reader)?;
+    let length = read_u32(reader)?;
     if length > MAX_OPTION_REPLY_LENGTH {
         return Err(ClientError::InvalidField { field: "option_reply_length", value: length.into() });
     }

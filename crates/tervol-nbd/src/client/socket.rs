@@ -57,22 +57,22 @@ impl Write for Socket {
 }
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Endpoint {
+pub(super) enum ServerAddress {
     Tcp(String),
     Unix(String),
 }
 
-pub(super) fn parse_uri(uri: &str) -> Option<(Endpoint, String)> {
+pub(super) fn parse_uri(uri: &str) -> Option<(ServerAddress, String)> {
     let (scheme, remainder) = uri.split_once("://")?;
     let (location, query) = remainder.split_once('?').unwrap_or((remainder, ""));
     let (authority, export) = location.split_once('/').unwrap_or((location, ""));
     let endpoint = match scheme {
         "nbd" if authority.ends_with(']') || !authority.contains(':') => {
-            Endpoint::Tcp(format!("{authority}:{DEFAULT_PORT}"))
+            ServerAddress::Tcp(format!("{authority}:{DEFAULT_PORT}"))
         }
-        "nbd" => Endpoint::Tcp(authority.to_owned()),
+        "nbd" => ServerAddress::Tcp(authority.to_owned()),
         "nbd+unix" => {
-            Endpoint::Unix(decode_component(query.split('&').find_map(|pair| pair.strip_prefix("socket="))?)?)
+            ServerAddress::Unix(decode_component(query.split('&').find_map(|pair| pair.strip_prefix("socket="))?)?)
         }
         _ => return None,
     };
@@ -83,14 +83,14 @@ fn decode_component(component: &str) -> Option<String> {
     percent_encoding::percent_decode_str(component).decode_utf8().ok().map(String::from)
 }
 
-pub(super) fn open_socket(endpoint: &Endpoint) -> io::Result<Socket> {
+pub(super) fn open_socket(endpoint: &ServerAddress) -> io::Result<Socket> {
     match endpoint {
-        Endpoint::Tcp(address) => {
+        ServerAddress::Tcp(address) => {
             let stream = TcpStream::connect(address)?;
             stream.set_nodelay(true)?;
             Ok(Socket::Tcp(Arc::new(stream)))
         }
-        Endpoint::Unix(path) => Ok(Socket::Unix(Arc::new(UnixStream::connect(path)?))),
+        ServerAddress::Unix(path) => Ok(Socket::Unix(Arc::new(UnixStream::connect(path)?))),
     }
 }
 
@@ -100,11 +100,11 @@ mod tests {
 
     #[test]
     fn parse_tcp_and_unix_uris() {
-        let create_tcp = |address: &str| Some((Endpoint::Tcp(address.into()), "db".into()));
+        let create_tcp = |address: &str| Some((ServerAddress::Tcp(address.into()), "db".into()));
         assert_eq!(parse_uri("nbd://host/db"), create_tcp("host:10809"));
         assert_eq!(parse_uri("nbd://[::1]/db"), create_tcp("[::1]:10809"));
         assert_eq!(parse_uri("nbd://host:7/db"), create_tcp("host:7"));
-        assert_eq!(parse_uri("nbd+unix:///db?socket=/a%20b"), Some((Endpoint::Unix("/a b".into()), "db".into())));
+        assert_eq!(parse_uri("nbd+unix:///db?socket=/a%20b"), Some((ServerAddress::Unix("/a b".into()), "db".into())));
         assert_eq!(parse_uri("nbd+unix:///db"), None);
         assert_eq!(parse_uri("http://host/db"), None);
     }

@@ -5,13 +5,14 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::Poll;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 
-use super::{ConnectionError, MAX_CONNECTION_REQUESTS, Transmission, negotiate_export};
+use super::{ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, Transmission, negotiate_export};
 use crate::handshake::Handshake;
+use crate::socket::ClientSocket;
 use crate::wire::Negotiated;
 use crate::{Backend, Export};
 
@@ -37,20 +38,33 @@ pub struct ConnectionState {
 
 /// A connection in the transmission phase without a request in flight.
 pub struct IdleConnection<E> {
-    transmission: Transmission<UnixStream, E>,
+    transmission: Transmission<ClientSocket, E>,
     is_slow: bool,
 }
 
 impl<E: Export> IdleConnection<E> {
     pub fn restore(socket: OwnedFd, export: E, state: ConnectionState) -> io::Result<Self> {
-        let stream = UnixStream::from_std(socket.into())?;
-        let mut transmission = Transmission::new(stream, export, state.negotiated, state.input.into());
-        transmission.replies.push_encoded_replies(state.output);
-        Ok(Self { transmission, is_slow: false })
+        let export = OpenExport { export, negotiated: state.negotiated, input: state.input.into() };
+        let mut connection = Self::new(socket, export)?;
+        connection.transmission.replies.push_encoded_replies(state.output);
+        Ok(connection)
+    }
+
+    fn new(socket: OwnedFd, OpenExport { export, negotiated, input }: OpenExport<E>) -> io::Result<Self> {
+        let runtime = export.get_runtime();
+        let _runtime_guard = runtime.enter();
+        let stream = ClientSocket::new(UnixStream::from_std(socket.into())?)?;
+        Ok(Self { transmission: Transmission::new(stream, export, negotiated, input), is_slow: false })
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
         self.transmission.stream.as_fd()
+    }
+
+    /// Returns the client's credentials, unless the connection is read-only.
+    pub fn find_writer(&self) -> Option<tokio::net::unix::UCred> {
+        let Transmission { stream, parser, .. } = &self.transmission;
+        (!parser.get_negotiated().is_read_only).then(|| stream.get_peer_credentials())
     }
 
     pub fn get_export(&self) -> &E {
@@ -71,10 +85,8 @@ impl<E: Export> IdleConnection<E> {
         mut stream: UnixStream,
         backend: &impl Backend<Export = E>,
     ) -> Result<Option<Self>, ConnectionError> {
-        let mut input = BytesMut::new();
-        let outcome = negotiate_export(&mut stream, &mut input, Handshake::new(), backend).await?;
-        let transmission = outcome.map(|(export, negotiated)| Transmission::new(stream, export, negotiated, input));
-        Ok(transmission.map(|transmission| Self { transmission, is_slow: false }))
+        let Some(export) = negotiate_export(&mut stream, Handshake::new(), backend).await? else { return Ok(None) };
+        Ok(Some(Self::new(stream.into_std()?.into(), export)?))
     }
 
     /// Serves requests until the connection has drained. Returns `None` if the client disconnected.

@@ -3,6 +3,7 @@
 mod handshake;
 mod listener;
 mod memory_backend;
+mod memory_limit;
 mod raw_client;
 mod real_clients;
 mod suspension;

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use tervol_nbd::{Backend, Command, CommandOutput, CommandResult, Export, ExportError, Extent, Listener};
+use tervol_nbd::{
+    Backend, Command, CommandOutput, CommandResult, Export, ExportError, ExportMemory, Extent, Listener, MemoryPool,
+};
 
 const BLOCK_BYTES: u64 = 4096;
 
@@ -18,11 +20,15 @@ pub struct Disk {
     pub command_count: usize,
     /// While set, completions are withheld.
     pub is_stalled: bool,
-    pub is_polling: bool,
     stalled_wakers: Vec<Waker>,
+    memory_pool: Option<MemoryPool>,
 }
 
 impl Disk {
+    pub fn get_memory_wait_count(&self) -> u64 {
+        self.memory_pool.as_ref().map_or(0, MemoryPool::get_wait_count)
+    }
+
     pub fn resume_completions(&mut self) {
         self.is_stalled = false;
         self.stalled_wakers.drain(..).for_each(Waker::wake);
@@ -127,12 +133,12 @@ pub struct MemoryExport {
 }
 
 impl Export for MemoryExport {
-    fn is_polling(&self) -> bool {
-        self.disk.lock().unwrap().is_polling
-    }
-
     fn get_size_bytes(&self) -> u64 {
         self.disk.lock().unwrap().size_bytes
+    }
+
+    fn get_memory(&self) -> Arc<ExportMemory> {
+        self.disk.lock().unwrap().memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(0)
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
@@ -172,7 +178,7 @@ impl TestServer {
         let backend = MemoryBackend::new(size_bytes);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(Listener::bind(&socket_path)).unwrap();
-        runtime.spawn(listener.serve_connections(Arc::new(backend.clone())));
+        runtime.spawn(tervol_nbd::Server::serve_listener(listener, Arc::new(backend.clone())));
         Self { _runtime: runtime, backend, socket_path, directory }
     }
 

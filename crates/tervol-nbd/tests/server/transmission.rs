@@ -133,20 +133,3 @@ fn unread_requests_of_a_dead_client_never_overwrite_later_writes() {
     let disk = server.lock_disk();
     assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], 1025));
 }
-
-#[test]
-fn first_byte_of_a_reply_precedes_the_completion_of_a_sole_read() {
-    let server = TestServer::start(SIZE_BYTES);
-    server.lock_disk().is_polling = true;
-    let mut client = RawClient::open_export(&server, true);
-    for _ in 0..1000 {
-        assert_eq!(client.execute_command(CMD_READ, 0, 0, 512).unwrap(), [0; 512][..]);
-    }
-    server.lock_disk().is_stalled = true;
-    client.send_bytes(&encode_request(CMD_READ, 0, 0, 512));
-    assert_eq!(client.receive_bytes(1), [0x66][..]);
-    server.lock_disk().resume_completions();
-    let mut reply = client.receive_bytes(27 + 512);
-    assert_eq!((reply.get_uint(3), reply.get_u16(), reply.get_u16()), (0x8e_33ef, 1, 1));
-    assert_eq!(client.execute_command(CMD_FLUSH, 0, 0, 0), Ok(Default::default()));
-}

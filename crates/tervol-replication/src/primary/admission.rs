@@ -1,76 +1,113 @@
 //! Decides when a guest write gets its LSN, and keeps the retained log within its budget.
+//!
+//! Every limit here delays the guest. None removes a backup, unless it has failed or is bypassed.
 
-use tervol_protocol::{Lsn, SessionEndReason};
+use tervol_protocol::{Lsn, MAX_TRANSFER_BYTES, ReplicaId, SessionEndReason, Throttle, ThrottleCause};
 
-use super::Primary;
-use crate::replica::LocalState;
+use super::space::SpaceVerdict;
+use super::{Peer, Primary};
+use crate::local_state::LocalState;
 use crate::{Context, ServerState};
 
+impl Peer {
+    pub(super) fn describe_throttle(&self) -> Throttle {
+        let cause = if self.rebuild.is_some() { ThrottleCause::Learner } else { ThrottleCause::Backup };
+        Throttle { cause, replica_id: self.link.endpoint.replica_id }
+    }
+}
+
 impl Primary {
-    /// The volume's budget, reduced to what the server's other replicas leave.
+    /// The volume's budget, reduced to what the server's other replicas and the queued requests leave. It always has
+    /// room for one large record, so that others cannot starve it.
     pub(super) fn get_retention_bytes(&self, server: &ServerState) -> u64 {
-        let other_bytes = server.retained_bytes.saturating_sub(self.accounted_bytes);
-        server.limits.server_retention_bytes.saturating_sub(other_bytes).min(server.limits.volume_retention_bytes)
+        let limits = server.limits;
+        let other_bytes = server.memory.get_total().retained_bytes.saturating_sub(self.accounted_bytes)
+            + server.memory.get_total().request_bytes;
+        let min_bytes = MAX_TRANSFER_BYTES.min(limits.window_bytes);
+        limits.server_retention_bytes.saturating_sub(other_bytes).max(min_bytes).min(limits.volume_retention_bytes)
     }
 
-    /// Sequences the writes that fit. Returns true if one waits for something other than this volume's own events.
-    pub(super) fn admit_writes(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+    /// Returns the limit on the unapplied records, which is also that on a backup's lag. Each member holds both, so
+    /// it is half of what the member with the least memory can hold.
+    fn get_window_bytes(&self, server: &ServerState, retention_bytes: u64) -> u64 {
+        let backups = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.link.is_stalled(server));
+        let member_bytes = backups.map(|peer| peer.link.get_receive_window_bytes()).fold(retention_bytes, u64::min);
+        server.limits.window_bytes.min(member_bytes.div_ceil(2))
+    }
+
+    /// Sequences the writes that fit. Returns what the next one waits for.
+    pub(super) fn admit_writes(&mut self, local: &mut LocalState, context: &mut Context) -> Option<Throttle> {
         self.frontend.writes.resolve_edge_blocks(local, context);
-        let limits = context.server.limits;
         let retention_bytes = self.get_retention_bytes(context.server);
+        let window_bytes = self.get_window_bytes(context.server, retention_bytes);
         for peer in &mut self.peers {
             peer.link.lag_target_bytes = match &peer.rebuild {
-                Some(rebuild) => rebuild.get_lag_target(retention_bytes, limits.window_bytes),
-                None => limits.window_bytes.min(retention_bytes / 2),
+                Some(rebuild) => rebuild.get_lag_target(retention_bytes, context.server.limits.window_bytes),
+                None => window_bytes.min(peer.link.get_max_backup_lag_bytes(context.server.now)),
             };
         }
-        let is_disk_full = context.server.is_disk_full
-            || self.peers.iter().any(|peer| peer.link.is_disk_full && peer.is_healthy_backup(context.server));
         while let Some(size_bytes) = self.frontend.writes.get_next_size_bytes() {
-            let unapplied_bytes = local.log.count_bytes_after(local.log.get_applied_lsn());
-            if self.handover.is_some() || !self.membership.is_redundant() || unapplied_bytes >= limits.window_bytes {
-                return false;
+            if self.handover.is_some() || !self.membership.is_redundant() {
+                return None;
             }
-            if self.peers.iter().any(|peer| peer.link.is_pacing_guest(&local.log, context.server)) {
+            let verdict = if self.frontend.writes.is_next_trim() {
+                self.space_gate.record_trim();
+                SpaceVerdict::Admit
+            } else {
+                self.space_gate.decide_admission(context.server, &mut self.peers)
+            };
+            if verdict == SpaceVerdict::Wait {
+                return Some(Throttle { cause: ThrottleCause::DiskSpace, replica_id: self.find_full_member(local) });
+            }
+            if local.log.count_bytes_after(local.log.get_applied_lsn()) >= window_bytes {
+                return self.find_bottleneck(local);
+            }
+            if let Some(peer) = self.peers.iter().find(|peer| peer.link.is_pacing_guest(&local.log, context.server)) {
                 context.server.counters.paced_writes += 1;
                 self.paced_time = Some(context.server.now);
-                return true;
+                return Some(peer.describe_throttle());
             }
-            if context.server.wal_backlog_bytes >= limits.wal_backlog_bytes
-                || !self.free_log(local, context, retention_bytes.saturating_sub(size_bytes))
-            {
-                return true;
+            if let Err(throttle) = self.free_log(local, context, retention_bytes.saturating_sub(size_bytes)) {
+                return Some(throttle);
             }
             let Some(stream) = &mut self.frontend.stream else { break };
-            self.frontend.writes.sequence_next(local, context, stream, is_disk_full);
-            context.server.wal_backlog_bytes += size_bytes;
+            self.frontend.writes.sequence_next(local, context, stream, verdict == SpaceVerdict::Refuse);
             self.peers.iter_mut().for_each(|peer| peer.link.charge_credit(&local.log, context.server, size_bytes));
         }
         // Other volumes may need the budget that an idle one holds.
-        self.free_log(local, context, retention_bytes);
-        false
+        let _ = self.free_log(local, context, retention_bytes);
+        None
     }
 
-    /// Detaches the followers that keep the log above `max_bytes`. Returns whether the log now fits or is empty.
-    fn free_log(&mut self, local: &mut LocalState, context: &mut Context, max_bytes: u64) -> bool {
-        // When other volumes have used up the budget, a follower that is only a round trip behind is not at fault.
-        let tolerated_bytes =
-            (context.server.limits.window_bytes / 8).min(context.server.limits.volume_retention_bytes / 8);
+    fn find_full_member(&self, local: &LocalState) -> ReplicaId {
+        let full_peer = self.peers.iter().find(|peer| peer.link.is_disk_full);
+        full_peer.map_or(local.replica_id, |peer| peer.link.endpoint.replica_id)
+    }
+
+    /// Shrinks the log to `max_bytes` by detaching failed or bypassed backups and stalled learners. Fails with what holds the rest.
+    fn free_log(&mut self, local: &mut LocalState, context: &mut Context, max_bytes: u64) -> Result<(), Throttle> {
+        if local.log.get_retained_bytes() <= max_bytes {
+            // Records are normally released later, once the links have seen whether their commit is urgent.
+            return Ok(());
+        }
+        self.release_log(local);
         while local.log.get_retained_bytes() > max_bytes {
             let attached = self.peers.iter_mut().filter_map(|peer| Some((peer.link.get_required_lsn()?, peer)));
-            let Some((_, peer)) = attached.min_by_key(|(lsn, _)| *lsn) else { return false };
-            let lag_bytes = local.log.count_bytes(peer.link.acknowledged_lsn, local.log.get_applied_lsn());
-            if lag_bytes == 0 || lag_bytes <= tolerated_bytes && !peer.link.is_congested(context.server) {
-                return false;
+            let lagging = attached.filter(|(lsn, _)| *lsn < local.log.get_applied_lsn());
+            let Some((_, peer)) = lagging.min_by_key(|(lsn, _)| *lsn) else {
+                return Err(Throttle { cause: ThrottleCause::PrimaryMemory, replica_id: local.replica_id });
+            };
+            match &mut peer.rebuild {
+                Some(rebuild) if peer.link.is_stalled(context.server) => {
+                    rebuild.end_session(context, &mut peer.link, SessionEndReason::RetentionExceeded)
+                }
+                None if peer.link.has_failed(context.server) || peer.link.is_bypassed => peer.link.detach(),
+                _ => return Err(peer.describe_throttle()),
             }
             context.server.counters.retention_overflows += 1;
-            match &mut peer.rebuild {
-                Some(rebuild) => rebuild.end_session(context, &mut peer.link, SessionEndReason::RetentionExceeded),
-                None => peer.link.detach(),
-            }
             self.release_log(local);
         }
-        true
+        Ok(())
     }
 
     pub(super) fn release_log(&self, local: &mut LocalState) {

@@ -2,7 +2,7 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    AttachmentGeneration, GatewayId, GuestReplyBody, GuestRequest, GuestRequestBody, Lsn, MAX_RANGE_BYTES,
+    AttachmentGeneration, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, Lsn, MAX_RANGE_BYTES,
     MAX_STREAM_REQUESTS, MAX_TRANSFER_BYTES, Operation, OperationError, Position, RecordBody, StreamId,
 };
 
@@ -10,7 +10,7 @@ use super::reads::ReadQueue;
 use super::stream::{self, Stream, StreamState};
 use super::writes::{self, WriteQueue};
 use crate::Context;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
 
 pub(super) struct Frontend {
     pub stream: Option<Stream>,
@@ -39,14 +39,14 @@ impl Frontend {
         &mut self,
         local: &mut LocalState,
         context: &mut Context,
-        gateway_id: GatewayId,
+        gateway: GatewayShard,
         request: GuestRequest,
     ) {
         let GuestRequest { volume_id, stream_id, body } = request;
         let is_fencing = !mutation::is_enabled(Mutation::SkipAttachmentFencing);
         if stream_id.generation < self.generation && is_fencing {
             context.server.counters.fenced_guest_requests += 1;
-            return stream::send_reply(context, gateway_id, volume_id, stream_id, GuestReplyBody::Fenced);
+            return stream::send_reply(context, gateway, volume_id, stream_id, GuestReplyBody::Fenced);
         }
         if let GuestRequestBody::Open { last_saved } = body
             && self
@@ -54,13 +54,14 @@ impl Frontend {
                 .as_ref()
                 .is_none_or(|stream| if is_fencing { stream_id > stream.id } else { stream_id != stream.id })
         {
-            return self.open_stream(local, context, gateway_id, stream_id, last_saved);
+            return self.open_stream(local, context, gateway, stream_id, last_saved);
         }
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.id == stream_id) else {
-            return stream::send_reply(context, gateway_id, volume_id, stream_id, GuestReplyBody::StreamClosed);
+            return stream::send_reply(context, gateway, volume_id, stream_id, GuestReplyBody::StreamClosed);
         };
         let pending_count = (stream.request_count - stream.reply_count) as usize;
         let reply = match (stream.state, body) {
+            (_, GuestRequestBody::Backlog { .. }) => return,
             (StreamState::Opening, _) => GuestReplyBody::Waiting,
             (StreamState::Open, GuestRequestBody::Open { .. }) => GuestReplyBody::Opened,
             (StreamState::Open, GuestRequestBody::Ping { request_count }) if request_count <= stream.request_count => {
@@ -74,7 +75,7 @@ impl Frontend {
             {
                 stream.request_count = sequence;
                 stream.record_arrival(context.server.now, sequence, &operation);
-                context.server.record_guest_traffic(volume_id);
+                context.server.record_guest_traffic();
                 match (validate_operation(&operation, local.config.get_target_size_bytes()), operation) {
                     (Err(error), _) => stream.complete_operation(context, sequence, Err(error)),
                     (_, Operation::Read { offset, length }) => {
@@ -109,7 +110,7 @@ impl Frontend {
         &mut self,
         local: &mut LocalState,
         context: &mut Context,
-        gateway_id: GatewayId,
+        gateway: GatewayShard,
         id: StreamId,
         last_saved: Position,
     ) {
@@ -122,7 +123,8 @@ impl Frontend {
         // No request of an earlier stream gets an LSN from here on.
         self.reads.clear();
         self.writes.clear();
-        self.stream = Some(Stream::new(local.header.volume_id, gateway_id, id));
+        self.stream.iter().for_each(|stream| stream.discard_replies(context));
+        self.stream = Some(Stream::new(local.header.volume_id, gateway, id));
     }
 
     fn raise_generation(&mut self, local: &mut LocalState, context: &mut Context, generation: AttachmentGeneration) {
@@ -152,12 +154,15 @@ impl Frontend {
         confirmed_probe_sequence: u64,
     ) {
         let Some(stream) = &mut self.stream else { return };
-        if stream.state == StreamState::Opening && saved_lsn >= self.attachment_lsn {
+        // Two backups can save a rollback before it is applied here, and a partial write needs its content.
+        let is_rolling_back =
+            || local.log.iter_unapplied().any(|record| matches!(record.body, RecordBody::Rollback { .. }));
+        if stream.state == StreamState::Opening && saved_lsn >= self.attachment_lsn && !is_rolling_back() {
             stream.state = StreamState::Open;
             stream.send(context, GuestReplyBody::Opened);
         }
         self.writes.send_replies(context, stream, saved_lsn);
-        self.reads.advance(local, context, stream, saved_lsn, confirmed_probe_sequence);
+        self.reads.start_and_answer_reads(local, context, stream, saved_lsn, confirmed_probe_sequence);
     }
 }
 

@@ -2,17 +2,19 @@
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ConfigVersion, ControlRequest, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId, Timestamp, VolumeConfig,
+    ConfigVersion, ControlRequest, Eviction, Lsn, MembershipProposal, Proof, REPLICA_COUNT, ReplicaId, Timestamp,
+    VolumeConfig,
 };
 
 use super::Peer;
-use super::link::{Link, LinkState};
-use crate::replica::LocalState;
+use crate::link::{FollowerLink, LinkState};
+use crate::local_state::LocalState;
 use crate::{Context, ServerState};
 
 struct Change {
     members: Vec<ReplicaId>,
     proof: Option<Proof>,
+    evictions: Vec<Eviction>,
     config_version: ConfigVersion,
     /// Two of `members` must hold the log through this LSN before the change is proposed.
     required_lsn: Lsn,
@@ -42,13 +44,19 @@ fn get_vote(
     peers: &[Peer],
     id: ReplicaId,
     own_value: u64,
-    get_value: &impl Fn(&Link) -> u64,
+    get_value: &impl Fn(&FollowerLink) -> u64,
 ) -> u64 {
     match peers.iter().find(|peer| peer.link.endpoint.replica_id == id) {
         _ if id == local.replica_id => own_value,
         Some(peer) if peer.has_vote => get_value(&peer.link),
         _ => 0,
     }
+}
+
+fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
+    let find_eviction =
+        |peer: &Peer| Some(Eviction { replica_id: peer.link.endpoint.replica_id, cause: peer.find_failure(server)? });
+    peers.iter().filter(|peer| peer.rebuild.is_none()).filter_map(find_eviction).collect()
 }
 
 impl Membership {
@@ -73,7 +81,7 @@ impl Membership {
         local: &LocalState,
         peers: &[Peer],
         own_value: u64,
-        get_value: impl Fn(&Link) -> u64,
+        get_value: impl Fn(&FollowerLink) -> u64,
     ) -> u64 {
         let get_value = |id| get_vote(local, peers, id, own_value, &get_value);
         let current = compute_set_quorum(&self.members, get_value);
@@ -85,7 +93,7 @@ impl Membership {
         }
     }
 
-    pub fn advance(
+    pub fn propose_due_change(
         &mut self,
         local: &LocalState,
         context: &mut Context,
@@ -94,11 +102,14 @@ impl Membership {
         is_heartbeat: bool,
     ) {
         let server = &*context.server;
-        self.change.take_if(|change| !change.is_proposed && server.now - change.start_time > server.failure_timeout);
+        self.change.take_if(|change| {
+            !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
+        });
         if self.change.is_none() {
             self.change = self.plan_change(local, server, peers).map(|(members, proof)| Change {
                 members,
                 proof,
+                evictions: list_evictions(server, peers),
                 config_version: local.config.config_version,
                 required_lsn: local.log.get_commit_lsn().max(epoch_start_lsn),
                 start_time: server.now,
@@ -120,10 +131,18 @@ impl Membership {
             {
                 return;
             }
+            let is_proven =
+                |id: &ReplicaId| self.members.contains(id) || change.proof.is_some_and(|proof| proof.replica_id == *id);
+            assert!(
+                change.members.contains(&local.replica_id) && change.members.iter().all(is_proven),
+                "members={:?} lack the primary, or add a replica without a proof",
+                change.members
+            );
             change.is_proposed = true;
             let counters = &mut context.server.counters;
             counters.promotions_proposed += u64::from(change.proof.is_some());
             counters.evictions_proposed += u64::from(change.proof.is_none());
+            change.evictions.iter().for_each(|eviction| counters.eviction_causes[eviction.cause] += 1);
             counters.single_member_sets_proposed += u64::from(change.members.len() == 1);
         } else if !is_heartbeat {
             return;
@@ -134,6 +153,7 @@ impl Membership {
             config_version: change.config_version,
             members: change.members.clone(),
             proof: change.proof,
+            evictions: change.evictions.clone(),
         }));
     }
 
@@ -145,7 +165,7 @@ impl Membership {
     ) -> Option<(Vec<ReplicaId>, Option<Proof>)> {
         let iter_backups = || peers.iter().filter(|peer| peer.rebuild.is_none());
         let iter_rebuilds = || peers.iter().filter_map(|peer| peer.rebuild.as_ref());
-        let has_failed = |peer: &&Peer| !peer.has_vote || peer.link.has_failed(server);
+        let has_failed = |peer: &&Peer| peer.find_failure(server).is_some();
         if let Some(proof) = iter_rebuilds().find_map(|rebuild| rebuild.get_proof())
             && self.members.len() < local.config.get_max_member_count()
             && iter_backups().all(|peer| !has_failed(&peer))

@@ -2,43 +2,45 @@
 
 mod admission;
 pub(crate) mod authorization;
-pub(crate) mod deferral;
+mod bypass;
 mod frontend;
-pub(crate) mod link;
+mod guest_requests;
+mod hedging;
+mod isolation;
 mod membership;
 mod probes;
 mod reads;
 mod size;
-mod slow_backups;
 mod snapshots;
-mod standby;
+mod space;
 pub(crate) mod stream;
+mod throttle;
 mod verify;
 mod writes;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, Digest, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage, RecordBody, ReplicaId,
-    ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+    ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage,
+    RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
 };
 
-use self::deferral::Deferral;
 use self::frontend::Frontend;
 pub(crate) use self::frontend::validate_operation;
-use self::link::{Announcement, Link, LinkState};
 use self::membership::Membership;
 use self::probes::ProbeRouter;
-use self::slow_backups::SlowBackups;
+use self::throttle::ThrottleMonitor;
 use self::verify::Verification;
 pub(crate) use self::writes::get_touched_blocks;
+use crate::link::{Announcement, FollowerLink, LinkState};
+use crate::local_state::LocalState;
+use crate::rebuild::delegation::BackupSource;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
-use crate::replica::LocalState;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 /// A backup, or a learner with a session.
 struct Peer {
-    link: Link,
+    link: FollowerLink,
     /// False for a member that lost its vote. A learner counts only in a set that it joins with a proof.
     has_vote: bool,
     rebuild: Option<Rebuild>,
@@ -46,7 +48,11 @@ struct Peer {
 
 impl Peer {
     fn is_healthy_backup(&self, server: &ServerState) -> bool {
-        self.rebuild.is_none() && self.has_vote && !self.link.has_failed(server)
+        self.rebuild.is_none() && self.find_failure(server).is_none()
+    }
+
+    fn find_failure(&self, server: &ServerState) -> Option<EvictionCause> {
+        if self.has_vote { self.link.find_failure(server) } else { Some(EvictionCause::VoteLost) }
     }
 }
 
@@ -61,9 +67,11 @@ pub(crate) struct Primary {
     saved_lsn: Lsn,
     peers: Vec<Peer>,
     membership: Membership,
-    slow_backups: SlowBackups,
+    bypass: Option<bypass::Bypass>,
+    isolation_report: Option<isolation::IsolationReport>,
+    space_gate: space::SpaceGate,
     probe_router: ProbeRouter,
-    deferral: Deferral,
+    throttle_monitor: ThrottleMonitor,
     frontend: Frontend,
     standby: Frontend,
     size: size::VolumeSize,
@@ -73,7 +81,7 @@ pub(crate) struct Primary {
     handover_time: Option<Timestamp>,
     paced_time: Option<Timestamp>,
     heartbeat_interval: Option<u64>,
-    /// The retained log as `ServerState::retained_bytes` counts it.
+    /// The retained log as `ServerState::memory` counts it.
     accounted_bytes: u64,
 }
 
@@ -87,7 +95,14 @@ impl Primary {
         let backups = local.config.members.iter().filter(|member| member.location.replica_id != local.replica_id);
         let session = Session { epoch, id: SessionId(0) };
         let create_link = |location| {
-            Link::new(local.header.volume_id, location, session, Lane::Foreground, &local.log, context.server.now)
+            FollowerLink::new(
+                local.header.volume_id,
+                location,
+                session,
+                Lane::Foreground,
+                &local.log,
+                context.server.now,
+            )
         };
         let mut primary = Self {
             epoch_start_lsn,
@@ -96,9 +111,11 @@ impl Primary {
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
             membership: Membership::default(),
-            slow_backups: SlowBackups::default(),
+            bypass: None,
+            isolation_report: None,
+            space_gate: space::SpaceGate::default(),
             probe_router: ProbeRouter::default(),
-            deferral: Deferral::default(),
+            throttle_monitor: ThrottleMonitor::default(),
             frontend: Frontend::new(local, epoch_start_lsn),
             standby: Frontend::new(local, epoch_start_lsn),
             size: size::VolumeSize::new(local, epoch_start_lsn),
@@ -121,7 +138,9 @@ impl Primary {
 
     /// Tells the gateway that this primary's epoch has ended.
     pub fn close(self, context: &mut Context) {
+        self.peers.iter().for_each(|peer| peer.link.endpoint.discard_messages(context));
         for stream in self.frontend.stream.into_iter().chain(self.standby.stream) {
+            stream.discard_replies(context);
             stream.send(context, GuestReplyBody::NotPrimary);
         }
     }
@@ -132,27 +151,42 @@ impl Primary {
 
     pub fn apply_config(&mut self, local: &mut LocalState, context: &mut Context) {
         self.size.apply_config(local, context);
+        snapshots::release_image(local, context);
         let config = &local.config;
         self.membership.apply_config(config);
         self.peers.retain_mut(|peer| {
-            let (replica_id, session) = (peer.link.endpoint.replica_id, peer.link.endpoint.session);
+            let replica_id = peer.link.endpoint.replica_id;
+            let session = peer.link.endpoint.session;
             peer.link.liveness.end_quiescence(context.server);
             if let Some(member) = config.find_member(replica_id) {
-                (peer.rebuild, peer.has_vote, peer.link.lane) = (None, member.has_vote, Lane::Foreground);
+                peer.rebuild = None;
+                peer.has_vote = member.has_vote;
+                peer.link.lane = Lane::Foreground;
                 if !member.has_vote {
                     peer.link.detach();
                 }
                 return true;
             }
-            config.find_learner(replica_id).is_some_and(|learner| learner.session_id == Some(session.id))
-                || self.membership.is_joining(replica_id)
+            let is_current =
+                config.find_learner(replica_id).is_some_and(|learner| learner.session_id == Some(session.id))
+                    || self.membership.is_joining(replica_id);
+            if !is_current {
+                peer.link.endpoint.discard_messages(context);
+            }
+            is_current
         });
         for learner in &config.learners {
             let is_linked = self.peers.iter().any(|peer| peer.link.endpoint.replica_id == learner.location.replica_id);
             if let Some(id) = learner.session_id.filter(|_| !is_linked) {
                 let session = Session { epoch: config.epoch, id };
-                let mut link =
-                    Link::new(config.volume_id, &learner.location, session, Lane::Log, &local.log, context.server.now);
+                let mut link = FollowerLink::new(
+                    config.volume_id,
+                    &learner.location,
+                    session,
+                    Lane::Log,
+                    &local.log,
+                    context.server.now,
+                );
                 let rebuild = Rebuild::new(local, context, learner, &mut link, self.is_epoch_committed(local));
                 self.peers.push(Peer { link, has_vote: true, rebuild: Some(rebuild) });
             }
@@ -170,7 +204,7 @@ impl Primary {
         let backup = self.peers.iter().find(|peer| Some(peer.link.endpoint.replica_id) == source_id);
         let backup = backup.filter(|peer| peer.is_healthy_backup(context.server)).map(|peer| peer.link.endpoint);
         let is_session_checked = !mutation::is_enabled(Mutation::SkipPrimarySessionCheck);
-        let Some(peer) = self.peers.iter_mut().find(|Peer { link: Link { endpoint, .. }, .. }| {
+        let Some(peer) = self.peers.iter_mut().find(|Peer { link: FollowerLink { endpoint, .. }, .. }| {
             (endpoint.replica_id, endpoint.server_id) == (message.replica_id, source)
                 && (endpoint.session == message.session || !is_session_checked)
         }) else {
@@ -181,7 +215,10 @@ impl Primary {
         match (message.body, &mut peer.rebuild) {
             _ if !peer.has_vote => {}
             (FollowerMessage::Acknowledge(acknowledgment), _) => {
-                peer.link.handle_acknowledgment(&local.log, context.server, acknowledgment)
+                peer.link.handle_acknowledgment(&local.log, context.server, acknowledgment);
+                for prover in self.iter_provers() {
+                    prover.record_steps(message.replica_id, acknowledgment.digest_step_count);
+                }
             }
             (FollowerMessage::Gap { round, last_lsn }, _) => peer.link.handle_gap(context, round, last_lsn),
             (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
@@ -189,6 +226,9 @@ impl Primary {
                 if let Some(rebuild) = self.find_rebuild(session) {
                     rebuild.handle_base_progress(context, progress);
                 }
+            }
+            (FollowerMessage::HedgedBlocks { read_id, applied_lsn, payload }, None) => {
+                self.frontend.reads.handle_hedged_blocks(context.server, read_id, applied_lsn, payload);
             }
             (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, backup, body),
             (FollowerMessage::RebuildRequired, None) if peer.link.state == LinkState::Starting => peer.link.detach(),
@@ -213,7 +253,7 @@ impl Primary {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         let current_epoch = local.header.sealed_epoch;
         match tag {
-            JobTag::GuestRead { epoch, read_id } if epoch == current_epoch => {
+            JobTag::GuestRead { epoch, read_id, .. } if epoch == current_epoch => {
                 let is_standby = reads::ReadQueue::STANDBY_READ_IDS.contains(&read_id);
                 let frontend = if is_standby { &mut self.standby } else { &mut self.frontend };
                 frontend.reads.handle_job_result(context.server, read_id, output);
@@ -225,9 +265,9 @@ impl Primary {
                 let digest = if let JobOutput::Digest(digest) = output { Some(digest) } else { None };
                 self.record_digest(local.replica_id, lsn, digest);
             }
-            JobTag::BaseRead { session, region } => {
+            JobTag::BaseRead { session, first_block } => {
                 if let Some(rebuild) = self.find_rebuild(session) {
-                    rebuild.handle_read_result(region, output);
+                    rebuild.handle_read_result(first_block, output);
                 }
             }
             _ => {}
@@ -244,11 +284,12 @@ impl Primary {
         }
     }
 
-    /// Pauses writes for at most one timeout in two, so that a target that never catches up cannot stop the guest.
+    /// Pauses writes for at most half of the time, so that a target that never catches up cannot stop the guest.
     pub fn start_handover(&mut self, context: &Context, target: ReplicaId) {
         let server = &*context.server;
-        if self.handover_time.is_none_or(|time| server.now - time > 2 * server.failure_timeout) {
-            (self.handover, self.handover_time) = (Some(Handover { target, is_reported: false }), Some(server.now));
+        if self.handover_time.is_none_or(|time| server.now - time > server.timeouts.handover_interval) {
+            self.handover = Some(Handover { target, is_reported: false });
+            self.handover_time = Some(server.now);
         }
     }
 
@@ -261,37 +302,37 @@ impl Primary {
         }
     }
 
-    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
+    pub fn run_due_work(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         let is_heartbeat = context.server.poll_heartbeat(&mut self.heartbeat_interval);
-        if is_heartbeat {
-            self.slow_backups.record_sample(&self.peers, context.server);
-        }
-        self.membership.advance(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
+        self.update_bypass(context.server);
+        self.membership.propose_due_change(local, context, &self.peers, self.epoch_start_lsn, is_heartbeat);
         self.commit_records(local, context);
         let confirmed_probe_sequence = match self.membership.is_redundant() {
             true => self.membership.compute_quorum(local, &self.peers, u64::MAX, |link| link.confirmed_probe_sequence),
             false => 0,
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
-        if let Some(stream) = &mut self.frontend.stream {
-            let mut backups = self.peers.iter().filter(|peer| peer.rebuild.is_none());
-            stream.report_contention(context, backups.any(|peer| peer.link.has_neighbor));
-        }
         self.standby.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
-        self.size.advance(local, context, self.saved_lsn, is_heartbeat);
+        self.size.report_saved_size(local, context, self.saved_lsn, is_heartbeat);
         self.advance_handover(local, context, is_heartbeat);
         self.advance_snapshot_operation(local, context, is_heartbeat);
-        let is_write_waiting = self.admit_writes(local, context);
+        let throttle = self.admit_writes(local, context);
+        if is_heartbeat {
+            self.sample_throttle(local, context.server, throttle);
+        }
         let is_rebuild_waiting = self.advance_proofs(local, context);
         let probe_sequence = self.frontend.reads.take_probe_sequence();
         let is_probe_waiting =
-            self.probe_router.advance(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
-        self.send_to_followers(local, context, probe_sequence, is_heartbeat);
+            self.probe_router.route_probe(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
+        self.send_to_followers(local, context, is_heartbeat);
+        let is_hedge_waiting = self.frontend.reads.hedge_late_reads(local, context, &self.peers);
+        let is_isolated = self.report_isolation(local, context);
         self.release_log(local);
         self.accounted_bytes = local.log.get_retained_bytes();
-        is_write_waiting
-            || is_rebuild_waiting
+        is_rebuild_waiting
             || is_probe_waiting
+            || is_hedge_waiting
+            || is_isolated
             || self.frontend.reads.has_retries()
             || self.standby.reads.has_retries()
             || self.frontend.writes.has_retries()
@@ -310,7 +351,8 @@ impl Primary {
             }
         }
         while let Some(record) = local.log.apply_until_digest(context) {
-            let (epoch, lsn) = (record.position.epoch, record.position.lsn);
+            let epoch = record.position.epoch;
+            let lsn = record.position.lsn;
             if let RecordBody::Digest { scope, .. } = &record.body
                 && self.iter_provers().any(|prover| prover.is_waiting_for(lsn))
             {
@@ -324,15 +366,18 @@ impl Primary {
 
     fn advance_handover(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {
         let server = &*context.server;
-        self.handover.take_if(|_| self.handover_time.is_some_and(|time| server.now - time > server.failure_timeout));
+        self.handover
+            .take_if(|_| self.handover_time.is_some_and(|time| server.now - time > server.timeouts.handover_pause));
         let Some(handover) = &mut self.handover else { return };
         let is_ready = self.peers.iter().any(|peer| {
             peer.link.endpoint.replica_id == handover.target
                 && peer.is_healthy_backup(server)
                 && peer.link.acknowledged_lsn == local.log.get_last_lsn()
         });
-        if is_ready && (!std::mem::replace(&mut handover.is_reported, true) || is_heartbeat) {
-            let (volume_id, epoch) = (local.header.volume_id, local.header.sealed_epoch);
+        if is_ready && (!handover.is_reported || is_heartbeat) {
+            handover.is_reported = true;
+            let volume_id = local.header.volume_id;
+            let epoch = local.header.sealed_epoch;
             context.send_to_controller(ControlRequest::HandoverReady { volume_id, epoch, target: handover.target });
         }
     }
@@ -344,7 +389,7 @@ impl Primary {
     /// Advances the rebuilds and the verification. Returns true if a base lane waits for the pacer.
     fn advance_proofs(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         if let Some(verification) = self.verification.as_mut().filter(|_| self.handover.is_none()) {
-            verification.advance(local, context, &self.peers);
+            verification.continue_comparison(local, context, &self.peers);
         }
         if self.peers.iter().all(|peer| peer.rebuild.is_none()) {
             return false;
@@ -354,22 +399,24 @@ impl Primary {
             can_commit: self.can_commit(local, context.server),
             can_sequence: self.handover.is_none(),
         };
+        let server = &*context.server;
+        let prompt_backups = self
+            .peers
+            .iter()
+            .filter(|peer| peer.is_healthy_backup(server) && !peer.link.is_bypassed && !peer.link.is_congested(server));
+        let sources: Vec<_> = prompt_backups
+            .map(|Peer { link, .. }| BackupSource { endpoint: link.endpoint, lane_count: link.base_lane_count })
+            .collect();
         let mut is_waiting = false;
         for peer in &mut self.peers {
             if let Some(rebuild) = &mut peer.rebuild {
-                is_waiting |= rebuild.advance(local, context, &mut peer.link, progress);
+                is_waiting |= rebuild.drive_session(local, context, &mut peer.link, progress, &sources);
             }
         }
         is_waiting
     }
 
-    fn send_to_followers(
-        &mut self,
-        local: &LocalState,
-        context: &mut Context,
-        probe_sequence: u64,
-        is_heartbeat: bool,
-    ) {
+    fn send_to_followers(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {
         let log = &local.log;
         // Backups keep what any member may lack, in case one of them is elected.
         let members =
@@ -378,20 +425,9 @@ impl Primary {
             members.filter_map(|peer| peer.link.get_required_lsn()).fold(log.get_durable_lsn(), Lsn::min);
         let retention_bytes = self.get_retention_bytes(context.server);
         let is_rebuilding = self.peers.iter().any(|peer| peer.rebuild.is_some());
-        // A handover and a verification wait for a particular backup.
-        let is_verifying = self.verification.as_ref().is_some_and(|verification| verification.outcome.is_none());
-        let may_defer = !is_heartbeat && !is_verifying && self.handover.is_none();
-        let deferred_id = self.deferral.advance(context.server, log, &self.peers, probe_sequence).filter(|_| may_defer);
         for Peer { link, rebuild, .. } in &mut self.peers {
-            if deferred_id == Some(link.endpoint.replica_id) {
-                continue;
-            }
             let is_probed = rebuild.is_none() || self.membership.is_joining(link.endpoint.replica_id);
-            let probe_sequence = match deferred_id {
-                _ if !is_probed => 0,
-                Some(_) => probe_sequence,
-                None => self.probe_router.get_sequence(link),
-            };
+            let probe_sequence = if is_probed { self.probe_router.get_sequence(link) } else { 0 };
             link.announcement = Announcement { released_lsn, probe_sequence, is_heartbeat, is_rebuilding };
             match rebuild {
                 Some(rebuild) => {
@@ -412,12 +448,18 @@ impl Primary {
         }
     }
 
+    pub fn get_request_bytes(&self) -> u64 {
+        self.frontend.writes.get_queued_bytes()
+            + self.frontend.reads.get_queued_bytes()
+            + self.standby.reads.get_queued_bytes()
+    }
+
     pub fn is_quiescent(&self, server: &ServerState) -> bool {
         !self.peers.is_empty() && self.peers.iter().all(|peer| peer.link.liveness.is_quiescent(server))
     }
 
     pub fn get_report(&self, local: &LocalState, server: &ServerState) -> VolumeReport {
-        let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.failure_timeout);
+        let is_guest_paced = self.paced_time.is_some_and(|time| server.now - time < server.timeouts.paced_guest_report);
         let unreachable = self.peers.iter().filter(|peer| peer.rebuild.is_none() && !peer.is_healthy_backup(server));
         let get_rebuild_report = |peer: &Peer| peer.rebuild.as_ref()?.get_report(local, &peer.link, is_guest_paced);
         VolumeReport {
@@ -427,7 +469,7 @@ impl Primary {
                 && self.membership.is_redundant()
                 && self.can_commit(local, server),
             unreachable_members: unreachable.map(|peer| peer.link.endpoint.replica_id).collect(),
-            slow_members: self.slow_backups.list_slow_members(),
+            throttle: self.throttle_monitor.get_throttle(),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
     }

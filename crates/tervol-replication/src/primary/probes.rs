@@ -9,8 +9,8 @@ use std::time::Duration;
 use tervol_protocol::{ReplicaId, Timestamp};
 
 use super::Peer;
-use super::link::Link;
 use crate::ServerState;
+use crate::link::FollowerLink;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Below this count per interval, a second probe costs little, and hides every delay of one backup.
@@ -34,10 +34,19 @@ pub(super) struct ProbeRouter {
 
 impl ProbeRouter {
     /// Returns true while a probe may yet become late.
-    pub fn advance(&mut self, server: &ServerState, peers: &[Peer], sequence: u64, confirmed_sequence: u64) -> bool {
-        while self.single_probes.pop_front_if(|(sequence, _)| *sequence <= confirmed_sequence).is_some() {}
+    pub fn route_probe(
+        &mut self,
+        server: &ServerState,
+        peers: &[Peer],
+        sequence: u64,
+        confirmed_sequence: u64,
+    ) -> bool {
+        while self.single_probes.front().is_some_and(|(sequence, _)| *sequence <= confirmed_sequence) {
+            self.single_probes.pop_front();
+        }
         let mut is_broadcast = self.single_probes.front().is_some_and(|(_, time)| server.now - *time >= HEDGE_DELAY);
-        if sequence > std::mem::replace(&mut self.last_sequence, sequence) {
+        if sequence > self.last_sequence {
+            self.last_sequence = sequence;
             let backups = peers.iter().filter(|peer| peer.is_healthy_backup(server));
             let target = backups.max_by_key(|peer| peer.link.confirmed_probe_sequence);
             self.target = target.map(|peer| peer.link.endpoint.replica_id);
@@ -52,7 +61,7 @@ impl ProbeRouter {
     }
 
     /// Returns the probe that `link` must send now, unless it has sent that one or a later one.
-    pub fn get_sequence(&self, link: &Link) -> u64 {
+    pub fn get_sequence(&self, link: &FollowerLink) -> u64 {
         if self.target == Some(link.endpoint.replica_id) { self.last_sequence } else { self.broadcast_sequence }
     }
 
@@ -61,7 +70,8 @@ impl ProbeRouter {
         let elapsed = server.now - self.interval_start;
         if elapsed >= SAMPLE_INTERVAL {
             self.was_frequent = self.probe_count >= MIN_FREQUENT_PROBE_COUNT && elapsed < 2 * SAMPLE_INTERVAL;
-            (self.interval_start, self.probe_count) = (server.now, 0);
+            self.interval_start = server.now;
+            self.probe_count = 0;
         }
         self.probe_count += 1;
         self.was_frequent && self.probe_count > 1

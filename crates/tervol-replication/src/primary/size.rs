@@ -3,10 +3,10 @@
 use tervol_protocol::{ControlRequest, Lsn, RecordBody};
 
 use crate::Context;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
 
 pub(super) struct VolumeSize {
-    /// As of the last sequenced record.
+    /// The size after the last sequenced record.
     pub size_bytes: u64,
     /// The record that set `size_bytes`, or a later one.
     lsn: Lsn,
@@ -28,9 +28,10 @@ impl VolumeSize {
         }
     }
 
-    pub fn advance(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
+    pub fn report_saved_size(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
         let Some(size_bytes) = local.config.pending_size_bytes.filter(|_| saved_lsn >= self.lsn) else { return };
-        if !std::mem::replace(&mut self.is_reported, true) || is_heartbeat {
+        if !self.is_reported || is_heartbeat {
+            self.is_reported = true;
             context.send_to_controller(ControlRequest::SizeSaved { volume_id: local.header.volume_id, size_bytes });
         }
     }

@@ -8,13 +8,23 @@ use tervol_protocol::{
 
 use super::Primary;
 use crate::Context;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
 
 /// The last operation that this primary sequenced.
 pub(super) struct SequencedOperation {
     id: Revision,
     last_lsn: Lsn,
     is_reported: bool,
+}
+
+/// Deletes the image of a clone whose config no longer keeps one.
+pub(super) fn release_image(local: &mut LocalState, context: &mut Context) {
+    let image = local.log.get_applied_state().catalog.find_image();
+    let Some(image) = image.filter(|_| !local.config.sharing.keeps_image()) else { return };
+    let deletion = RecordBody::DeleteSnapshot { id: image.id };
+    if local.log.iter_unapplied().all(|record| record.body != deletion) {
+        local.log.sequence_record(context, local.header.sealed_epoch, deletion);
+    }
 }
 
 impl Primary {
@@ -33,14 +43,15 @@ impl Primary {
         };
         let is_saved = self.saved_lsn.min(local.log.get_applied_lsn()) >= sequenced.last_lsn
             || mutation::is_enabled(Mutation::ReportSnapshotBeforeSave);
-        if is_saved && (!std::mem::replace(&mut sequenced.is_reported, true) || is_heartbeat) {
-            let catalog = local.log.compute_state(sequenced.last_lsn).catalog;
+        if is_saved && (!sequenced.is_reported || is_heartbeat) {
+            sequenced.is_reported = true;
+            let catalog = &local.log.get_applied_state().catalog;
             let describe = |Snapshot { id, lsn, size_bytes }| SavedSnapshot { id, lsn, size_bytes };
             context.send_to_controller(ControlRequest::SnapshotReport(SnapshotReport {
                 volume_id: local.header.volume_id,
                 epoch: local.header.sealed_epoch,
                 operation_id: operation.id,
-                snapshots: catalog.iter_snapshots().map(describe).collect(),
+                snapshots: catalog.iter_named_snapshots().map(describe).collect(),
             }));
         }
     }

@@ -2,21 +2,34 @@
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    GatewayId, GuestReply, GuestReplyBody, Lane, LatencyKind, Message, NodeId, Operation, OperationError,
-    OperationOutput, StreamId, Timestamp, VolumeId,
+    GatewayShard, GuestReply, GuestReplyBody, Lane, LatencyKind, Message, NodeId, Operation, OperationError,
+    OperationOutput, ShardIndex, StreamId, Timestamp, VolumeConfig, VolumeId,
 };
 
 use crate::Context;
 
 pub(crate) fn send_reply(
     context: &mut Context,
-    gateway_id: GatewayId,
+    gateway: GatewayShard,
     volume_id: VolumeId,
     stream_id: StreamId,
     body: GuestReplyBody,
 ) {
     let reply = Message::GuestReply(GuestReply { volume_id, stream_id, body });
-    context.io.send_message(NodeId::Gateway(gateway_id), Lane::Foreground, reply);
+    context.io.send_message(NodeId::GatewayShard(gateway), Lane::Foreground, reply);
+}
+
+/// A gateway that cannot reach the controllers has no other way to find the new primary.
+pub(crate) fn redirect_gateways(context: &mut Context, config: &VolumeConfig) {
+    for attachment in config.iter_attachments() {
+        let stream_id = StreamId { epoch: config.epoch, generation: attachment.generation, sequence: 0 };
+        let body = GuestReplyBody::Redirect(Box::new(config.clone()));
+        // The config names no shard. A message to one without a connection is dropped.
+        for shard_index in ShardIndex::iter_all() {
+            let gateway = GatewayShard { gateway_id: attachment.gateway_id, shard_index };
+            send_reply(context, gateway, config.volume_id, stream_id, body.clone());
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,42 +46,39 @@ pub(super) struct Stream {
     pub state: StreamState,
     pub request_count: u64,
     pub reply_count: u64,
-    gateway_id: GatewayId,
+    gateway: GatewayShard,
     volume_id: VolumeId,
-    /// When the gateway was last told of contention, and `request_count` at that time.
-    contention_notice: (Option<Timestamp>, u64),
-    /// Of the unanswered reads and writes, by request sequence.
+    /// The kind and the arrival time of each unanswered read and write, by request sequence.
     arrival_times: FxHashMap<u64, (LatencyKind, Timestamp)>,
 }
 
 impl Stream {
-    pub fn new(volume_id: VolumeId, gateway_id: GatewayId, id: StreamId) -> Self {
+    pub fn new(volume_id: VolumeId, gateway: GatewayShard, id: StreamId) -> Self {
         Self {
             id,
             arrival_times: FxHashMap::default(),
-            contention_notice: (None, 0),
             state: StreamState::Opening,
             request_count: 0,
             reply_count: 0,
-            gateway_id,
+            gateway,
             volume_id,
         }
     }
 
     pub fn send(&self, context: &mut Context, body: GuestReplyBody) {
-        send_reply(context, self.gateway_id, self.volume_id, self.id, body);
+        send_reply(context, self.gateway, self.volume_id, self.id, body);
     }
 
-    /// Sends `Contended` at most ten times per timeout, and only to a stream with new requests.
-    pub fn report_contention(&mut self, context: &mut Context, has_backup_neighbor: bool) {
-        let (server, (notice_time, request_count)) = (&*context.server, self.contention_notice);
-        if self.request_count > request_count
-            && notice_time.is_none_or(|time| server.now - time >= server.failure_timeout / 10)
-            && (has_backup_neighbor || server.has_neighbor(self.volume_id))
-        {
-            self.contention_notice = (Some(server.now), self.request_count);
-            self.send(context, GuestReplyBody::Contended);
-        }
+    pub fn discard_replies(&self, context: &mut Context) {
+        context.io.discard_messages(NodeId::GatewayShard(self.gateway));
+    }
+
+    pub fn find_oldest_arrival(&self) -> Option<Timestamp> {
+        self.arrival_times.values().map(|(_, time)| *time).min()
+    }
+
+    pub fn has_unanswered_requests(&self) -> bool {
+        !self.arrival_times.is_empty()
     }
 
     pub fn record_arrival(&mut self, now: Timestamp, sequence: u64, operation: &Operation) {
@@ -80,6 +90,12 @@ impl Stream {
         self.arrival_times.insert(sequence, (kind, now));
     }
 
+    pub fn record_admission(&self, context: &mut Context, sequence: u64) {
+        if let Some((_, arrival_time)) = self.arrival_times.get(&sequence) {
+            context.io.record_queueing_delay(context.server.now - *arrival_time);
+        }
+    }
+
     pub fn complete_operation(
         &mut self,
         context: &mut Context,
@@ -89,7 +105,6 @@ impl Stream {
         if let Some((kind, arrival_time)) = self.arrival_times.remove(&sequence) {
             let latency = context.server.now - arrival_time;
             context.server.counters.guest_latency.record_latency(kind, latency);
-            context.server.primary_load.record_latency(latency);
         }
         self.reply_count += 1;
         self.send(context, GuestReplyBody::Completed { reply_sequence: self.reply_count, sequence, result });

@@ -1,28 +1,40 @@
 //! `volume verify`: a proof over all members, reading every block.
 
-use tervol_protocol::{ControlRequest, DigestAudience, END_REGION, Lsn, REGION_BYTES, VerifyOutcome, VerifyReport};
+use tervol_protocol::{
+    ControlRequest, DigestAudience, END_REGION, Lsn, REGION_BYTES, ReplicaDifference, VerifyOutcome, VerifyReport,
+};
 
 use super::Peer;
 use crate::Context;
+use crate::local_state::LocalState;
 use crate::rebuild::proof::{Prover, Verdict};
-use crate::replica::LocalState;
 
-const MAX_PENDING_DIGESTS: usize = 4;
+const MAX_PENDING_DIGESTS: usize = 16;
+/// Beyond this, the last range of each replica grows to cover its further differences.
+const MAX_DIFFERENCE_COUNT: usize = 1024;
 
 pub(super) struct Verification {
     pub verify_id: u64,
     pub prover: Prover,
     pub outcome: Option<VerifyOutcome>,
+    differences: Vec<ReplicaDifference>,
+    first_difference_lsn: Option<Lsn>,
 }
 
 impl Verification {
     pub fn new(local: &LocalState, context: &Context, verify_id: u64) -> Self {
         let members = local.config.members.iter().map(|member| member.location.replica_id);
         let replicas = std::iter::once(local.replica_id).chain(members.filter(|&id| id != local.replica_id)).collect();
-        Self { verify_id, prover: Prover::new(context, DigestAudience::Members, replicas), outcome: None }
+        Self {
+            verify_id,
+            prover: Prover::new(context, DigestAudience::Members, replicas),
+            outcome: None,
+            differences: Vec::new(),
+            first_difference_lsn: None,
+        }
     }
 
-    pub fn advance(&mut self, local: &mut LocalState, context: &mut Context, peers: &[Peer]) {
+    pub fn continue_comparison(&mut self, local: &mut LocalState, context: &mut Context, peers: &[Peer]) {
         if self.outcome.is_some() {
             return;
         }
@@ -37,9 +49,9 @@ impl Verification {
     }
 
     fn poll_outcome(&mut self, local: &LocalState, context: &Context, peers: &[Peer]) -> Option<VerifyOutcome> {
-        while let Some(verdict) = self.prover.poll_verdict(context.server.now) {
-            match verdict {
-                Verdict::RegionsMatch { .. } => {}
+        while let Some(verdict) = self.prover.poll_verdict() {
+            let end_region = match verdict {
+                Verdict::RegionsMatch { end_region } => end_region,
                 Verdict::BarrierMatches { lsn, digest } => {
                     return Some(VerifyOutcome::Identical {
                         replicas: self.prover.get_replicas().to_vec(),
@@ -47,9 +59,15 @@ impl Verification {
                         digest,
                     });
                 }
+                // The comparison continues, because reading a damaged block is what starts its repair.
                 Verdict::Differs { replica_id, regions, lsn } => {
-                    return Some(VerifyOutcome::Different { replica_id, regions, lsn });
+                    self.first_difference_lsn.get_or_insert(lsn);
+                    self.record_difference(ReplicaDifference { replica_id, regions: regions.clone() });
+                    regions.end
                 }
+            };
+            if let Some(lsn) = self.first_difference_lsn.filter(|_| end_region == END_REGION) {
+                return Some(VerifyOutcome::Different { differences: std::mem::take(&mut self.differences), lsn });
             }
         }
         let mut delivered_lsn: Lsn = local.log.get_applied_lsn();
@@ -61,11 +79,22 @@ impl Verification {
                 _ => return Some(VerifyOutcome::Interrupted),
             }
         }
-        self.prover.poll_timeout(context.server, delivered_lsn).then_some(VerifyOutcome::Interrupted)
+        self.prover.poll_timeout(context, delivered_lsn).then_some(VerifyOutcome::Interrupted)
+    }
+
+    fn record_difference(&mut self, difference: ReplicaDifference) {
+        let is_full = self.differences.len() >= MAX_DIFFERENCE_COUNT;
+        match self.differences.iter_mut().rfind(|last| last.replica_id == difference.replica_id) {
+            Some(last) if is_full || last.regions.end == difference.regions.start => {
+                last.regions.end = difference.regions.end;
+            }
+            _ => self.differences.push(difference),
+        }
     }
 
     pub fn send_report(&self, local: &LocalState, context: &mut Context) {
-        let (completed_count, total_count) = (self.prover.verified_region_count, self.prover.total_region_count);
+        let completed_count = self.prover.verified_region_count;
+        let total_count = self.prover.total_region_count;
         context.send_to_controller(ControlRequest::VerifyReport(VerifyReport {
             volume_id: local.header.volume_id,
             verify_id: self.verify_id,

@@ -14,7 +14,7 @@ use tervol_protocol::{
 
 use super::reads::DamageRetry;
 use super::stream::Stream;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 static ZERO_BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -33,6 +33,13 @@ enum Change {
 }
 
 impl Change {
+    fn get_data_bytes(&self) -> u64 {
+        match self {
+            Change::Write { payload, .. } => payload.data.len() as u64,
+            Change::Trim(_) => 0,
+        }
+    }
+
     /// Returns the blocks that the change covers in part.
     fn iter_edge_blocks(&self) -> impl Iterator<Item = u64> + use<> {
         let offsets = match self {
@@ -67,19 +74,27 @@ pub(super) struct WriteQueue {
     sequenced: VecDeque<(u64, Lsn)>,
     edge_blocks: BTreeMap<u64, EdgeBlock>,
     read_count: u64,
+    /// The data of `ready` and `waiting`.
+    queued_bytes: u64,
 }
 
 /// Returns the content that `record` gives `block`, which it must overlap.
 fn get_block_content(record: &Record, block: u64) -> Bytes {
     match &record.body {
         RecordBody::Write { first_block, payload } => payload.get_block((block - first_block) as usize),
-        _ => Bytes::from_static(&ZERO_BLOCK),
+        RecordBody::Trim { .. } => Bytes::from_static(&ZERO_BLOCK),
+        // A rollback fences the stream, and the next one opens only once the rollback is applied.
+        body => unreachable!("a partial write of block={block} follows the unapplied record body={body:?}"),
     }
 }
 
 impl WriteQueue {
     pub fn clear(&mut self) {
         *self = Self { read_count: self.read_count, ..Self::default() };
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes
     }
 
     pub fn has_retries(&self) -> bool {
@@ -113,6 +128,7 @@ impl WriteQueue {
 
     fn push_change(&mut self, local: &LocalState, context: &mut Context, sequence: u64, change: Change) {
         context.server.counters.guest_writes += 1;
+        self.queued_bytes += change.get_data_bytes();
         if change.iter_edge_blocks().next().is_none() {
             return self.ready.push_back((sequence, change));
         }
@@ -167,6 +183,10 @@ impl WriteQueue {
         })
     }
 
+    pub fn is_next_trim(&self) -> bool {
+        !matches!(self.ready.front(), Some((_, Change::Write { is_trim: false, .. })))
+    }
+
     /// Gives the next ready change its LSN, or fails it.
     pub fn sequence_next(
         &mut self,
@@ -176,6 +196,7 @@ impl WriteQueue {
         is_disk_full: bool,
     ) {
         let Some((sequence, change)) = self.ready.pop_front() else { return };
+        self.queued_bytes -= change.get_data_bytes();
         let edge_blocks = change.iter_edge_blocks();
         let body = match change {
             Change::Write { is_trim: false, .. } if is_disk_full => Err(OperationError::NoSpace),
@@ -193,6 +214,7 @@ impl WriteQueue {
             Ok(body) => {
                 let lsn = local.log.sequence_record(context, stream.id.epoch, body);
                 self.update_edge_blocks(local.log.get_record(lsn));
+                stream.record_admission(context, sequence);
                 self.sequenced.push_back((sequence, lsn));
             }
             Err(error) => stream.complete_operation(context, sequence, Err(error)),
@@ -200,7 +222,8 @@ impl WriteQueue {
     }
 
     fn expand_write(&self, offset: u64, payload: Payload) -> Result<RecordBody, OperationError> {
-        let (first_block, end_offset) = (offset / BLOCK_BYTES, offset + payload.data.len() as u64);
+        let first_block = offset / BLOCK_BYTES;
+        let end_offset = offset + payload.data.len() as u64;
         if is_aligned(offset, end_offset) {
             return Ok(RecordBody::Write { first_block, payload });
         }

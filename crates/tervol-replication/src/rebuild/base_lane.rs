@@ -6,21 +6,27 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tervol_protocol::{
-    BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, END_REGION, FollowerMessage,
-    Lane, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
+    BLOCK_BYTES, BLOCKS_PER_REGION, BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ChunkFlow,
+    END_REGION, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
 use super::known_versions::KnownVersions;
 use super::versions;
+use super::wait_times::WaitTimes;
 use super::watermarks::find_watermark;
-use super::window::{MAX_WINDOW_BYTES, NetworkWindow};
-use crate::primary::link::Endpoint;
+use super::window::{MAX_WINDOW_BYTES, NetworkWindow, compute_chunk_bytes};
+use crate::link::FollowerEndpoint;
+use crate::server::lane_counter::LaneCounter;
+use crate::server::link_shaper::{BulkMessage, Direction};
+use crate::server::operator_limit::Reservation;
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
 const MAX_BUFFERED_REGIONS: usize = 8;
-pub(super) const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
-/// The chunks of a lane that is behind its schedule are at least this large.
-const OVERDUE_CHUNK_BYTES: u64 = 64 << 10;
+const MAX_CHUNKS_IN_FLIGHT: usize = 1024;
+/// The queue that a lane may cause if it is urgent or if neither of its servers has a guest.
+const UNPACED_QUEUE_DURATION: Duration = Duration::from_millis(20);
+/// Otherwise. It is about twice the delay that the rate controller takes for a queue.
+const PACED_QUEUE_DURATION: Duration = Duration::from_micros(800);
 /// Bounds what waits for the learner's disk.
 const MAX_UNWRITTEN_BYTES: u64 = 16 << 20;
 
@@ -34,6 +40,8 @@ struct SentChunk {
 /// The result of one read. A region needs several if snapshots keep more than one version of its blocks.
 struct Buffer {
     region: u64,
+    /// Identifies the read, because an earlier lane of the session may have read another part of the region.
+    first_block: u64,
     /// `None` while the read is in flight.
     unsent: Option<BlockVersions>,
     /// Where the region's next read must start, until it has started.
@@ -41,24 +49,26 @@ struct Buffer {
 }
 
 pub(crate) struct BaseLane {
-    pub endpoint: Endpoint,
+    pub endpoint: FollowerEndpoint,
     image: BaseImage,
     next_region: u64,
     /// In block order.
     buffers: VecDeque<Buffer>,
     /// The regions that were sent, at least in part, and have not matched yet.
     unverified_regions: VecDeque<u64>,
-    /// By sequence.
+    /// Ascending by sequence.
     unreceived_chunks: VecDeque<(u64, SentChunk)>,
     unwritten_chunks: BTreeMap<u64, SentChunk>,
     /// When the oldest entry of each was last removed.
     receipt_progress_time: Timestamp,
     write_progress_time: Timestamp,
-    is_congestion_unreported: bool,
+    has_learner_guest: bool,
+    window_bytes: u64,
+    wait_times: WaitTimes,
     last_sequence: u64,
     last_read_bytes: u64,
     window: NetworkWindow,
-    next_send_time: Timestamp,
+    reservation: Option<Reservation>,
     unreceived_bytes: u64,
     sent_bytes: u64,
     written_bytes: u64,
@@ -67,11 +77,13 @@ pub(crate) struct BaseLane {
     pub known_versions: Option<KnownVersions>,
     /// A block of the image is damaged on this replica.
     pub is_damaged: bool,
+    _counter: LaneCounter,
 }
 
 impl BaseLane {
     /// Continues after `progress`.
-    pub fn new(now: Timestamp, endpoint: Endpoint, image: BaseImage, progress: BaseProgress) -> Self {
+    pub fn new(server: &ServerState, endpoint: FollowerEndpoint, image: BaseImage, progress: BaseProgress) -> Self {
+        let now = server.now;
         Self {
             endpoint,
             image,
@@ -82,22 +94,25 @@ impl BaseLane {
             unwritten_chunks: BTreeMap::new(),
             receipt_progress_time: now,
             write_progress_time: now,
-            is_congestion_unreported: false,
+            has_learner_guest: true,
+            window_bytes: 0,
+            wait_times: WaitTimes::new(now),
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
             last_sequence: now.0.as_micros() as u64,
             last_read_bytes: REGION_BYTES,
             window: NetworkWindow::new(now),
-            next_send_time: now,
+            reservation: None,
             unreceived_bytes: 0,
             sent_bytes: progress.written_bytes,
             written_bytes: progress.written_bytes,
             sent_region_count: progress.sent_region_count,
             known_versions: None,
             is_damaged: false,
+            _counter: server.link_shaper.lanes.clone(),
         }
     }
 
-    pub fn get_progress(&self, server: &ServerState) -> BaseProgress {
+    pub fn get_progress(&self) -> BaseProgress {
         let unwritten_region = self.unwritten_chunks.first_key_value().map(|(_, chunk)| chunk.region);
         BaseProgress {
             copied_region: unwritten_region
@@ -105,13 +120,19 @@ impl BaseLane {
                 .unwrap_or(self.next_region),
             sent_region_count: self.sent_region_count,
             written_bytes: self.written_bytes,
-            window_bytes: self.window.get_window_bytes(server.settings.is_pacing_enabled),
+            window_bytes: self.window_bytes,
+            bottleneck: self.wait_times.get_bottleneck(),
         }
+    }
+
+    pub fn is_limited_by_source_disk(&self) -> bool {
+        self.wait_times.is_lasting_bottleneck(Bottleneck::SourceDisk)
     }
 
     /// Returns whether the operator's rate limit delays the next chunk.
     fn is_rate_limited(&self, server: &ServerState) -> bool {
-        server.settings.max_bytes_per_second.is_some() && self.next_send_time > server.now + Duration::from_millis(2)
+        self.reservation
+            .is_some_and(|reservation| reservation.is_active(server.now, server.settings.max_bytes_per_second))
     }
 
     /// A slow disk can queue chunks for longer than the timeout, so a chunk's time starts when it becomes the oldest.
@@ -120,30 +141,30 @@ impl BaseLane {
             self.unwritten_chunks.values().next().map(|chunk| chunk.send_time.max(self.write_progress_time));
         let receipt_time =
             self.unreceived_chunks.front().map(|(_, chunk)| chunk.send_time.max(self.receipt_progress_time));
-        write_time.into_iter().chain(receipt_time).any(|time| server.get_elapsed(time) > 5 * server.failure_timeout)
+        write_time.into_iter().chain(receipt_time).any(|time| server.get_elapsed(time) > server.timeouts.base_chunk)
     }
 
-    /// Returns true if the lane waits for the server's pacer or for the operator's limit.
-    pub fn advance(&mut self, context: &mut Context, applied_lsn: Lsn, limits: BaseLimits) -> bool {
-        if std::mem::take(&mut self.is_congestion_unreported) {
-            self.endpoint.send(context, Lane::Foreground, PrimaryMessage::BaseLaneCongested);
-        }
+    /// Returns true if the lane waits for the operator's limit.
+    pub fn send_due_chunks(&mut self, context: &mut Context, applied_lsn: Lsn, limits: BaseLimits) -> bool {
         self.unverified_regions
             .drain(..self.unverified_regions.partition_point(|&region| region < limits.verified_region));
         self.continue_reads(context);
-        let is_waiting = self.send_chunks(context, limits);
+        let bottleneck = self.send_chunks(context.server, limits);
+        self.wait_times.start_wait(context.server.now, bottleneck);
         self.continue_reads(context);
         if applied_lsn >= self.image.base_lsn {
             self.start_reads(context);
         }
-        is_waiting
+        bottleneck == Bottleneck::RateLimit
     }
 
-    fn send_chunks(&mut self, context: &mut Context, limits: BaseLimits) -> bool {
-        while let Some(Buffer { region, unsent: Some(unsent), continuation_block: None }) = self.buffers.front() {
+    /// Returns what the next chunk waits for.
+    fn send_chunks(&mut self, server: &mut ServerState, limits: BaseLimits) -> Bottleneck {
+        while let Some(Buffer { region, unsent: Some(unsent), continuation_block: None, .. }) = self.buffers.front() {
             if self.unverified_regions.back() != Some(region) {
                 if self.unverified_regions.len() as u64 >= limits.max_unverified_count {
-                    return false;
+                    let is_unwritten = self.unverified_regions.front() >= Some(&self.get_progress().copied_region);
+                    return if is_unwritten { Bottleneck::TargetDisk } else { Bottleneck::Proof };
                 }
                 self.unverified_regions.push_back(*region);
             }
@@ -153,42 +174,53 @@ impl BaseLane {
                 self.sent_region_count += u64::from(self.buffers.front().is_none_or(|next| next.region != region));
                 continue;
             }
-            // However busy the log lane is, both lanes together carry at most five times the volume.
+            // The lane yields to a congested log lane only while both together would carry at most five times the volume.
+            // One chunk always stays in flight.
             let passed_bytes = (self.sent_region_count * REGION_BYTES).max(self.sent_bytes);
             let scheduled_bytes = (self.image.region_count * REGION_BYTES + 9 * passed_bytes) / 2;
             let is_overdue =
                 limits.log_lane_bytes + self.sent_bytes > scheduled_bytes.min(20 * self.sent_bytes + REGION_BYTES);
-            let server = &mut *context.server;
-            let is_pacing_enabled = server.settings.is_pacing_enabled;
-            let chunk_bytes = self.window.get_chunk_bytes(is_pacing_enabled);
+            let is_urgent = limits.is_urgent;
+            self.window_bytes = self.window.compute_window_bytes(self.get_queue_duration(server, is_urgent));
             // The log lane's window is large, so only an equal one gets a share of the link.
-            let (window_bytes, chunk_bytes) = match is_overdue && limits.is_log_lane_congested {
-                true => (MAX_WINDOW_BYTES, chunk_bytes.max(OVERDUE_CHUNK_BYTES)),
-                false => (self.window.get_window_bytes(is_pacing_enabled), chunk_bytes),
+            let window_bytes = match limits.is_log_lane_congested {
+                true if is_urgent || is_overdue && !self.has_learner_guest => MAX_WINDOW_BYTES,
+                true if !is_overdue && self.unreceived_bytes > 0 => return Bottleneck::LogLane,
+                _ => self.window_bytes,
             };
-            if !is_overdue && limits.is_log_lane_congested
-                || self.unreceived_bytes + chunk_bytes > window_bytes + window_bytes / 16
-                || self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
-                || self.unwritten_chunks.len().max(self.unreceived_chunks.len()) >= MAX_CHUNKS_IN_FLIGHT
-            {
-                return false;
+            if self.unreceived_bytes >= window_bytes || self.unreceived_chunks.len() >= MAX_CHUNKS_IN_FLIGHT {
+                return Bottleneck::Network;
             }
-            let is_paced = is_pacing_enabled && !is_overdue && server.has_guest_traffic();
-            if self.is_rate_limited(server)
-                || !server.pacer.egress.poll_turn(server.now, self.endpoint.volume_id, is_paced)
+            if self.sent_bytes - self.written_bytes >= MAX_UNWRITTEN_BYTES
+                || self.unwritten_chunks.len() >= MAX_CHUNKS_IN_FLIGHT
             {
-                return true;
+                return Bottleneck::TargetDisk;
             }
-            self.send_chunk(context, chunk_bytes);
+            if self.is_rate_limited(server) {
+                return Bottleneck::RateLimit;
+            }
+            self.send_chunk(server, is_urgent);
         }
-        false
+        if self.buffers.is_empty() && self.next_region == END_REGION {
+            Bottleneck::Proof
+        } else {
+            Bottleneck::SourceDisk
+        }
+    }
+
+    fn get_queue_duration(&self, server: &ServerState, is_urgent: bool) -> Duration {
+        let has_guest = self.has_learner_guest || server.has_guest_traffic();
+        if is_urgent || !has_guest || !server.settings.is_pacing_enabled {
+            UNPACED_QUEUE_DURATION
+        } else {
+            PACED_QUEUE_DURATION
+        }
     }
 
     /// A region that is allocated after the cursor has passed it holds only log-lane blocks.
     fn start_reads(&mut self, context: &mut Context) {
         // Reads far ahead of the network would only delay the read-backs that other rebuilds to this server wait for.
-        let ahead_bytes =
-            2 * REGION_BYTES + 4 * self.window.get_window_bytes(context.server.settings.is_pacing_enabled);
+        let ahead_bytes = 2 * REGION_BYTES + 4 * self.window_bytes;
         let max_buffer_count =
             MAX_BUFFERED_REGIONS.min((ahead_bytes / self.last_read_bytes.clamp(1, REGION_BYTES)) as usize);
         while self.buffers.len() < max_buffer_count && self.next_region < END_REGION {
@@ -223,15 +255,19 @@ impl BaseLane {
         let watermark = find_watermark(&self.image.watermarks, region).lsn;
         let stamps = if watermark.0 == 0 { watermark } else { watermark.next() }..=self.image.base_lsn;
         let job = Job::ReadVersions { blocks: first_block..get_region_blocks(region..region + 1).end, stamps };
-        context.io.start_job(JobTag::BaseRead { session: self.endpoint.session, region }, job);
-        Buffer { region, unsent: None, continuation_block: None }
+        context.io.start_job(JobTag::BaseRead { session: self.endpoint.session, first_block }, job);
+        Buffer { region, first_block, unsent: None, continuation_block: None }
     }
 
-    pub fn handle_read_result(&mut self, region: u64, output: JobOutput) {
+    pub fn handle_read_result(&mut self, first_block: u64, output: JobOutput) {
+        let region = first_block / BLOCKS_PER_REGION;
         if let (Some(known_versions), JobOutput::Versions { versions, .. }) = (&mut self.known_versions, &output) {
             known_versions.insert_versions(region, versions);
         }
-        match (self.buffers.iter_mut().find(|buffer| buffer.region == region && buffer.unsent.is_none()), output) {
+        match (
+            self.buffers.iter_mut().find(|buffer| buffer.first_block == first_block && buffer.unsent.is_none()),
+            output,
+        ) {
             (Some(buffer), JobOutput::Versions { versions, end_block }) => {
                 self.last_read_bytes = versions::get_size_bytes(&versions);
                 buffer.unsent = Some(versions);
@@ -241,42 +277,46 @@ impl BaseLane {
         }
     }
 
-    fn send_chunk(&mut self, context: &mut Context, max_bytes: u64) {
-        let server = &mut *context.server;
+    fn send_chunk(&mut self, server: &mut ServerState, is_urgent: bool) {
         let Some(Buffer { region, unsent: Some(unsent), .. }) = self.buffers.front_mut() else { return };
-        let versions = versions::split_front(unsent, (max_bytes / BLOCK_BYTES) as usize);
+        let versions = versions::split_front(unsent, (compute_chunk_bytes(self.window_bytes) / BLOCK_BYTES) as usize);
         let byte_count = versions::get_size_bytes(&versions);
-        self.next_send_time =
-            server.rate_limiter.reserve_time(server.now, byte_count, server.settings.max_bytes_per_second);
-        server.pacer.egress.record_turn(server.now, byte_count);
+        if let Some(rate) = server.settings.max_bytes_per_second {
+            self.reservation = Some(server.operator_limit.reserve_time(server.now, byte_count, rate));
+        }
         server.counters.base_lane_bytes_sent += byte_count;
         self.unreceived_bytes += byte_count;
         self.sent_bytes += byte_count;
         self.last_sequence += 1;
-        let (sequence, chunk) = (self.last_sequence, SentChunk { region: *region, byte_count, send_time: server.now });
+        let sequence = self.last_sequence;
+        let chunk = SentChunk { region: *region, byte_count, send_time: server.now };
         self.unreceived_chunks.push_back((sequence, chunk));
         self.unwritten_chunks.insert(sequence, chunk);
-        self.endpoint.send(context, Lane::Base, PrimaryMessage::BaseChunk { sequence, versions });
+        let flow = ChunkFlow {
+            send_microseconds: server.now.0.as_micros() as u64,
+            is_urgent,
+            is_last_of_read: unsent.runs.is_empty(),
+        };
+        let message = self.endpoint.create_message(PrimaryMessage::BaseChunk { sequence, versions, flow });
+        let FollowerEndpoint { volume_id, server_id: destination, .. } = self.endpoint;
+        server.push_bulk_message(
+            Direction::Egress,
+            BulkMessage { volume_id, destination, message, byte_count, is_urgent },
+        );
     }
 
     pub fn handle_reply(&mut self, server: &mut ServerState, reply: FollowerMessage) {
         match reply {
-            FollowerMessage::BaseChunkReceived(mut receipt) => {
+            FollowerMessage::BaseChunkReceived(receipt) => {
                 let Ok(index) = self.unreceived_chunks.binary_search_by_key(&receipt.sequence, |entry| entry.0) else {
                     return;
                 };
-                let send_time = self.unreceived_chunks[index].1.send_time;
                 let byte_count = self.unreceived_chunks.drain(..=index).map(|(_, chunk)| chunk.byte_count).sum();
                 self.unreceived_bytes -= byte_count;
                 self.receipt_progress_time = server.now;
-                let is_learner_paced = receipt.has_guest_traffic;
-                receipt.has_guest_traffic |= server.has_guest_traffic();
-                if let Some(congestion) =
-                    self.window.handle_receipt(server.now, &server.pacer, send_time, byte_count, receipt)
-                {
-                    server.pacer.handle_sender_congestion(server.now, congestion, is_learner_paced);
-                    self.is_congestion_unreported = true;
-                }
+                self.has_learner_guest = receipt.has_guest_traffic;
+                let round_trip = server.now - Timestamp(Duration::from_micros(receipt.send_microseconds));
+                self.window.record_receipt(server.now, byte_count, round_trip);
             }
             FollowerMessage::BaseChunkWritten { sequences } if !sequences.is_empty() => {
                 if self.unwritten_chunks.keys().next().is_some_and(|oldest| sequences.contains(oldest)) {

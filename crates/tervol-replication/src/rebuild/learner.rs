@@ -1,14 +1,14 @@
 //! The learner's side of one rebuild session.
 
 use tervol_protocol::{
-    BlockVersions, Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, ServerId,
-    StartRebuild, Timestamp,
+    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, Sharing, StartRebuild, Timestamp,
+    Watermark,
 };
 
 use super::receiver::BaseReceiver;
 use super::watermarks;
-use crate::follower::Upstream;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
+use crate::upstream::Upstream;
 use crate::{Context, Counters, Job, JobTag};
 
 /// Each checkpoint flushes the disk several times, which delays the guests' writes.
@@ -63,6 +63,7 @@ impl Learner {
         local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
         local.log.reset(start.base, start.state.clone());
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
+        inherit_local_snapshot(local, context);
         let checkpoint_time = context.server.now;
         let mut learner = Self {
             upstream,
@@ -106,7 +107,7 @@ impl Learner {
                 // An interruption then costs at most 1% of the volume, or ten timeouts of copying.
                 let unsaved_bytes = (local.coverage.verified_region - self.checkpoint_region) * REGION_BYTES;
                 let is_due = unsaved_bytes >= MIN_CHECKPOINT_BYTES.max(local.config.size_bytes / 100)
-                    || context.server.now - self.checkpoint_time > 10 * context.server.failure_timeout;
+                    || context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval;
                 if is_due && self.checkpoint_count == 0 {
                     self.start_checkpoint(local, context);
                 }
@@ -116,7 +117,8 @@ impl Learner {
                 local.log.release_through(local.log.get_applied_lsn());
                 local.coverage = Coverage { session: local.coverage.session, ..Coverage::new_complete() };
                 context.io.set_coverage(local.coverage.clone());
-                if std::mem::take(&mut local.header.is_suspect) {
+                if local.header.is_suspect {
+                    local.header.is_suspect = false;
                     local.log.write_header(context, &local.header);
                 }
                 self.start_checkpoint(local, context);
@@ -125,21 +127,15 @@ impl Learner {
         }
     }
 
-    pub fn handle_base_chunk(
-        &mut self,
-        context: &mut Context,
-        sender: ServerId,
-        sequence: u64,
-        versions: BlockVersions,
-    ) {
-        if self.phase == Phase::Copying {
-            self.receiver.handle_chunk(context, sender, sequence, versions);
-        }
+    /// Chunks are accepted only until the barrier.
+    pub fn find_receiver(&mut self) -> Option<&mut BaseReceiver> {
+        (self.phase == Phase::Copying).then_some(&mut self.receiver)
     }
 
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
         self.checkpoint_count += 1;
-        (self.checkpoint_region, self.checkpoint_time) = (local.coverage.verified_region, context.server.now);
+        self.checkpoint_region = local.coverage.verified_region;
+        self.checkpoint_time = context.server.now;
         let tag = JobTag::LearnerCheckpoint { session: self.upstream.session, is_complete: local.coverage.is_complete };
         context.io.start_job(tag, Job::Checkpoint);
     }
@@ -148,7 +144,8 @@ impl Learner {
         let message = if self.phase == Phase::Complete {
             FollowerMessage::RebuildCompleted
         } else {
-            let (watermarks, is_suspect) = (local.coverage.watermarks.clone(), local.header.is_suspect);
+            let watermarks = local.coverage.watermarks.clone();
+            let is_suspect = local.header.is_suspect;
             FollowerMessage::RebuildStarted { watermarks, is_suspect }
         };
         self.upstream.send(local, context, message);
@@ -173,5 +170,21 @@ impl Learner {
             }
             _ => {}
         }
+    }
+}
+
+/// Starts an empty learner from the volume's oldest content, if its server has that for another volume. That copy has
+/// passed a proof, so its LSN is a watermark like any other, and the barrier compares its stamps and checksums again.
+fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
+    if local.config.has_failed_proof || local.config.sharing == Sharing::Flattened {
+        return;
+    }
+    let root_id = local.log.get_applied_state().catalog.find_root_snapshot().map(|snapshot| snapshot.id);
+    let origin_id = local.config.origin.map(|origin| origin.snapshot_id);
+    let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(local.config.ancestor_ids.iter().rev().copied());
+    if let Some(lsn) = snapshot_ids.find_map(|snapshot_id| context.io.inherit_snapshot(snapshot_id)) {
+        context.server.counters.cloned_replicas += 1;
+        local.coverage.watermarks = vec![Watermark { end_region: END_REGION, lsn }];
+        context.io.set_coverage(local.coverage.clone());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
@@ -15,8 +16,8 @@ use crate::log::Log;
 const MAX_TRACKED_WRITES: usize = 1 << 15;
 /// Waiting delays the proof, so it must save at least this fraction of the writes.
 const MIN_REWRITE_FRACTION: f64 = 0.2;
-/// The longest wait, in failure timeouts.
-const MAX_DELAY_TIMEOUTS: u32 = 4;
+const MAX_DELAY: Duration = Duration::from_secs(4);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Coalescer {
@@ -72,11 +73,10 @@ impl Coalescer {
 
     /// Returns the last LSN to send now; the records after it, at most `max_delay_bytes`, wait for overwrites.
     pub fn get_sendable_lsn(&mut self, log: &Log, server: &ServerState, sent_lsn: Lsn, max_delay_bytes: u64) -> Lsn {
-        if self.lsn_samples.back().is_none_or(|sample| server.now - sample.0 >= server.failure_timeout / 1000) {
+        if self.lsn_samples.back().is_none_or(|sample| server.now - sample.0 >= SAMPLE_INTERVAL) {
             self.lsn_samples.push_back((server.now, log.get_last_lsn()));
         }
-        let max_delay = MAX_DELAY_TIMEOUTS * server.failure_timeout;
-        while let Some((_, lsn)) = self.lsn_samples.pop_front_if(|sample| server.now - sample.0 > max_delay) {
+        while let Some((_, lsn)) = self.lsn_samples.pop_front_if(|sample| server.now - sample.0 > MAX_DELAY) {
             self.expired_lsn = lsn;
         }
         if !self.is_delaying() {
@@ -95,7 +95,8 @@ impl Coalescer {
 
     /// Returns `record` as the lane carries it.
     pub fn reduce_record(&mut self, record: &Arc<Record>) -> Arc<Record> {
-        if self.overwritten_lsns.remove(&record.position.lsn) {
+        let is_overwritten = self.overwritten_lsns.remove(&record.position.lsn);
+        if is_overwritten {
             Arc::new(Record { position: record.position, body: RecordBody::Omitted })
         } else {
             record.clone()

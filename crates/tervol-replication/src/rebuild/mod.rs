@@ -1,16 +1,15 @@
 //! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
 
 mod base_lane;
-mod capacity;
 pub(crate) mod delegation;
 mod known_versions;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
-pub(crate) mod pacing;
 pub(crate) mod proof;
 mod receiver;
-mod round_trips;
 pub(crate) mod source;
 pub(crate) mod versions;
+mod wait_times;
+mod watchdog;
 mod watermarks;
 mod window;

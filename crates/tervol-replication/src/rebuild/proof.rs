@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{
-    Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Timestamp, Watermark,
-};
+use tervol_protocol::{Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Watermark};
 
+use super::watchdog::Watchdog;
 use super::watermarks::find_watermark;
-use crate::replica::LocalState;
-use crate::{Context, ServerState};
+use crate::Context;
+use crate::local_state::LocalState;
 
 const MAX_REGIONS_PER_DIGEST: u64 = 4;
 const MAX_COMPUTING_DIGESTS: usize = 6;
@@ -42,10 +40,11 @@ pub(crate) struct Prover {
     has_sequenced_barrier: bool,
     /// The barrier reads every table page instead of using stored hashes: in a verification, and after those have differed.
     is_table_scanned: bool,
-    /// The most versions that a block may have had in any comparison.
-    max_version_count: u32,
-    /// When the first comparison last was not yet answerable.
-    wait_start_time: Timestamp,
+    /// In the order of `replicas`.
+    step_counts: Vec<u64>,
+    delivered_lsn: Lsn,
+    progress_count: u64,
+    watchdog: Watchdog<u64>,
     pub total_region_count: u64,
     pub verified_region_count: u64,
     /// All regions before this one have matched.
@@ -56,14 +55,16 @@ impl Prover {
     pub fn new(context: &Context, audience: DigestAudience, replicas: Vec<ReplicaId>) -> Self {
         Self {
             audience,
+            step_counts: vec![0; replicas.len()],
             replicas,
             watermarks: Vec::new(),
             next_region: 0,
             comparisons: VecDeque::new(),
             has_sequenced_barrier: false,
             is_table_scanned: audience == DigestAudience::Members,
-            max_version_count: 1,
-            wait_start_time: context.server.now,
+            delivered_lsn: Lsn(0),
+            progress_count: 0,
+            watchdog: Watchdog::new(),
             total_region_count: context.io.count_allocated_regions(),
             verified_region_count: 0,
             verified_region: 0,
@@ -85,10 +86,11 @@ impl Prover {
         // Small volumes use small groups, so that little is copied again after an interruption.
         // Each snapshot may add a version of every block.
         let version_count = 1 + local.log.get_applied_state().catalog.iter_snapshots().count() as u32;
-        self.max_version_count = self.max_version_count.max(version_count);
+        // A digest ends at its first damaged region, and a verification must find all of them.
+        let max_group_size = if self.audience == DigestAudience::Members { 1 } else { MAX_REGIONS_PER_DIGEST };
         let group_size = (self.total_region_count / 256)
             .min(MAX_REGIONS_PER_DIGEST * 8 / u64::from(version_count))
-            .clamp(1, MAX_REGIONS_PER_DIGEST);
+            .clamp(1, max_group_size);
         // A digest that waits for the disk holds back the writeback of its regions.
         let is_computing = |comparison: &&Comparison| comparison.answers.is_empty();
         while self.next_region < end_region
@@ -96,10 +98,13 @@ impl Prover {
             && self.comparisons.iter().filter(is_computing).count() < MAX_COMPUTING_DIGESTS
         {
             let watermark = find_watermark(&self.watermarks, self.next_region);
-            let (mut group_end, mut changed_count, mut region_count) = (self.next_region, 0, 0);
-            // The base lane may wait for the proof of regions that it took for changed, so an idle prover covers what is copied.
-            let is_idle_catch_up = watermark.lsn > Lsn(0) && self.comparisons.is_empty();
-            let max_end = if is_idle_catch_up { watermark.end_region.min(end_region) } else { watermark.end_region };
+            let mut group_end = self.next_region;
+            let mut changed_count = 0;
+            let mut region_count = 0;
+            // Replicas differ in the regions that they consider changed or allocated. The base lane may therefore wait for
+            // the proof of regions that do not fill a group here, so an idle prover covers whatever is copied.
+            let is_idle = self.comparisons.is_empty();
+            let max_end = if is_idle { watermark.end_region.min(end_region) } else { watermark.end_region };
             while changed_count < group_size && group_end < max_end {
                 let (region, unchanged_count) = context.io.find_changed_region(group_end..max_end, watermark.lsn);
                 group_end = region.map_or(max_end, |region| region + 1);
@@ -140,9 +145,6 @@ impl Prover {
         let regions = if let DigestScope::Content { regions, .. } = &scope { Some(regions.clone()) } else { None };
         let body = RecordBody::Digest { audience: self.audience, scope };
         let lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
-        if self.comparisons.is_empty() {
-            self.wait_start_time = context.server.now;
-        }
         self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new() });
     }
 
@@ -156,13 +158,13 @@ impl Prover {
             && comparison.answers.iter().all(|answer| answer.0 != replica_id)
         {
             comparison.answers.push((replica_id, digest));
+            self.progress_count += 1;
         }
     }
 
     /// Returns the result of the oldest comparison, once all replicas have answered it.
-    pub fn poll_verdict(&mut self, now: Timestamp) -> Option<Verdict> {
+    pub fn poll_verdict(&mut self) -> Option<Verdict> {
         let comparison = self.comparisons.pop_front_if(|first| first.answers.len() == self.replicas.len())?;
-        self.wait_start_time = now;
         let Comparison { lsn, regions, answers, .. } = comparison;
         let find_answer = |replica_id| answers.iter().find(|answer| answer.0 == replica_id).and_then(|answer| answer.1);
         let expected = find_answer(self.replicas[0]);
@@ -176,7 +178,8 @@ impl Prover {
                 Verdict::RegionsMatch { end_region: regions.end }
             }
             (_, _, None) if !self.is_table_scanned => {
-                (self.is_table_scanned, self.has_sequenced_barrier) = (true, false);
+                self.is_table_scanned = true;
+                self.has_sequenced_barrier = false;
                 return None;
             }
             (_, different_id, regions) => Verdict::Differs {
@@ -187,15 +190,31 @@ impl Prover {
         })
     }
 
-    /// Returns whether an answer is overdue. All replicas have the committed log through `delivered_lsn`.
-    pub fn poll_timeout(&mut self, server: &ServerState, delivered_lsn: Lsn) -> bool {
-        let Some(first) = self.comparisons.front().filter(|first| first.lsn <= delivered_lsn) else {
-            self.wait_start_time = server.now;
-            return false;
-        };
-        // The barrier reads up to one metadata page per region.
-        let scan_duration = Duration::from_millis(if first.regions.is_none() { self.total_region_count } else { 0 });
-        server.get_elapsed(self.wait_start_time)
-            > (10 * server.failure_timeout + scan_duration) * self.max_version_count.div_ceil(32)
+    /// `step_count` is a replica's result of [`crate::ReplicaIo::count_digest_steps`].
+    pub fn record_steps(&mut self, replica_id: ReplicaId, step_count: u64) {
+        if let Some(index) = self.replicas.iter().position(|id| *id == replica_id)
+            && !self.comparisons.is_empty()
+            && step_count > self.step_counts[index]
+        {
+            self.step_counts[index] = step_count;
+            self.progress_count += 1;
+        }
+    }
+
+    /// Increases whenever a digest record comes closer to its replicas, or one of them hashes or answers anything.
+    pub fn get_progress_count(&self) -> u64 {
+        self.progress_count
+    }
+
+    /// Returns whether an answer is missing although no replica is hashing. All replicas have the committed log through
+    /// `delivered_lsn`.
+    pub fn poll_timeout(&mut self, context: &Context, delivered_lsn: Lsn) -> bool {
+        self.record_steps(self.replicas[0], context.io.count_digest_steps());
+        let first_lsn = self.comparisons.front().map(|first| first.lsn);
+        self.progress_count += u64::from(first_lsn > Some(self.delivered_lsn) && delivered_lsn > self.delivered_lsn);
+        self.delivered_lsn = delivered_lsn;
+        let is_answer_due = first_lsn.is_some_and(|lsn| lsn <= delivered_lsn);
+        self.watchdog.record_progress(context.server.now, is_answer_due.then_some(self.progress_count));
+        self.watchdog.is_expired(context.server, context.server.timeouts.digest)
     }
 }

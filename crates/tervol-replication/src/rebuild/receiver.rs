@@ -1,31 +1,21 @@
 //! The learner's end of the base lane.
 //!
-//! A receipt lets the sender send another chunk, so holding receipts back paces all lanes to this server together.
-//! Chunks are small for the network's sake, and are joined for the disk's.
+//! Chunks are small to keep network queues short, and are joined up to `BATCH_BYTES` to save disk requests.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use tervol_protocol::{BlockVersions, ChunkReceipt, FollowerMessage, ServerId, Session, Timestamp};
+use tervol_protocol::{
+    BlockVersions, ChunkFlow, ChunkReceipt, Fenced, FollowerMessage, Message, ServerId, Session, Timestamp,
+};
 
-use super::base_lane::MAX_CHUNKS_IN_FLIGHT;
 use super::versions;
-use crate::follower::Upstream;
-use crate::replica::LocalState;
+use crate::local_state::LocalState;
+use crate::server::link_shaper::{BulkMessage, Direction};
 use crate::{Context, Job, JobTag};
 
-const BATCH_BYTES: u64 = 128 << 10;
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
-/// A lane that is behind its schedule ignores its window, and must not time out for that.
-const MAX_HOLD_TIME: Duration = Duration::from_millis(100);
-
-struct HeldReceipt {
-    sender: ServerId,
-    sequence: u64,
-    byte_count: u64,
-    arrival_time: Timestamp,
-}
+const BATCH_BYTES: u64 = 256 << 10;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
 
 /// Consecutive chunks that wait to be merged together.
 struct Batch {
@@ -38,23 +28,36 @@ struct Batch {
 
 pub(crate) struct BaseReceiver {
     session: Session,
-    receipts: VecDeque<HeldReceipt>,
     batch: Option<Batch>,
 }
 
 impl BaseReceiver {
     pub fn new(session: Session) -> Self {
-        Self { session, receipts: VecDeque::new(), batch: None }
+        Self { session, batch: None }
     }
 
-    pub fn handle_chunk(&mut self, context: &mut Context, sender: ServerId, sequence: u64, versions: BlockVersions) {
+    pub fn handle_chunk(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        sender: ServerId,
+        sequence: u64,
+        versions: BlockVersions,
+        flow: ChunkFlow,
+    ) {
         let Some(next_sequence) = sequence.checked_add(1).filter(|_| versions::is_valid(&versions)) else { return };
-        let (now, byte_count) = (context.server.now, versions::get_size_bytes(&versions));
+        let now = context.server.now;
+        let byte_count = versions::get_size_bytes(&versions);
         context.server.counters.base_lane_bytes_received += byte_count;
-        if self.receipts.len() == MAX_CHUNKS_IN_FLIGHT {
-            self.receipts.pop_front();
-        }
-        self.receipts.push_back(HeldReceipt { sender, sequence, byte_count, arrival_time: now });
+        let has_guest_traffic = context.server.has_guest_traffic();
+        let receipt = ChunkReceipt { sequence, send_microseconds: flow.send_microseconds, has_guest_traffic };
+        let body = FollowerMessage::BaseChunkReceived(receipt);
+        let volume_id = local.header.volume_id;
+        let message =
+            Message::Follower(Fenced { volume_id, replica_id: local.replica_id, session: self.session, body });
+        let bulk = BulkMessage { volume_id, destination: sender, message, byte_count, is_urgent: flow.is_urgent };
+        context.server.push_bulk_message(Direction::Ingress, bulk);
+
         let is_continued = |batch: &Batch| {
             (batch.sender, batch.sequences.end) == (sender, sequence)
                 && batch.chunks.last().is_some_and(|last| versions::can_concatenate(last, &versions))
@@ -65,8 +68,9 @@ impl BaseReceiver {
         let sequences = sequence..sequence;
         let batch =
             self.batch.get_or_insert(Batch { sender, sequences, chunks: Vec::new(), byte_count: 0, start_time: now });
-        (batch.sequences.end, batch.byte_count) = (next_sequence, batch.byte_count + byte_count);
-        let is_complete = batch.byte_count >= BATCH_BYTES || versions::has_region_end(&versions);
+        batch.sequences.end = next_sequence;
+        batch.byte_count += byte_count;
+        let is_complete = batch.byte_count >= BATCH_BYTES || flow.is_last_of_read;
         batch.chunks.push(versions);
         if is_complete {
             self.merge_batch(context);
@@ -80,28 +84,10 @@ impl BaseReceiver {
         }
     }
 
-    /// Returns true if a receipt or a batch waits.
-    pub fn advance(&mut self, local: &LocalState, context: &mut Context) -> bool {
-        let (now, has_guest_traffic) = (context.server.now, context.server.has_guest_traffic());
-        let is_paced = has_guest_traffic && context.server.settings.is_pacing_enabled;
-        while let Some(held) = self.receipts.pop_front_if(|held| {
-            context.server.pacer.ingress.poll_turn(now, local.header.volume_id, is_paced)
-                || now - held.arrival_time >= MAX_HOLD_TIME
-        }) {
-            context.server.pacer.ingress.record_turn(now, held.byte_count);
-            let receipt = ChunkReceipt {
-                sequence: held.sequence,
-                arrival_microseconds: held.arrival_time.0.as_micros() as u64,
-                hold_microseconds: (now - held.arrival_time).as_micros() as u64,
-                link_capacity: context.server.pacer.ingress.find_capacity(now),
-                has_guest_traffic,
-            };
-            let upstream = Upstream { server_id: held.sender, session: self.session };
-            upstream.send(local, context, FollowerMessage::BaseChunkReceived(receipt));
-        }
-        if self.batch.as_ref().is_some_and(|batch| now - batch.start_time >= MAX_BATCH_DELAY) {
+    /// A slow lane must see progress before its batch is full.
+    pub fn merge_overdue_batch(&mut self, context: &mut Context) {
+        if self.batch.as_ref().is_some_and(|batch| context.server.now - batch.start_time >= MAX_BATCH_DELAY) {
             self.merge_batch(context);
         }
-        !self.receipts.is_empty() || self.batch.is_some()
     }
 }

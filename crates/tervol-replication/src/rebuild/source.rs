@@ -1,16 +1,20 @@
 //! The primary's side of one rebuild session: start, copy, prove, complete.
 
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
 use tervol_protocol::{
-    BaseImage, BaseLimits, BaseProgress, BlockVersions, ControlRequest, DigestAudience, DigestScope, END_REGION,
-    FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport,
+    BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestAudience, DigestScope,
+    END_REGION, FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport,
     RebuildState, Session, SessionEndReason, StartRebuild,
 };
 
-use super::delegation::BaseCopy;
+use super::delegation::{BackupSource, BaseCopy};
 use super::log_lane::Coalescer;
 use super::proof::{Prover, Verdict};
-use crate::primary::link::{Endpoint, Link, LinkState};
-use crate::replica::LocalState;
+use super::watchdog::Watchdog;
+use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
+use crate::local_state::LocalState;
 use crate::{Context, JobOutput};
 
 /// How far the copy may run ahead of the proof while records commit.
@@ -20,6 +24,19 @@ const MIN_UNVERIFIED_REGIONS: u64 = 4;
 
 const MIN_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
 const BACKLOG_STEP_BYTES: u64 = 8 << 10;
+
+/// Under an operator's rate limit, a lane may wait for this much of the server's other lanes.
+const RATE_LIMIT_QUEUE_BYTES: u64 = 16 * REGION_BYTES;
+
+#[derive(PartialEq)]
+struct SessionProgress {
+    phase: Discriminant<Phase>,
+    copied_region: u64,
+    written_bytes: u64,
+    proof_progress_count: u64,
+    /// Counts only while the log lane is congested, because the base lane then yields to it.
+    log_lane_bytes: Option<u64>,
+}
 
 enum Phase {
     /// No base LSN is known to be at least every stamp on the learner until a record of this epoch commits.
@@ -43,6 +60,7 @@ pub(crate) struct Rebuild {
     is_guest_limited: bool,
     base_progress: BaseProgress,
     peak_retained_bytes: u64,
+    watchdog: Watchdog<SessionProgress>,
 }
 
 impl Rebuild {
@@ -50,7 +68,7 @@ impl Rebuild {
         local: &LocalState,
         context: &mut Context,
         learner: &Learner,
-        link: &mut Link,
+        link: &mut FollowerLink,
         is_epoch_committed: bool,
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
@@ -64,15 +82,22 @@ impl Rebuild {
             is_guest_limited: false,
             base_progress: BaseProgress::default(),
             peak_retained_bytes: 0,
+            watchdog: Watchdog::new(),
         };
         link.detach();
         if is_epoch_committed || !local.log.is_recovering() {
-            rebuild.fix_base(local, context, link, is_epoch_committed);
+            rebuild.set_base_lsn(local, context, link, is_epoch_committed);
         }
         rebuild
     }
 
-    fn fix_base(&mut self, local: &LocalState, context: &mut Context, link: &mut Link, is_base_current: bool) {
+    fn set_base_lsn(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        link: &mut FollowerLink,
+        is_base_current: bool,
+    ) {
         self.base_lsn = local.log.get_commit_lsn();
         link.restart(context.server, LinkState::Starting, self.base_lsn);
         self.phase = Phase::Starting(StartRebuild {
@@ -85,7 +110,7 @@ impl Rebuild {
     }
 
     /// Sends the message whose effect the current phase waits for.
-    pub fn send_phase_request(&self, context: &mut Context, link: &Link) {
+    pub fn send_phase_request(&self, context: &mut Context, link: &FollowerLink) {
         let endpoint = &link.endpoint;
         match &self.phase {
             Phase::Starting(start) => {
@@ -102,9 +127,10 @@ impl Rebuild {
         }
     }
 
-    pub fn end_session(&mut self, context: &mut Context, link: &mut Link, reason: SessionEndReason) {
+    pub fn end_session(&mut self, context: &mut Context, link: &mut FollowerLink, reason: SessionEndReason) {
         if !matches!(self.phase, Phase::Ended(_)) {
             context.server.counters.rebuilds_interrupted += 1;
+            context.server.counters.rebuilds_stalled += u64::from(reason == SessionEndReason::NoProgress);
             self.phase = Phase::Ended(reason);
             self.coalescer = Coalescer::default();
             link.detach();
@@ -139,8 +165,8 @@ impl Rebuild {
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        link: &mut Link,
-        backup: Option<Endpoint>,
+        link: &mut FollowerLink,
+        backup: Option<FollowerEndpoint>,
         message: FollowerMessage,
     ) {
         match (&mut self.phase, message) {
@@ -151,7 +177,7 @@ impl Rebuild {
                 let image =
                     BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
 
-                self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server.now, link.endpoint, image, backup)));
+                self.phase = Phase::Copying(Box::new(BaseCopy::new(context.server, link.endpoint, image, backup)));
                 link.restart(context.server, LinkState::Streaming, self.base_lsn);
             }
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
@@ -172,11 +198,11 @@ impl Rebuild {
         }
     }
 
-    pub fn handle_read_result(&mut self, region: u64, output: JobOutput) {
+    pub fn handle_read_result(&mut self, first_block: u64, output: JobOutput) {
         if let Phase::Copying(copy) = &mut self.phase
             && let Some(lane) = copy.get_local_lane()
         {
-            lane.handle_read_result(region, output);
+            lane.handle_read_result(first_block, output);
         }
     }
 
@@ -195,33 +221,56 @@ impl Rebuild {
         }
     }
 
-    /// Returns true if the base lane waits for the server's pacer.
-    pub fn advance(
+    /// Returns true if the base lane waits for the operator's rate limit.
+    pub fn drive_session(
         &mut self,
         local: &mut LocalState,
         context: &mut Context,
-        link: &mut Link,
+        link: &mut FollowerLink,
         progress: CommitProgress,
+        backups: &[BackupSource],
     ) -> bool {
         match self.phase {
-            Phase::AwaitingCommit if progress.is_epoch_committed => self.fix_base(local, context, link, true),
+            Phase::AwaitingCommit if progress.is_epoch_committed => self.set_base_lsn(local, context, link, true),
             Phase::AwaitingCommit | Phase::Ended(_) => {}
-            _ if link.is_disk_full => self.end_session(context, link, SessionEndReason::LearnerDiskFull),
+            _ if link.is_disk_full && link.had_free_space => {
+                self.end_session(context, link, SessionEndReason::LearnerDiskFull)
+            }
             _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::LearnerStalled),
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
         self.handle_verdicts(context, link);
-        let is_waiting = self.advance_copy(local, context, link, progress);
+        let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
+        self.check_progress(context, link, progress.can_commit);
         is_waiting
+    }
+
+    /// Ends a session that is stuck for any reason. Without commits it must wait, and a restart would discard its copy.
+    fn check_progress(&mut self, context: &mut Context, link: &mut FollowerLink, can_commit: bool) {
+        let server = &*context.server;
+        let progress = SessionProgress {
+            phase: discriminant(&self.phase),
+            copied_region: self.base_progress.copied_region,
+            written_bytes: self.base_progress.written_bytes,
+            proof_progress_count: self.prover.get_progress_count(),
+            log_lane_bytes: link.is_congested(server).then_some(link.acknowledged_bytes),
+        };
+        self.watchdog.record_progress(server.now, can_commit.then_some(progress));
+        let queue_seconds = server.settings.max_bytes_per_second.map_or(0, |rate| RATE_LIMIT_QUEUE_BYTES / rate.max(1));
+        let timeout = server.timeouts.rebuild_progress + Duration::from_secs(queue_seconds);
+        if self.watchdog.is_expired(server, timeout) {
+            self.end_session(context, link, SessionEndReason::NoProgress);
+        }
     }
 
     fn advance_copy(
         &mut self,
         local: &LocalState,
         context: &mut Context,
-        link: &mut Link,
+        link: &mut FollowerLink,
         progress: CommitProgress,
+        backups: &[BackupSource],
     ) -> bool {
         let Phase::Copying(copy) = &mut self.phase else { return false };
         // An interruption resends what is unverified, so that is 3% of the volume unless the log lane delays the proof.
@@ -236,6 +285,7 @@ impl Rebuild {
         let limits = BaseLimits {
             log_lane_bytes: link.acknowledged_bytes,
             is_log_lane_congested: link.is_congested(context.server),
+            is_urgent: local.config.has_rebuild_priority || !progress.can_commit || local.config.members.len() < 2,
             verified_region: self.prover.verified_region,
             max_unverified_count,
         };
@@ -243,7 +293,7 @@ impl Rebuild {
         if let Some(lane) = copy.get_local_lane().filter(|_| !progress.can_commit) {
             lane.known_versions = None;
         }
-        let is_waiting = copy.advance(local, context, limits);
+        let is_waiting = copy.drive_sender(local, context, limits, backups);
         self.base_progress = copy.progress;
         match copy.get_local_lane() {
             Some(lane) if lane.is_damaged => self.end_session(context, link, SessionEndReason::SourceDamaged),
@@ -259,12 +309,13 @@ impl Rebuild {
         &mut self,
         local: &mut LocalState,
         context: &mut Context,
-        link: &mut Link,
+        link: &mut FollowerLink,
         progress: CommitProgress,
     ) {
         let Phase::Copying(copy) = &self.phase else { return };
         let delivered_lsn = link.acknowledged_lsn.min(local.log.get_applied_lsn());
-        if self.prover.poll_timeout(context.server, delivered_lsn) {
+        let is_timed_out = self.prover.poll_timeout(context, delivered_lsn);
+        if is_timed_out {
             return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
         if progress.can_sequence {
@@ -280,9 +331,9 @@ impl Rebuild {
         }
     }
 
-    fn handle_verdicts(&mut self, context: &mut Context, link: &mut Link) {
+    fn handle_verdicts(&mut self, context: &mut Context, link: &mut FollowerLink) {
         while matches!(self.phase, Phase::Copying(_))
-            && let Some(verdict) = self.prover.poll_verdict(context.server.now)
+            && let Some(verdict) = self.prover.poll_verdict()
         {
             let (replica_id, session): (_, Session) = (link.endpoint.replica_id, link.endpoint.session);
             match verdict {
@@ -305,7 +356,13 @@ impl Rebuild {
 
     /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted
     /// record and its overwrite precede the barrier.
-    pub fn send_log(&mut self, local: &LocalState, context: &mut Context, link: &mut Link, retention_bytes: u64) {
+    pub fn send_log(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        link: &mut FollowerLink,
+        retention_bytes: u64,
+    ) {
         self.is_guest_limited |= link.get_lag_bytes(&local.log) > retention_bytes / 2;
         self.is_guest_limited &= link.acknowledged_lsn < local.log.get_commit_lsn();
         let mut sendable_lsn = local.log.get_last_lsn();
@@ -317,9 +374,9 @@ impl Rebuild {
         // A backlog, such as the writes that waited for overwrites, drains in small steps while the link is free.
         // It is not held back once it has grown so long that the guest is paced.
         let server = &*context.server;
-        let step_limit_bytes = match server.settings.is_pacing_enabled && server.has_guest_traffic() {
+        let step_limit_bytes = match server.is_link_paced() {
             false => u64::MAX,
-            true if server.pacer.egress.is_queue_empty(server.now) => {
+            true if server.link_shaper.has_spare_egress(server.now) => {
                 link.get_in_flight_bytes() + 2 * BACKLOG_STEP_BYTES
             }
             true => BACKLOG_STEP_BYTES,
@@ -335,7 +392,7 @@ impl Rebuild {
         });
     }
 
-    pub fn get_report(&self, local: &LocalState, link: &Link, is_guest_paced: bool) -> Option<RebuildReport> {
+    pub fn get_report(&self, local: &LocalState, link: &FollowerLink, is_guest_paced: bool) -> Option<RebuildReport> {
         let phase = match self.phase {
             Phase::AwaitingCommit | Phase::Starting(_) => RebuildPhase::Starting,
             Phase::Copying(_) if self.is_copying() => RebuildPhase::Copying,
@@ -356,6 +413,7 @@ impl Rebuild {
                 retained_log_bytes: local.log.get_retained_bytes(),
                 peak_retained_log_bytes: self.peak_retained_bytes,
                 is_guest_paced,
+                bottleneck: if self.is_copying() { self.base_progress.bottleneck } else { Bottleneck::Proof },
             },
         })
     }

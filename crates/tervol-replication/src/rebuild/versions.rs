@@ -19,11 +19,13 @@ pub(crate) fn get_size_bytes(versions: &BlockVersions) -> u64 {
 
 /// Removes and returns the leading runs, with at most `max_data_blocks` blocks of data.
 pub(crate) fn split_front(versions: &mut BlockVersions, max_data_blocks: usize) -> BlockVersions {
-    let (mut run_count, mut data_block_count) = (0, 0);
+    let mut run_count = 0;
+    let mut data_block_count = 0;
     while let Some(run) = versions.runs.get(run_count)
         && data_block_count + count_data_blocks(run) <= max_data_blocks
     {
-        (run_count, data_block_count) = (run_count + 1, data_block_count + count_data_blocks(run));
+        run_count += 1;
+        data_block_count += count_data_blocks(run);
     }
     let mut runs: Vec<_> = versions.runs.drain(..run_count).collect();
     if let Some(run) = versions.runs.first_mut()
@@ -42,7 +44,10 @@ pub(crate) fn split_front(versions: &mut BlockVersions, max_data_blocks: usize) 
 
 /// Returns the versions for whose block and stamp `predicate` holds, as runs of one block.
 pub(crate) fn filter_blocks(versions: &BlockVersions, predicate: impl Fn(u64, Lsn) -> bool) -> BlockVersions {
-    let (mut runs, mut data, mut checksums, mut index) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    let mut runs = Vec::new();
+    let mut data = Vec::new();
+    let mut checksums = Vec::new();
+    let mut index = 0;
     for run in &versions.runs {
         for block in (run.first_block..u64::MAX).take(run.block_count as usize) {
             if predicate(block, run.stamp) {
@@ -59,12 +64,7 @@ pub(crate) fn filter_blocks(versions: &BlockVersions, predicate: impl Fn(u64, Ls
 }
 
 fn get_end_block(versions: &BlockVersions) -> Option<u64> {
-    versions.runs.last().map(|run| run.first_block + u64::from(run.block_count))
-}
-
-/// Returns whether `versions` include the last block of their region.
-pub(crate) fn has_region_end(versions: &BlockVersions) -> bool {
-    get_end_block(versions).is_none_or(|block| block.is_multiple_of(BLOCKS_PER_REGION))
+    versions.runs.last().and_then(|run| run.first_block.checked_add(run.block_count.into()))
 }
 
 /// Returns whether the runs of `second` follow those of `first` within one region.
@@ -89,4 +89,19 @@ pub(crate) fn concatenate(parts: Vec<BlockVersions>) -> BlockVersions {
         whole.payload.data = data.into();
     }
     whole
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concatenate_nothing_after_a_run_whose_end_overflows() {
+        let create_versions = |first_block| BlockVersions {
+            runs: vec![VersionRun { first_block, block_count: 2, stamp: Lsn(1), has_data: false }],
+            ..BlockVersions::default()
+        };
+        assert!(can_concatenate(&create_versions(0), &create_versions(2)));
+        assert!(!can_concatenate(&create_versions(u64::MAX), &create_versions(2)));
+    }
 }

@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use tervol_protocol::*;
-use tervol_server::{Counters, ReplicationLimits, ScrubOptions, ServerCore, ServerOptions};
+use tervol_server::{Counters, ReplicationLimits, ScrubOptions, ServerOptions, ShardCore};
 use tervol_storage::{DiskQueue, MemoryDisk, StoreOptions};
 
 use crate::generator::{BOOT_ID, Generator, SERVER_NAMES};
 
 const MAX_STEP_COUNT: usize = 300;
 
-fn run_disk(core: &mut ServerCore, disk: &mut MemoryDisk, queue: &DiskQueue, now: Timestamp) {
+fn run_disk(core: &mut ShardCore, disk: &mut MemoryDisk, queue: &DiskQueue, now: Timestamp) {
     while (core.advance(now) <= now) | (disk.execute_requests(queue) > 0) {}
 }
 
-fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ServerCore, DiskQueue) {
+fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ShardCore, DiskQueue) {
     let options = ServerOptions {
         name: SERVER_NAMES[0].into(),
         address: String::new(),
@@ -26,9 +26,10 @@ fn start_server(disk: &mut MemoryDisk, now: Timestamp) -> (ServerCore, DiskQueue
         store: StoreOptions::new_tiny(),
         limits: ReplicationLimits::default(),
         scrub: ScrubOptions::default(),
+        shards: ShardOptions::default(),
     };
     let queue = DiskQueue::new();
-    let mut core = ServerCore::new(options, queue.clone());
+    let mut core = ShardCore::new(options, 0, Default::default(), queue.clone());
     run_disk(&mut core, disk, &queue, now);
     (core, queue)
 }
@@ -59,10 +60,23 @@ pub fn check_input(input: &[u8]) -> Counters {
         while let Some(output) = core.poll_network_output() {
             if let NetworkOutput::Send { message: Message::Repair(RepairMessage::Reply { versions, .. }), .. } = output
             {
-                assert!(versions.runs.iter().map(|run| u64::from(run.block_count)).sum::<u64>() <= BLOCKS_PER_REGION);
+                check_reply_size(&versions);
             }
         }
     }
     run_disk(&mut core, &mut disk, &queue, now);
     core.get_counters()
+}
+
+/// With snapshots a block has several versions, so the size is bounded by one region and by the data.
+fn check_reply_size(versions: &tervol_protocol::BlockVersions) {
+    let mut sent_versions = std::collections::BTreeSet::new();
+    for run in &versions.runs {
+        for block in (run.first_block..).take(run.block_count as usize) {
+            let is_in_region = block / BLOCKS_PER_REGION == versions.runs[0].first_block / BLOCKS_PER_REGION;
+            let is_new = sent_versions.insert((block, run.stamp));
+            assert!(is_in_region && is_new, "runs={:?}", versions.runs);
+        }
+    }
+    assert!(versions.payload.get_block_count() <= BLOCKS_PER_REGION);
 }

@@ -157,7 +157,7 @@ impl<'a> Generator<'a> {
     fn generate_progress(&mut self) -> BaseProgress {
         let [copied_region, sent_region_count, written_bytes, window_bytes] =
             [2, 4, 200, 200].map(|count| self.choose_below(count));
-        BaseProgress { copied_region, sent_region_count, written_bytes, window_bytes }
+        BaseProgress { copied_region, sent_region_count, written_bytes, window_bytes, ..Default::default() }
     }
 
     fn get_learner_session(&self) -> Session {
@@ -188,7 +188,20 @@ impl<'a> Generator<'a> {
                 is_base_current: self.choose_flag(),
                 recopy_regions: self.choose_flag().then(|| self.choose_regions()),
             }),
-            7 => PrimaryMessage::BaseChunk { sequence: self.choose_below(4), versions: self.generate_versions() },
+            7 => PrimaryMessage::BaseChunk {
+                sequence: self.choose_below(4),
+                versions: self.generate_versions(),
+                flow: tervol_protocol::ChunkFlow {
+                    send_microseconds: self.choose_lsn().0,
+                    is_urgent: self.choose_flag(),
+                    is_last_of_read: self.choose_flag(),
+                },
+            },
+            8 if self.choose_flag() => PrimaryMessage::HedgedRead(tervol_protocol::HedgedRead {
+                read_id: self.choose_below(4),
+                blocks: self.choose_blocks(),
+                commit_lsn: self.choose_lsn(),
+            }),
             8 => PrimaryMessage::Verified { end_region: self.choose_below(4) },
             9 => PrimaryMessage::ServeBase(Box::new(BaseAssignment {
                 session: self.get_learner_session(),
@@ -201,6 +214,7 @@ impl<'a> Generator<'a> {
                 limits: BaseLimits {
                     log_lane_bytes: self.choose_below(200),
                     is_log_lane_congested: self.choose_flag(),
+                    is_urgent: self.choose_flag(),
                     verified_region: self.choose_below(8),
                     max_unverified_count: self.choose_below(8),
                 },
@@ -212,9 +226,10 @@ impl<'a> Generator<'a> {
     fn generate_follower_message(&mut self) -> FollowerMessage {
         match self.choose_index(17) {
             0..6 => FollowerMessage::Acknowledge(Acknowledgment {
-                has_neighbor: true,
                 window_bytes: 1 << 20,
                 durable_lsn: self.choose_lsn(),
+                digest_step_count: 1,
+                base_lane_count: 0,
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,
             }),
@@ -230,14 +245,17 @@ impl<'a> Generator<'a> {
             }
             13 => FollowerMessage::BaseChunkReceived(tervol_protocol::ChunkReceipt {
                 sequence: self.choose_below(4),
-                arrival_microseconds: self.choose_lsn().0,
-                link_capacity: Some(self.choose_lsn().0).filter(|_| self.choose_flag()),
-                hold_microseconds: self.choose_lsn().0,
+                send_microseconds: self.choose_lsn().0,
                 has_guest_traffic: self.choose_flag(),
             }),
             14 | 15 => FollowerMessage::BaseProgress {
                 session: self.get_learner_session(),
                 progress: self.choose_flag().then(|| self.generate_progress()),
+            },
+            _ if self.choose_flag() => FollowerMessage::HedgedBlocks {
+                read_id: self.choose_below(4),
+                applied_lsn: self.choose_lsn(),
+                payload: self.generate_payload(1),
             },
             _ => FollowerMessage::RebuildCompleted,
         }
@@ -246,7 +264,8 @@ impl<'a> Generator<'a> {
     fn generate_guest_request(&mut self) -> GuestRequest {
         let body = match self.choose_index(12) {
             0 => {
-                (self.stream_sequence, self.request_count) = (self.stream_sequence + 1, 0);
+                self.stream_sequence += 1;
+                self.request_count = 0;
                 GuestRequestBody::Open { last_saved: Position { epoch: self.epoch, ..self.choose_position() } }
             }
             1 => GuestRequestBody::Ping { request_count: self.choose_near(self.request_count) },
@@ -280,7 +299,7 @@ impl<'a> Generator<'a> {
             2 => Operation::GetChanges { offset, length, base_id: self.choose_snapshot() },
             _ => Operation::Trim { offset, length },
         };
-        let tag = ReaderTag { reader_id: 1, sequence: 1 };
+        let tag = ReaderTag { reader_id: 1, sequence: self.choose_index(4) as u64, attempt: 0 };
         ReaderRequest { volume_id: VOLUME_ID, snapshot_id: self.choose_snapshot(), tag, operation }
     }
 
@@ -328,7 +347,10 @@ impl<'a> Generator<'a> {
                 };
                 (NodeId::Controller, Message::ControlCommand(Box::new(command)))
             }
-            (6 | 7, _) => (NodeId::Gateway(GatewayId(1)), Message::ReaderRequest(self.generate_reader_request())),
+            (6 | 7, _) => (
+                NodeId::Gateway(GatewayId(1)).with_gateway_shard(Default::default()),
+                Message::ReaderRequest(self.generate_reader_request()),
+            ),
             (3, _) | (6.., false) => {
                 let body = self.generate_primary_message();
                 (peer, Message::Primary(self.generate_fence(0, body)))
@@ -337,14 +359,18 @@ impl<'a> Generator<'a> {
                 let body = self.generate_follower_message();
                 (peer, Message::Follower(self.generate_fence(peer_index, body)))
             }
-            _ => (NodeId::Gateway(GatewayId(1)), Message::GuestRequest(self.generate_guest_request())),
+            _ => (
+                NodeId::Gateway(GatewayId(1)).with_gateway_shard(Default::default()),
+                Message::GuestRequest(self.generate_guest_request()),
+            ),
         }
     }
 
     /// Returns a config that a controller could publish: a new epoch, with any roles.
     pub fn generate_assignments(&mut self) -> Message {
         let is_new = self.revision == 0;
-        (self.revision, self.epoch) = (self.revision + 1, Epoch(self.epoch.0 + 1));
+        self.revision += 1;
+        self.epoch = Epoch(self.epoch.0 + 1);
         let primary_index = self.choose_index(2);
         self.learner_index =
             Some(self.choose_index(4)).filter(|index| *index != primary_index && *index < 3 && !is_new);
@@ -373,6 +399,7 @@ impl<'a> Generator<'a> {
             ..VolumeConfig::new(Default::default(), VOLUME_ID, "volume".into(), MAX_VOLUME_BYTES, members)
         };
         Message::ControlCommand(Box::new(ControlCommand::Assignments {
+            unclaimed_ids: Vec::new(),
             cluster_id: Default::default(),
             boot_id: BOOT_ID,
             revision,

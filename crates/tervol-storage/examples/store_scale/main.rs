@@ -45,7 +45,7 @@ async fn run_store(
         let mut interval = tokio::time::interval(Duration::from_millis(1));
         let advance_clock = std::future::poll_fn(|context| {
             while interval.poll_tick(context).is_ready() {}
-            store.advance(Timestamp(origin.elapsed()));
+            store.start_due_work(Timestamp(origin.elapsed()));
             Poll::<()>::Pending
         });
         // The body must see completed writes, and the store must then submit its new ones.

@@ -125,7 +125,9 @@ mod tests {
 
     #[test]
     fn keep_live_buffers_aligned_and_disjoint() {
-        let (random, mut live_buffers, mut heap_count) = (&mut StdRng::seed_from_u64(1), Vec::new(), 0);
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut live_buffers = Vec::new();
+        let mut heap_count = 0;
         for step in 0..2000_u32 {
             let max_length = 1 << random.random_range(9..23);
             let mut buffer = PooledBuffer::allocate(random.random_range(0..max_length));

@@ -1,57 +1,74 @@
-//! Blocking execution of disk operations on a real directory.
+//! Blocking execution of disk operations on the files of one shard.
 
-use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
+use std::collections::BTreeSet;
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
+use tervol_protocol::ReplicaId;
 
-use super::{DiskOperation, DiskOutput, DiskSpace, FileName, PAGE_SIZE, allocate_zeroed_buffer};
-use crate::StoreError;
+use super::spare_files::SpareFiles;
+use super::{DataDirectory, DiskOperation, DiskOutput, DiskSpace, FileName, PAGE_SIZE, allocate_zeroed_buffer};
+use crate::error::{StoreError, is_resource_exhausted};
 
 pub(crate) struct Directory {
-    path: PathBuf,
-    /// Holds the exclusive lock.
-    handle: File,
-    is_writable: bool,
-    files: Mutex<FxHashMap<FileName, Arc<File>>>,
+    root: DataDirectory,
+    shard: usize,
+    files: Mutex<FxHashMap<FileName, OpenFile>>,
     /// Whether the file system honors `RWF_NOWAIT`. Known once a file has been opened.
     supports_nowait: OnceLock<bool>,
     /// A file has been opened without `O_DIRECT`.
     is_buffered: AtomicBool,
+    spare_files: Mutex<SpareFiles>,
+}
+
+#[derive(Clone)]
+struct OpenFile {
+    handle: Arc<File>,
+    /// The size of the file before its last flush.
+    durable_size: Arc<AtomicU64>,
+}
+
+impl OpenFile {
+    fn flush_data(&self) -> io::Result<()> {
+        let size = self.handle.metadata()?.len();
+        self.handle.sync_data()?;
+        self.durable_size.fetch_max(size, Ordering::Relaxed);
+        Ok(())
+    }
 }
 
 impl Directory {
     pub(crate) fn open(path: &Path, is_writable: bool) -> Result<Self, StoreError> {
-        let wrap_error = |source| StoreError::Directory { path: path.to_owned(), source };
-        if is_writable {
-            create_durable_directory(path).map_err(wrap_error)?;
-        }
-        let handle = File::open(path).map_err(wrap_error)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StoreError::DirectoryLocked { path: path.to_owned() },
-            TryLockError::Error(source) => wrap_error(source),
-        })?;
-        Ok(Self {
-            path: path.to_owned(),
-            handle,
-            is_writable,
+        Ok(Self::new(DataDirectory::lock(path, is_writable)?, 0))
+    }
+
+    pub(crate) fn new(root: DataDirectory, shard: usize) -> Self {
+        Self {
+            root,
+            shard,
             files: Mutex::default(),
             supports_nowait: OnceLock::new(),
             is_buffered: AtomicBool::new(false),
-        })
+            spare_files: Mutex::default(),
+        }
     }
 
-    fn lock_files(&self) -> MutexGuard<'_, FxHashMap<FileName, Arc<File>>> {
+    fn lock_files(&self) -> MutexGuard<'_, FxHashMap<FileName, OpenFile>> {
         self.files.lock().expect("no thread panics while it holds the file map")
     }
 
     pub(super) fn get_file(&self, file: FileName) -> io::Result<Arc<File>> {
+        Ok(self.get_open_file(file)?.handle)
+    }
+
+    fn get_open_file(&self, file: FileName) -> io::Result<OpenFile> {
         self.lock_files().get(&file).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
@@ -61,14 +78,18 @@ impl Directory {
 
     /// Linux reports a failed writeback once per open file. A buffered write with `RWF_DSYNC` could take the ENOSPC of
     /// an earlier write for its own and be retried, and the next flush would succeed without the earlier data.
+    ///
+    /// Before Linux 6.1.64 and 6.7, ext4 does not persist the size after a direct write with `RWF_DSYNC` that extends the file.
     pub(super) fn needs_separate_flush(&self, operation: &DiskOperation) -> bool {
-        matches!(operation, DiskOperation::Write { is_durable: true, .. }) && self.is_buffered.load(Ordering::Relaxed)
+        let DiskOperation::Write { file, offset, data, is_durable: true } = operation else { return false };
+        let durable_size = self.lock_files().get(file).map_or(0, |file| file.durable_size.load(Ordering::Relaxed));
+        offset + data.len() as u64 > durable_size || self.is_buffered.load(Ordering::Relaxed)
     }
 
     fn open_file(&self, file: FileName, should_create: bool) -> io::Result<File> {
-        let path = self.path.join(file.to_string());
+        let path = self.root.get_file_path(self.shard, file);
         let mut options = OpenOptions::new();
-        options.read(true).write(self.is_writable).create(should_create).mode(0o600);
+        options.read(true).write(self.root.is_writable()).create(should_create).mode(0o600);
         match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(&path) {
             // The file system does not support O_DIRECT. Flushes give the same durability without it.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
@@ -79,16 +100,50 @@ impl Directory {
         }
     }
 
+    fn lock_spare_files(&self) -> MutexGuard<'_, SpareFiles> {
+        self.spare_files.lock().expect("no thread panics while it holds the spare files")
+    }
+
+    /// Holds the lock, so that no refill takes what it has released.
+    fn open_file_with_reserve(&self, file: FileName, should_create: bool) -> io::Result<File> {
+        let mut spare_files = self.lock_spare_files();
+        loop {
+            match self.open_file(file, should_create) {
+                Err(error) if is_resource_exhausted(&error) && !spare_files.is_empty() => spare_files.release_file(),
+                result => return result,
+            }
+        }
+    }
+
+    fn measure_space(&self, replica_ids: &BTreeSet<ReplicaId>, replica_count: usize) -> io::Result<DiskOutput> {
+        /// The unit of `st_blocks`.
+        const STAT_BLOCK_BYTES: u64 = 512;
+        let statistics = rustix::fs::fstatvfs(self.root.get_handle())?;
+        let file_count = self.lock_files().keys().filter(|name| name.get_replica_id().is_some()).count();
+        let space = DiskSpace {
+            capacity_bytes: statistics.f_blocks * statistics.f_frsize,
+            free_bytes: statistics.f_bavail * statistics.f_frsize,
+            is_out_of_files: !self.lock_spare_files().refill(self.root.get_handle(), replica_count, file_count),
+        };
+        let files: Vec<_> = (self.lock_files().iter())
+            .filter(|(name, _)| name.is_owned_by(replica_ids))
+            .map(|(name, file)| (*name, file.handle.clone()))
+            .collect();
+        let sizes = files.into_iter().map(|(name, handle)| Ok((name, handle.metadata()?.blocks() * STAT_BLOCK_BYTES)));
+        Ok(DiskOutput::Space(space, sizes.collect::<io::Result<_>>()?))
+    }
+
     pub(crate) fn execute(&self, operation: DiskOperation) -> io::Result<DiskOutput> {
         let has_separate_flush = self.needs_separate_flush(&operation);
         match operation {
             DiskOperation::Open { file, should_create } => {
-                let handle = Arc::new(self.open_file(file, should_create)?);
+                let handle = Arc::new(self.open_file_with_reserve(file, should_create)?);
                 self.supports_nowait.get_or_init(|| probe_nowait(&handle));
-                self.lock_files().entry(file).or_insert(handle);
+                self.lock_files().entry(file).or_insert(OpenFile { handle, durable_size: Arc::default() });
             }
             DiskOperation::Read { file, offset, length } => {
-                let (handle, mut buffer) = (self.get_file(file)?, allocate_zeroed_buffer(length));
+                let handle = self.get_file(file)?;
+                let mut buffer = allocate_zeroed_buffer(length);
                 let mut read_length = 0;
                 // An unaligned length means the end of the file.
                 while read_length < length && read_length.is_multiple_of(PAGE_SIZE) {
@@ -100,22 +155,23 @@ impl Directory {
                 return Ok(DiskOutput::Data(buffer.freeze()));
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
-                let handle = self.get_file(file)?;
-                let (mut written_length, flags) = (0, get_write_flags(is_durable && !has_separate_flush));
+                let file = self.get_open_file(file)?;
+                let mut written_length = 0;
+                let flags = get_write_flags(is_durable && !has_separate_flush);
                 while written_length < data.len() {
                     let slices = [io::IoSlice::new(&data[written_length..])];
                     let position = offset + written_length as u64;
-                    match rustix::io::pwritev2(&handle, &slices, position, flags)? {
+                    match rustix::io::pwritev2(&file.handle, &slices, position, flags)? {
                         0 => return Err(io::ErrorKind::WriteZero.into()),
                         byte_count => written_length += byte_count,
                     }
                 }
                 if has_separate_flush {
                     // Unlike a lack of space, this kind of error is never retried.
-                    handle.sync_data().map_err(io::Error::other)?;
+                    file.flush_data().map_err(io::Error::other)?;
                 }
             }
-            DiskOperation::Flush { file } => self.get_file(file)?.sync_data()?,
+            DiskOperation::Flush { file } => self.get_open_file(file)?.flush_data()?,
             DiskOperation::PunchHole { file, offset, length } => {
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 rustix::fs::fallocate(self.get_file(file)?, flags, offset, length)?;
@@ -128,23 +184,12 @@ impl Directory {
             }
             DiskOperation::Remove { file } => {
                 let _handle = self.lock_files().remove(&file);
-                std::fs::remove_file(self.path.join(file.to_string()))?;
+                std::fs::remove_file(self.root.get_file_path(self.shard, file))?;
             }
-            DiskOperation::List => {
-                let mut files = Vec::new();
-                for entry in std::fs::read_dir(&self.path)? {
-                    files.extend(entry?.file_name().to_str().and_then(FileName::parse));
-                }
-                files.sort_unstable();
-                return Ok(DiskOutput::Files(files));
-            }
-            DiskOperation::SyncDirectory => self.handle.sync_all()?,
-            DiskOperation::GetSpace => {
-                let statistics = rustix::fs::fstatvfs(&self.handle)?;
-                return Ok(DiskOutput::Space(DiskSpace {
-                    capacity_bytes: statistics.f_blocks * statistics.f_frsize,
-                    free_bytes: statistics.f_bavail * statistics.f_frsize,
-                }));
+            DiskOperation::List => return self.root.list_files(self.shard).map(DiskOutput::Files),
+            DiskOperation::SyncDirectory => self.root.get_handle().sync_all()?,
+            DiskOperation::GetSpace { replica_ids, replica_count } => {
+                return self.measure_space(&replica_ids, replica_count);
             }
             DiskOperation::Compute(job) => return Ok(DiskOutput::Computed(job())),
         }
@@ -175,10 +220,30 @@ pub fn create_durable_directory(path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn flush_separately_unless_the_file_size_is_durable() {
+        let path = tempfile::tempdir().unwrap();
+        let file = FileName::Wal;
+        let directory = Directory::open(path.path(), true).unwrap();
+        directory.execute(DiskOperation::Open { file, should_create: true }).unwrap();
+        directory.is_buffered.store(false, Ordering::Relaxed);
+        let create_write = |page: usize, is_durable| {
+            let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
+            DiskOperation::Write { file, offset: (page * PAGE_SIZE) as u64, data, is_durable }
+        };
+        let list_flushed_pages = || [0, 1, 2].map(|page| directory.needs_separate_flush(&create_write(page, true)));
+        directory.execute(create_write(0, true)).unwrap();
+        directory.execute(create_write(1, false)).unwrap();
+        assert_eq!(list_flushed_pages(), [false, true, true]);
+        directory.execute(DiskOperation::Flush { file }).unwrap();
+        assert_eq!(list_flushed_pages(), [false, false, true]);
+    }
+
     /// `/dev/null` refuses `O_DIRECT`, accepts every write and fails every flush.
     #[test]
     fn report_a_failed_flush_of_a_buffered_write_as_final() {
-        let (path, file) = (tempfile::tempdir().unwrap(), FileName::Wal);
+        let path = tempfile::tempdir().unwrap();
+        let file = FileName::Wal;
         std::os::unix::fs::symlink("/dev/null", path.path().join(file.to_string())).unwrap();
         let directory = Directory::open(path.path(), true).unwrap();
         directory.execute(DiskOperation::Open { file, should_create: false }).unwrap();

@@ -9,11 +9,11 @@ use std::time::Instant;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
+use super::DataDirectory;
 use super::read_window::ReadWindow;
 use super::ring::Ring;
-use super::{Directory, DiskCompletion, DiskOperation, DiskOutput, DiskQueue, DiskRequest};
+use super::{COMPUTE_JOB_COUNT, Directory, DiskCompletion, DiskOperation, DiskOutput, DiskQueue, DiskRequest};
 use crate::StoreError;
-use crate::scheduler::COMPUTE_JOB_COUNT;
 
 /// This many reads at once show that the event loop is busy, so they go to the ring with a kernel thread.
 const MIN_OFFLOADED_READ_COUNT: usize = 8;
@@ -61,30 +61,38 @@ impl Drop for ComputePool {
 }
 
 impl FileDisk {
-    /// Creates `directory` if necessary and locks it. Uses only the thread pool where io_uring is forbidden.
+    /// Creates `directory` if necessary, locks it and opens shard 0.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        let mut disk = Self::open_without_io_uring(directory)?;
+        Ok(Self::open_shard(DataDirectory::lock(directory, true)?, 0))
+    }
+
+    /// Uses only the thread pool where io_uring is forbidden.
+    pub fn open_shard(directory: DataDirectory, shard: usize) -> Self {
+        let mut disk = Self::new(Directory::new(directory, shard));
         disk.ring = Ring::open()
             .inspect_err(|error| tracing::warn!(%error, "io_uring is unavailable; disk I/O uses a thread pool"))
             .ok();
         if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() >= MIN_OFFLOAD_CORE_COUNT) {
             disk.read_ring = Ring::open_with_kernel_thread().ok();
         }
-        Ok(disk)
+        disk
     }
 
     pub fn open_without_io_uring(directory: &Path) -> Result<Self, StoreError> {
+        Directory::open(directory, true).map(Self::new)
+    }
+
+    fn new(directory: Directory) -> Self {
         let (pool_sender, pool_receiver) = mpsc::unbounded_channel();
-        let directory = Arc::new(Directory::open(directory, true)?);
-        Ok(Self {
-            directory,
+        Self {
+            directory: Arc::new(directory),
             read_window: ReadWindow::default(),
             compute_pool: ComputePool::new(),
             ring: None,
             read_ring: None,
             pool_sender,
             pool_receiver,
-        })
+        }
     }
 
     /// Starts all requests of `queue`.
@@ -126,7 +134,8 @@ impl FileDisk {
     }
 
     fn submit_to_pool(&self, request: DiskRequest) {
-        let (directory, sender) = (self.directory.clone(), self.pool_sender.clone());
+        let directory = self.directory.clone();
+        let sender = self.pool_sender.clone();
         let is_computation = matches!(request.operation, DiskOperation::Compute(_));
         let execute_request = move || {
             let result = directory.execute(request.operation);
@@ -141,7 +150,9 @@ impl FileDisk {
 
     /// Delivers a batch of the available completions to `queue`, and returns their number.
     pub fn deliver_completions(&mut self, queue: &DiskQueue) -> usize {
-        let (mut completion_count, mut read_count, mut read_bytes) = (0, 0, 0);
+        let mut completion_count = 0;
+        let mut read_count = 0;
+        let mut read_bytes = 0;
         while read_count < MAX_READ_COMPLETION_COUNT
             && read_bytes < MAX_READ_COMPLETION_BYTES
             && let Some(result) = self.ring.iter_mut().chain(&mut self.read_ring).find_map(Ring::take_completion)
@@ -149,7 +160,8 @@ impl FileDisk {
             match result {
                 Ok(completion) => {
                     if let Ok(DiskOutput::Data(data)) = &completion.result {
-                        (read_count, read_bytes) = (read_count + 1, read_bytes + data.len());
+                        read_count += 1;
+                        read_bytes += data.len();
                     }
                     self.complete_request(queue, completion);
                     completion_count += 1;
@@ -204,7 +216,8 @@ mod tests {
 
     #[tokio::test]
     async fn run_computations_on_a_bounded_number_of_dedicated_threads() {
-        let (directory, queue) = (tempfile::tempdir().unwrap(), DiskQueue::new());
+        let directory = tempfile::tempdir().unwrap();
+        let queue = DiskQueue::new();
         let mut disk = FileDisk::open(directory.path()).unwrap();
         let jobs = futures::future::try_join_all((0..200).map(|_| queue.compute(std::thread::current)));
         let threads = disk.run_until(&queue, jobs).await.unwrap();

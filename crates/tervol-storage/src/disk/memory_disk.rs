@@ -130,6 +130,31 @@ impl MemoryDisk {
         }
     }
 
+    /// Like [`Self::run_until`] after [`Self::discard_unflushed_changes`], for a `future` that only reads. It changes
+    /// nothing and copies no file.
+    pub(crate) fn serve_flushed_reads<T>(&self, queue: &DiskQueue, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        loop {
+            if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                return output;
+            }
+            while let Some(request) = queue.poll_request() {
+                let DiskOperation::Read { file, offset, length } = request.operation else {
+                    panic!("request_id={} is not a read", request.id);
+                };
+                queue.complete(DiskCompletion { id: request.id, result: self.read_flushed(file, offset, length) });
+            }
+        }
+    }
+
+    fn read_flushed(&self, name: FileName, offset: u64, length: usize) -> io::Result<DiskOutput> {
+        let file = self.unsynced_names.get(&name).map_or(self.files.get(&name), Option::as_ref);
+        let file = file.ok_or(io::ErrorKind::NotFound)?;
+        Ok(read_pages(offset, length, |page| {
+            file.old_versions.get(&page).map_or_else(|| file.pages.get(&page), |versions| versions[0].as_ref())
+        }))
+    }
+
     fn get_file(&self, file: FileName) -> io::Result<&MemoryFile> {
         Ok(self.files.get(&file).ok_or(io::ErrorKind::NotFound)?)
     }
@@ -143,13 +168,16 @@ impl MemoryDisk {
         let alignment_bits = offset as usize | data.len() | data.as_ptr().addr();
         assert!(alignment_bits.is_multiple_of(PAGE_SIZE), "unaligned write: file={file} offset={offset}");
         let mut free_page_count = self.get_free_bytes() / PAGE_BYTES;
+        let may_stay_unflushed = !is_durable || free_page_count < (data.len() / PAGE_SIZE) as u64;
         let file = self.get_file_mut(file)?;
         for (page, content) in (offset / PAGE_BYTES..).zip(data.chunks(PAGE_SIZE)) {
             if !file.pages.contains_key(&page) {
                 free_page_count = free_page_count.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
             }
             let old_version = file.pages.insert(page, data.slice_ref(content));
-            file.old_versions.entry(page).or_default().push(old_version);
+            if may_stay_unflushed {
+                file.old_versions.entry(page).or_default().push(old_version);
+            }
         }
         if is_durable {
             for page in (offset / PAGE_BYTES..).take(data.len() / PAGE_SIZE) {
@@ -170,11 +198,8 @@ impl MemoryDisk {
             }
             DiskOperation::Read { file, offset, length } => {
                 assert!((offset as usize | length).is_multiple_of(PAGE_SIZE), "unaligned read: file={file}");
-                let (file, mut buffer) = (self.get_file(file)?, BytesMut::with_capacity(length));
-                for page in (offset / PAGE_BYTES..).take(length / PAGE_SIZE) {
-                    buffer.extend_from_slice(file.pages.get(&page).map_or(&[0; PAGE_SIZE], |data| data));
-                }
-                return Ok(DiskOutput::Data(buffer.freeze()));
+                let file = self.get_file(file)?;
+                return Ok(read_pages(offset, length, |page| file.pages.get(&page)));
             }
             DiskOperation::Write { file, offset, data, is_durable } => {
                 self.write_pages(file, offset, &data, is_durable)?;
@@ -197,14 +222,35 @@ impl MemoryDisk {
             }
             DiskOperation::List => return Ok(DiskOutput::Files(self.list_files())),
             DiskOperation::SyncDirectory => self.unsynced_names.clear(),
-            DiskOperation::GetSpace => {
-                let space = DiskSpace { capacity_bytes: self.capacity_bytes, free_bytes: self.get_free_bytes() };
-                return Ok(DiskOutput::Space(space));
+            DiskOperation::GetSpace { replica_ids, .. } => {
+                let space = DiskSpace {
+                    capacity_bytes: self.capacity_bytes,
+                    free_bytes: self.get_free_bytes(),
+                    is_out_of_files: false,
+                };
+                let files = self.files.iter().filter(|(name, _)| name.is_owned_by(&replica_ids));
+                let sizes = files.map(|(name, file)| (*name, file.pages.len() as u64 * PAGE_BYTES));
+                return Ok(DiskOutput::Space(space, sizes.collect()));
             }
             DiskOperation::Compute(job) => return Ok(DiskOutput::Computed(job())),
         }
         Ok(DiskOutput::Done)
     }
+}
+
+/// `find_page` returns `None` for a hole.
+fn read_pages<'a>(offset: u64, length: usize, find_page: impl Fn(u64) -> Option<&'a Bytes>) -> DiskOutput {
+    let first_page = offset / PAGE_BYTES;
+    if length == PAGE_SIZE
+        && let Some(data) = find_page(first_page)
+    {
+        return DiskOutput::Data(data.clone());
+    }
+    let mut buffer = BytesMut::with_capacity(length);
+    for page in (first_page..).take(length / PAGE_SIZE) {
+        buffer.extend_from_slice(find_page(page).map_or(&[0; PAGE_SIZE], |data| data));
+    }
+    DiskOutput::Data(buffer.freeze())
 }
 
 impl MemoryFile {

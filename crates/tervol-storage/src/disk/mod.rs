@@ -2,35 +2,44 @@
 
 mod buffer;
 mod buffer_pool;
+mod data_directory;
 mod directory;
 mod file_disk;
-mod file_name;
+#[cfg(feature = "test-util")]
 mod memory_disk;
 mod operations;
 mod queue;
 mod read_window;
 mod ring;
+mod spare_files;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
+use tervol_protocol::ReplicaId;
 
 pub(crate) use buffer::{allocate_buffer, allocate_zeroed_buffer};
 pub(crate) use buffer_pool::PooledBuffer;
+pub use data_directory::DataDirectory;
 pub(crate) use directory::Directory;
 pub use directory::create_durable_directory;
 pub use file_disk::FileDisk;
-pub use file_name::FileName;
+#[cfg(feature = "test-util")]
 pub use memory_disk::MemoryDisk;
 pub use queue::DiskQueue;
-pub(crate) use queue::TransferCounts;
+pub(crate) use queue::{Direction, TransferCounts};
+
+use crate::file_name::FileName;
 
 /// Alignment of every buffer, offset and length.
 pub const PAGE_SIZE: usize = 4096;
 pub(crate) const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 /// The largest unit that a crash cannot tear.
 pub const SECTOR_SIZE: usize = 512;
+/// The number of `Compute` operations that run at once.
+pub(crate) const COMPUTE_JOB_COUNT: usize = 4;
 
 /// Requests in flight at the same time may be executed and completed in any order.
 pub struct DiskRequest {
@@ -78,7 +87,12 @@ pub enum DiskOperation {
     },
     List,
     SyncDirectory,
-    GetSpace,
+    /// Measures the file system, and the open files of `replica_ids`. Also reserves descriptors and inodes for all
+    /// `replica_count` replicas.
+    GetSpace {
+        replica_ids: BTreeSet<ReplicaId>,
+        replica_count: usize,
+    },
     /// CPU work that is too long for the event loop.
     Compute(ComputeJob),
 }
@@ -93,7 +107,7 @@ impl DiskOperation {
             | Self::PunchHole { file, .. }
             | Self::FindData { file, .. }
             | Self::Remove { file } => Some(*file),
-            Self::List | Self::SyncDirectory | Self::GetSpace | Self::Compute(_) => None,
+            Self::List | Self::SyncDirectory | Self::GetSpace { .. } | Self::Compute(_) => None,
         }
     }
 
@@ -108,7 +122,7 @@ impl DiskOperation {
             Self::Remove { .. } => "removal",
             Self::List => "directory listing",
             Self::SyncDirectory => "directory sync",
-            Self::GetSpace => "free space query",
+            Self::GetSpace { .. } => "free space query",
             Self::Compute(_) => "computation",
         }
     }
@@ -133,7 +147,8 @@ pub enum DiskOutput {
     Data(Bytes),
     Offset(Option<u64>),
     Files(Vec<FileName>),
-    Space(DiskSpace),
+    /// The space of the file system, and the allocated bytes of each file.
+    Space(DiskSpace, Vec<(FileName, u64)>),
     Computed(Box<dyn Any + Send>),
 }
 
@@ -141,4 +156,6 @@ pub enum DiskOutput {
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// Descriptors or inodes have run out, apart from a reserve for the existing replicas.
+    pub is_out_of_files: bool,
 }

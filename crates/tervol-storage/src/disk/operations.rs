@@ -1,16 +1,21 @@
 //! Typed wrappers around [`DiskQueue::submit`].
 
-use bytes::Bytes;
+use std::collections::BTreeSet;
 
-use super::{DiskOperation, DiskOutput, DiskQueue, DiskSpace, FileName};
+use bytes::Bytes;
+use tervol_protocol::ReplicaId;
+
+use super::{DiskOperation, DiskOutput, DiskQueue, DiskSpace, FileName, PAGE_SIZE};
 use crate::StoreError;
+use crate::error::MAX_READ_ATTEMPT_COUNT;
 
 /// The size of one transfer during formatting and recovery.
 const CHUNK_SIZE: usize = 1 << 20;
 
 impl DiskQueue {
     pub(crate) async fn execute(&self, operation: DiskOperation) -> Result<DiskOutput, StoreError> {
-        let (name, file) = (operation.get_name(), operation.get_file());
+        let name = operation.get_name();
+        let file = operation.get_file();
         self.submit(operation).await.map_err(|source| StoreError::Io { operation: name, file, source })
     }
 
@@ -46,21 +51,39 @@ impl DiskQueue {
         }
     }
 
-    /// Appends `length` bytes to `output`, with zeros for unreadable chunks. Returns whether all were readable.
-    pub(crate) async fn read_chunks(&self, file: FileName, offset: u64, length: usize, output: &mut Vec<u8>) -> bool {
-        let mut is_readable = true;
-        for start in (0..length).step_by(CHUNK_SIZE) {
-            let chunk_length = CHUNK_SIZE.min(length - start);
-            match self.read(file, offset + start as u64, chunk_length).await {
-                Ok(data) => output.extend_from_slice(&data),
-                Err(error) => {
-                    tracing::warn!(%error, offset = offset + start as u64, "cannot read during recovery");
-                    output.resize(output.len() + chunk_length, 0);
-                    is_readable = false;
-                }
+    /// For a read that no peer can make up for, so that a transient error does not count as damage.
+    pub(crate) async fn read_with_retries(
+        &self,
+        file: FileName,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes, StoreError> {
+        for _ in 1..MAX_READ_ATTEMPT_COUNT {
+            if let Ok(data) = self.read(file, offset, length).await {
+                return Ok(data);
             }
         }
-        is_readable
+        self.read(file, offset, length).await
+    }
+
+    /// Appends `length` bytes to `output`, with zeros for unreadable pages. Returns whether all were readable.
+    pub(crate) async fn read_chunks(&self, file: FileName, offset: u64, length: usize, output: &mut Vec<u8>) -> bool {
+        let mut last_error = None;
+        for start in (0..length).step_by(CHUNK_SIZE) {
+            let chunk_length = CHUNK_SIZE.min(length - start);
+            if let Ok(data) = self.read(file, offset + start as u64, chunk_length).await {
+                output.extend_from_slice(&data);
+                continue;
+            }
+            for page_start in (start..start + chunk_length).step_by(PAGE_SIZE) {
+                let page = self.read_with_retries(file, offset + page_start as u64, PAGE_SIZE).await;
+                output.extend_from_slice(page.as_deref().unwrap_or(&[0; PAGE_SIZE]));
+                last_error = page.err().or(last_error);
+            }
+        }
+        let Some(error) = last_error else { return true };
+        tracing::warn!(%error, offset, length, "the range has unreadable pages");
+        false
     }
 
     pub(crate) async fn write_durably(&self, file: FileName, offset: u64, data: Bytes) -> Result<(), StoreError> {
@@ -91,9 +114,13 @@ impl DiskQueue {
         }
     }
 
-    pub(crate) async fn get_space(&self) -> Result<DiskSpace, StoreError> {
-        match self.execute(DiskOperation::GetSpace).await? {
-            DiskOutput::Space(space) => Ok(space),
+    pub(crate) async fn get_space(
+        &self,
+        replica_ids: BTreeSet<ReplicaId>,
+        replica_count: usize,
+    ) -> Result<(DiskSpace, Vec<(FileName, u64)>), StoreError> {
+        match self.execute(DiskOperation::GetSpace { replica_ids, replica_count }).await? {
+            DiskOutput::Space(space, files) => Ok((space, files)),
             _ => unreachable!("a space query returns the space"),
         }
     }

@@ -10,7 +10,6 @@ use futures::channel::oneshot;
 use tervol_protocol::Timestamp;
 
 use super::{DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName};
-use crate::pacer::Direction;
 
 /// While other requests complete, one outside the WAL counts as stalled only after this time: a flush may take seconds.
 const SLOW_REQUEST_GRACE: Duration = Duration::from_secs(8);
@@ -27,17 +26,23 @@ struct QueueState {
     last_completion_time: Option<Timestamp>,
     /// The pending requests that a guest write waits for.
     foreground_ids: BTreeSet<u64>,
-    /// When a write that preceded all of them last completed.
+    /// When any write last completed.
     foreground_progress_time: Option<Timestamp>,
     /// By `Direction`.
     transfer_counts: [TransferCounts; 2],
 }
 
-/// The totals of one direction. A failed transfer counts as completed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Read,
+    Write,
+}
+
+/// Reads or writes, and their total size.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TransferCounts {
-    pub submitted_bytes: u64,
-    pub completed_bytes: u64,
+    pub byte_count: u64,
+    pub request_count: u64,
 }
 
 struct PendingRequest {
@@ -45,7 +50,6 @@ struct PendingRequest {
     file: Option<FileName>,
 
     direction: Direction,
-    transfer_bytes: u64,
     start_time: Option<Timestamp>,
 }
 
@@ -85,10 +89,9 @@ impl DiskQueue {
             state.last_completion_time = None;
         }
         state.foreground_ids.remove(&completion.id);
-        if request.direction == Direction::Write && state.foreground_ids.first().is_some_and(|id| completion.id < *id) {
+        if request.direction == Direction::Write {
             state.foreground_progress_time = None;
         }
-        state.transfer_counts[request.direction as usize].completed_bytes += request.transfer_bytes;
         drop(state);
         let _ = request.sender.send(completion.result);
     }
@@ -108,8 +111,9 @@ impl DiskQueue {
         let direction =
             if matches!(operation, DiskOperation::Write { .. }) { Direction::Write } else { Direction::Read };
         let transfer_bytes = operation.get_transfer_bytes() as u64;
-        state.transfer_counts[direction as usize].submitted_bytes += transfer_bytes;
-        let request = PendingRequest { sender, file, direction, transfer_bytes, start_time: None };
+        state.transfer_counts[direction as usize].byte_count += transfer_bytes;
+        state.transfer_counts[direction as usize].request_count += u64::from(transfer_bytes > 0);
+        let request = PendingRequest { sender, file, direction, start_time: None };
         state.pending_requests.insert(id, request);
         state.requests.push_back(DiskRequest { id, operation });
         async move { receiver.await.unwrap_or_else(|_| Err(io::Error::other("the disk queue was dropped"))) }
@@ -130,12 +134,17 @@ impl DiskQueue {
         self.0.borrow().transfer_counts
     }
 
+    /// Returns whether a request that a guest write waits for is outstanding.
+    pub(crate) fn has_foreground_write(&self) -> bool {
+        !self.0.borrow().foreground_ids.is_empty()
+    }
+
     pub(crate) fn get_stall_duration(&self, now: Timestamp) -> Duration {
         let state = self.0.borrow();
         let get_age = |time: Option<Timestamp>| time.map_or(Duration::ZERO, |time| now - time);
         let oldest_request = state.pending_requests.values().find(|request| request.file.is_some());
         let oldest_age = get_age(oldest_request.and_then(|request| request.start_time));
-        // A slow disk that works through a long queue in order is not stalled.
+        // A disk that completes writes is busy, in whatever order it serves them.
         let wal_request = state.foreground_ids.first().map(|id| &state.pending_requests[id]);
         let wal_age =
             get_age(wal_request.and_then(|request| request.start_time)).min(get_age(state.foreground_progress_time));
@@ -149,10 +158,11 @@ mod tests {
     use super::*;
     use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
 
-    /// Submits 20 WAL writes, completes `ids` at intervals of 100 ms, and returns the stall duration after the last one.
+    /// Submits 100 WAL writes, completes `ids` at intervals of 100 ms, and returns the stall duration after the last one.
     fn measure_stall(ids: std::ops::Range<u64>) -> Duration {
-        let (queue, mut now) = (DiskQueue::new(), Timestamp::default());
-        for _ in 0..20 {
+        let queue = DiskQueue::new();
+        let mut now = Timestamp::default();
+        for _ in 0..100 {
             let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
             drop(queue.submit(DiskOperation::Write { file: FileName::Wal, offset: 0, data, is_durable: true }));
         }
@@ -171,7 +181,8 @@ mod tests {
     }
 
     #[test]
-    fn count_a_stall_of_a_write_that_later_ones_overtake() {
-        assert_eq!(measure_stall(1..16), Duration::from_millis(1550));
+    fn count_a_stall_of_an_overtaken_write_only_after_the_grace_period() {
+        assert_eq!(measure_stall(1..16), Duration::from_millis(50));
+        assert_eq!(measure_stall(1..96), Duration::from_millis(1550));
     }
 }

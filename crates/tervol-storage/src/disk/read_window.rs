@@ -70,7 +70,8 @@ mod tests {
     #[test]
     fn start_large_reads_in_order_within_the_window() {
         for (latency_us, expected_ids) in [(300, 2..3), (2000, 2..7)] {
-            let (mut window, start) = (ReadWindow::default(), Instant::now());
+            let mut window = ReadWindow::default();
+            let start = Instant::now();
             let start_reads = |window: &mut ReadWindow| {
                 std::iter::from_fn(|| window.start_read(|| start)).map(|request| request.id).collect::<Vec<_>>()
             };

@@ -141,7 +141,8 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         // The kernel still uses the buffers of the requests in flight.
-        let (ring, timeout) = (self.ring.get_mut(), types::Timespec::new().sec(5));
+        let ring = self.ring.get_mut();
+        let timeout = types::Timespec::new().sec(5);
         while !self.requests.is_empty() {
             match ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => break,
@@ -161,7 +162,8 @@ mod tests {
     #[tokio::test]
     async fn keep_the_buffers_of_requests_with_equal_ids() {
         let Ok(mut ring) = Ring::open() else { return eprintln!("skipped: io_uring is forbidden") };
-        let (path, file) = (tempfile::tempdir().unwrap(), FileName::Wal);
+        let path = tempfile::tempdir().unwrap();
+        let file = FileName::Wal;
         let directory = Directory::open(path.path(), true).unwrap();
         directory.execute(DiskOperation::Open { file, should_create: true }).unwrap();
         let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();

@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tervol_protocol::*;
-use tervol_storage::{ReadError, WalTicket};
+use tervol_storage::{ReadError, WriteTicket};
 
 use crate::driver::{Driver, Output};
 use crate::model::*;
@@ -38,7 +38,7 @@ impl ReplicaLog {
 /// Every state of one replica ID since the last start. `None` means that the replica does not exist.
 #[derive(Default)]
 pub struct History {
-    pub states: Vec<(WalTicket, Option<ReplicaLog>)>,
+    pub states: Vec<(WriteTicket, Option<ReplicaLog>)>,
     applied_count: usize,
 }
 
@@ -48,7 +48,7 @@ impl History {
     }
 
     /// Returns the states that a crash may leave.
-    fn get_allowed_states(&self, durable_ticket: WalTicket) -> &[(WalTicket, Option<ReplicaLog>)] {
+    fn get_allowed_states(&self, durable_ticket: WriteTicket) -> &[(WriteTicket, Option<ReplicaLog>)] {
         &self.states[self.states.partition_point(|(ticket, _)| *ticket <= durable_ticket) - 1..]
     }
 }
@@ -66,7 +66,7 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(seed: u64) -> Self {
-        let create_history = |id| (id, History { states: vec![(WalTicket::default(), None)], applied_count: 0 });
+        let create_history = |id| (id, History { states: vec![(WriteTicket::default(), None)], applied_count: 0 });
         let histories = REPLICA_IDS.map(create_history).into();
         Self {
             driver: Driver::with_random_options(seed),
@@ -89,6 +89,9 @@ impl Workload {
                 47 => drop(self.driver.store.checkpoint(replica_id)),
                 48 => drop(self.delayed_checks.pop()),
                 49..53 => self.spawn_delayed_checks(),
+                53 if self.next_epoch.is_multiple_of(3) => {
+                    self.driver.spawn_future(self.driver.store.clone().flatten_replica(replica_id));
+                }
                 _ => self.driver.run_step(probability),
             }
         }
@@ -268,7 +271,7 @@ impl Workload {
                 self.driver.store.apply_through(*id, log.get_lsn(applied_count));
                 verify_content(&mut self.driver, *id, &log.compute_content(applied_count));
             }
-            *history = History { states: vec![(WalTicket::default(), log)], applied_count };
+            *history = History { states: vec![(WriteTicket::default(), log)], applied_count };
         }
         self
     }

@@ -32,7 +32,7 @@ pub struct Driver {
     options: StoreOptions,
     queue: DiskQueue,
     pool: LocalPool,
-    now: Timestamp,
+    pub now: Timestamp,
     requests: Vec<DiskRequest>,
     completions: Vec<DiskCompletion>,
 }
@@ -92,7 +92,7 @@ impl Driver {
     /// Advances the clock by 5 ms, and moves each request one stage further with `probability`.
     pub fn run_step(&mut self, probability: f64) {
         self.now = self.now + Duration::from_millis(5);
-        self.store.advance(self.now);
+        self.store.start_due_work(self.now);
         self.pool.run_until_stalled();
         self.requests.extend(std::iter::from_fn(|| self.queue.poll_request()));
         for request in std::mem::take(&mut self.requests) {
@@ -128,7 +128,7 @@ impl Driver {
         panic!("timeout with status={:?}", self.store.get_status());
     }
 
-    pub fn wait_for_ticket(&mut self, ticket: WalTicket) {
+    pub fn wait_for_ticket(&mut self, ticket: WriteTicket) {
         self.wait_until(|driver| driver.store.get_durable_ticket() >= ticket);
     }
 

@@ -26,7 +26,7 @@ async fn run_store(mut disk: FileDisk, body: impl AsyncFnOnce(Store, Recovery)) 
     let (store, recovery) = disk.run_until(&queue, open).await.unwrap();
     let advance_clock = async {
         while start_time.elapsed() < Duration::from_secs(120) {
-            store.advance(Timestamp(start_time.elapsed()));
+            store.start_due_work(Timestamp(start_time.elapsed()));
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
@@ -56,6 +56,10 @@ async fn write_records(disk: FileDisk) {
         }
     })
     .await;
+}
+
+fn create_request(volume_name: &str, snapshot: Option<SnapshotId>) -> ExportRequest<'_> {
+    ExportRequest { volume_name, snapshot, should_salvage: false }
 }
 
 /// Pool threads of a dropped `FileDisk` hold the directory lock until their requests end.
@@ -100,20 +104,22 @@ async fn export_a_sparse_image_with_the_logged_tail() {
     };
     let (original_files, mut progress) = (read_files(), (0, 0));
 
-    let summary = export_replica(&path, "volume", None, &output, |count, total| progress = (count, total)).unwrap();
+    let summary =
+        export_replica(&path, create_request("volume", None), &output, |count, total| progress = (count, total))
+            .unwrap();
     let expected = Content::from_records(&create_records()).head.read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
     assert!(std::fs::read(&output).unwrap() == expected.data && read_files() == original_files);
     assert_eq!((summary.position.lsn, progress), (Lsn(201), (8, 8)));
     assert!(output.metadata().unwrap().blocks() * 512 < SIZE_BYTES / 4);
 
-    let export_volume = |volume_name| export_replica(&path, volume_name, None, &output, |_, _| ());
+    let export_volume = |volume_name| export_replica(&path, create_request(volume_name, None), &output, |_, _| ());
     assert!(matches!(export_volume("volume"), Err(ExportError::Output { .. })));
     std::fs::remove_file(&output).unwrap();
-    export_replica(&path, "volume", Some(SnapshotId(4)), &output, |_, _| ()).unwrap();
+    export_replica(&path, create_request("volume", Some(SnapshotId(4))), &output, |_, _| ()).unwrap();
     let expected = Content::from_records(&create_records()[..199]).head.read_blocks(0..SIZE_BYTES / BLOCK_BYTES);
     assert!(std::fs::read(&output).unwrap() == expected.data);
     std::fs::remove_file(&output).unwrap();
-    let result = export_replica(&path, "volume", Some(SnapshotId(5)), &output, |_, _| ());
+    let result = export_replica(&path, create_request("volume", Some(SnapshotId(5))), &output, |_, _| ());
     assert_eq!(result.unwrap_err().to_string(), "no snapshot has snapshot_id=5; available_ids=[4]");
     assert!(matches!(export_volume("learner"), Err(ExportError::Incomplete { .. })));
     assert!(matches!(export_volume("other"), Err(ExportError::UnknownVolume { .. })));
@@ -127,4 +133,48 @@ async fn export_a_sparse_image_with_the_logged_tail() {
     wait_for_unlock(&path);
     assert!(matches!(export_volume("volume"), Err(ExportError::Read(ReadError::Damaged { .. }))));
     assert!(!output.exists());
+
+    let request = ExportRequest { should_salvage: true, ..create_request("volume", None) };
+    let summary = export_replica(&path, request, &output, |_, _| ()).unwrap();
+    assert_eq!(summary.damaged_byte_ranges, vec![78 * BLOCK_BYTES..79 * BLOCK_BYTES]);
+    let mut expected =
+        Content::from_records(&create_records()).head.read_blocks(0..SIZE_BYTES / BLOCK_BYTES).data.to_vec();
+    expected[78 * BLOCK_SIZE..79 * BLOCK_SIZE].fill(0);
+    assert!(std::fs::read(&output).unwrap() == expected);
+}
+
+/// Each of the first three records has a checkpoint, and the fourth is only in the WAL. The second frame is damaged.
+#[tokio::test]
+async fn salvage_a_quarantined_replica_after_further_boots() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, output) = (directory.path().join("data"), directory.path().join("image"));
+    let mut records: Vec<_> = (1..=4).map(|lsn| create_write(lsn, lsn * 300..lsn * 300 + 3)).collect();
+    run_store(FileDisk::open(&path).unwrap(), async |store, _| {
+        let state = VolumeState { size_bytes: 2000 * BLOCK_BYTES, ..create_state() };
+        store.create_replica(REPLICA, create_header(1), state, Coverage::new_complete());
+        for record in &records {
+            let ticket = store.append(REPLICA, record.clone());
+            while store.get_durable_ticket() < ticket {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            store.apply_through(REPLICA, record.position.lsn);
+            if record.position.lsn < Lsn(4) {
+                store.checkpoint(REPLICA).await;
+            }
+        }
+    })
+    .await;
+    let index_path = path.join(FileName::Index { replica_id: REPLICA, generation: 0 }.to_string());
+    std::fs::File::options().write(true).open(index_path).unwrap().write_all_at(b"damage", 4096).unwrap();
+    for _ in 0..2 {
+        wait_for_unlock(&path);
+        run_store(FileDisk::open(&path).unwrap(), async |store, _| store.checkpoint(REPLICA).await).await;
+    }
+    wait_for_unlock(&path);
+    let request = create_request("volume", None);
+    assert!(matches!(export_replica(&path, request, &output, |_, _| ()), Err(ExportError::Incomplete { .. })));
+    let summary = export_replica(&path, ExportRequest { should_salvage: true, ..request }, &output, |_, _| ()).unwrap();
+    records.remove(1);
+    assert!(!summary.is_complete && summary.is_suspect);
+    assert!(std::fs::read(&output).unwrap() == Content::from_records(&records).head.read_blocks(0..2000).data);
 }

@@ -1,7 +1,9 @@
 //! Tests of the store through its public interface.
 
+mod clones;
 mod corruption;
 mod crash_property;
+mod damaged_metadata;
 mod driver;
 mod file_disk;
 mod fuzz_target;
@@ -12,6 +14,7 @@ mod rebuild_property;
 mod scenarios;
 mod sequential;
 mod snapshots;
+mod space;
 
 /// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` from `TERVOL_FIRST_SEED` on, and prints the seed that fails.
 fn check_seeds(default_count: u64, check_seed: fn(u64)) {
@@ -21,3 +24,4 @@ fn check_seeds(default_count: u64, check_seed: fn(u64)) {
         assert!(std::panic::catch_unwind(|| check_seed(seed)).is_ok(), "failed with seed={seed}");
     }
 }
+mod write_queue;

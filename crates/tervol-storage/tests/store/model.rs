@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tervol_protocol::*;
-use tervol_storage::{ReadError, Store, WalTicket};
+use tervol_storage::{ReadError, Store, WriteTicket};
 
 pub const REPLICA: ReplicaId = ReplicaId(7);
 pub const ALL_STAMPS: RangeInclusive<Lsn> = Lsn(0)..=Lsn(u64::MAX);
@@ -27,7 +27,7 @@ pub fn create_header(sealed_epoch: u64) -> ReplicaHeader {
     ReplicaHeader { volume_name: "volume".into(), sealed_epoch: Epoch(sealed_epoch), ..ReplicaHeader::default() }
 }
 
-pub fn create_complete_replica(store: &Store, replica_id: ReplicaId) -> WalTicket {
+pub fn create_complete_replica(store: &Store, replica_id: ReplicaId) -> WriteTicket {
     store.create_replica(replica_id, create_header(0), create_state(), Coverage::new_complete())
 }
 
@@ -108,10 +108,13 @@ impl Content {
     }
 
     pub fn clone_snapshot(&self, id: SnapshotId) -> Option<Self> {
-        let head = self.snapshots.get(&id)?.clone();
+        let snapshot = self.state.catalog.find_content(id)?;
+        let head = self.snapshots[&snapshot.id].clone();
         let versions = head.0.iter().map(|(block, (stamp, data))| ((*block, *stamp), data.clone())).collect();
-        let applied = Position { epoch: Epoch(0), lsn: self.state.catalog.find_snapshot(id).unwrap().lsn };
-        Some(Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true })
+        let applied = Position { epoch: Epoch(0), lsn: snapshot.lsn };
+        let clone = Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true };
+        let creation = Arc::new(Record { position: applied, body: RecordBody::CreateSnapshot { id } });
+        Some(clone.apply_records(id.is_image().then_some(creation).as_slice()))
     }
 
     pub fn apply_records(mut self, records: &[Arc<Record>]) -> Self {

@@ -81,16 +81,6 @@ fn log_a_large_write_if_the_disk_has_no_space_for_its_chunk() {
     verify_content(&mut driver, REPLICA, &Content::from_records(&[record]));
 }
 
-#[test]
-fn clear_a_replica_whose_unapplied_redirected_write_is_damaged() {
-    let mut driver = start_with_default_thresholds();
-    let ticket = driver.store.append(REPLICA, create_write(1, 0..256));
-    driver.wait_for_ticket(ticket);
-    assert!(driver.disk.flip_bit(FileName::Data { replica_id: REPLICA, segment: 0 }, 5000, 0));
-    let replica = &restart_driver(restart_driver(driver)).recovery.replicas[0];
-    assert!(replica.header.is_suspect && !replica.coverage.is_complete && replica.unapplied.is_empty());
-}
-
 /// A rebuild overwrites a logged version in place, while a table merge moves a later tombstone to the page.
 #[test]
 fn read_the_page_for_a_version_that_replaced_a_logged_one_during_a_table_merge() {

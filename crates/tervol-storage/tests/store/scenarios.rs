@@ -95,7 +95,7 @@ fn mark_replicas_suspect_until_cleared_when_the_last_acknowledged_batch_is_damag
 }
 
 #[test]
-fn reset_a_replica_with_a_damaged_index_log() {
+fn quarantine_a_replica_with_a_damaged_index_log() {
     let mut driver = start_with_records(&create_block_writes(2));
     write_checkpoint(&mut driver);
     let ticket = driver.store.write_header(REPLICA, create_header(9));
@@ -106,7 +106,7 @@ fn reset_a_replica_with_a_damaged_index_log() {
     let driver = restart_driver(Driver::open(disk, 2).unwrap());
     let replica = &driver.recovery.replicas[0];
     assert_eq!(replica.header, ReplicaHeader { is_suspect: true, ..create_header(9) });
-    assert_eq!((&replica.coverage, replica.applied), (&Coverage::default(), Position::default()));
+    assert_eq!((&replica.coverage, replica.applied), (&Coverage::default(), Position { epoch: Epoch(1), lsn: Lsn(2) }));
     assert_eq!(driver.store.count_allocated_regions(REPLICA), 0);
 }
 

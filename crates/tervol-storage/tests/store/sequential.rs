@@ -53,6 +53,18 @@ fn log_large_writes_that_are_not_sequential() {
     assert!(driver.store.get_status().wal_position > 3 * REGION_BYTES);
 }
 
+#[test]
+fn keep_a_truncated_part_until_its_truncation_is_durable() {
+    let (mut driver, records) = start_with_unapplied_part();
+    driver.select_fault = |operation| match operation.get_file() {
+        Some(FileName::Wal | FileName::Manifest { .. }) => Fault::Hang,
+        _ => Fault::None,
+    };
+    driver.store.truncate(REPLICA, Lsn(7));
+    driver.run_for(SECOND);
+    assert!(Driver::open(driver.disk.clone(), 2).unwrap().recovery.replicas[0].unapplied == records[7..]);
+}
+
 /// Returns a store that has applied blocks 0 to 280 and holds 280 to 320 unapplied, in the same chunk as 256 to 280.
 fn start_with_unapplied_part() -> (Driver, Vec<Arc<Record>>) {
     let (mut driver, records) = (start_with_default_thresholds(), create_stream(1, 0, 8));

@@ -138,8 +138,164 @@ fn keep_a_clone_damaged_when_the_repair_of_its_source_omits_its_versions() {
     verify_content(&mut driver, CLONE, &clone_content);
 }
 
+/// A forced recovery deletes the source's damaged snapshot and trims its lost blocks, which replaces the page.
 #[test]
-fn clear_a_clone_whose_source_has_a_damaged_index_log() {
+fn keep_readable_blocks_of_a_clone_when_its_source_replaces_a_lost_page() {
+    let mut records = vec![create_write(1, 0..30), create_trim(2, 100..101)];
+    let mut driver = start_with_records(&records);
+    driver.run_for(4 * SECOND);
+    damage_table(&mut driver);
+    let mut driver = restart_driver(driver);
+    records.extend([create_write(3, 0..2), create_trim(4, 2..4), create_snapshot(5, 1)]);
+    records[2..].iter().for_each(|record| commit_record(&mut driver, record));
+    create_clone(&mut driver, CLONE);
+    let expected = Content::from_records(&records).head.read_blocks(0..4);
+    for record in [delete_snapshot(6, 1), create_trim(7, 1..256), create_trim(8, 0..1)] {
+        commit_record(&mut driver, &record);
+        driver.run_for(4 * SECOND);
+        driver = restart_driver(driver);
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..4));
+        assert!(result.as_ref() == Ok(&expected), "position={:?} error={:?}", record.position, result.err());
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..256));
+        assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 4..256 }));
+    }
+}
+
+/// A peer of the source has no version that only a clone of a deleted snapshot reads.
+#[test]
+fn repair_a_clone_with_its_source_unless_the_snapshot_is_deleted() {
+    for is_deleted in [false, true] {
+        let mut records = vec![create_write(1, 0..30), create_snapshot(2, 1), create_trim(3, 0..3)];
+        let mut driver = start_with_records(&records);
+        create_clone(&mut driver, CLONE);
+        let mut expected = Ok(Content::from_records(&records[..2]).head.read_blocks(0..256));
+        let mut later_records = vec![delete_snapshot(4, 1), create_trim(5, 3..30)];
+        if is_deleted {
+            records.push(later_records.remove(0));
+            commit_record(&mut driver, &records[3]);
+            expected = Err(ReadError::Damaged { blocks: 0..256 });
+        }
+        driver.run_for(4 * SECOND);
+        damage_table(&mut driver);
+        let mut driver = restart_driver(driver);
+        let versions = Content::from_records(&records).read_versions(0..256, ALL_STAMPS);
+        driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+        for record in later_records {
+            commit_record(&mut driver, &record);
+            driver.run_for(4 * SECOND);
+            driver = restart_driver(driver);
+            let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..256));
+            assert!(result == expected, "is_deleted={is_deleted} error={:?}", result.err());
+        }
+    }
+}
+
+#[test]
+fn need_no_lost_page_for_later_versions() {
+    let mut driver = start_with_records(&[create_write(1, 0..30), create_trim(2, 0..3)]);
+    driver.run_for(4 * SECOND);
+    damage_table(&mut driver);
+    for (first_lsn, expected) in [(3, Ok(BlockVersions::default())), (2, Err(ReadError::Damaged { blocks: 0..256 }))] {
+        let result = driver.resolve_future(driver.store.read_versions(REPLICA, 0..256, Lsn(first_lsn)..=Lsn(9)));
+        assert_eq!(result, expected);
+    }
+}
+
+fn read_region(driver: &mut Driver, id: ReplicaId) -> Result<Payload, ReadError> {
+    driver.resolve_future(driver.store.read_blocks(id, 0..256))
+}
+
+/// Leaves the replica incomplete, with the versions in `stamps`.
+fn start_rebuild(driver: &mut Driver, records: &[Arc<Record>], stamps: std::ops::RangeInclusive<Lsn>) {
+    let mut state = create_state();
+    records.iter().for_each(|record| state.apply_record(record));
+    driver.store.reset_replica(REPLICA, records.last().unwrap().position, state, Coverage::default());
+    let versions = Content::from_records(records).read_versions(0..256, stamps);
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+}
+
+#[test]
+fn inherit_no_lost_page_that_the_source_has_restored() {
+    const NEW_CLONE: ReplicaId = ReplicaId(9);
+    for is_rebuilt in [false, true] {
+        let records = [
+            create_write(1, 0..30),
+            create_snapshot(2, 2),
+            create_write(3, 0..10),
+            create_snapshot(4, 1),
+            create_trim(5, 0..3),
+            delete_snapshot(6, 1),
+        ];
+        let mut driver = start_with_records(&records[..5]);
+        create_clone(&mut driver, CLONE);
+        commit_record(&mut driver, &records[5]);
+        driver.run_for(4 * SECOND);
+        damage_table(&mut driver);
+        let mut driver = restart_driver(driver);
+        if is_rebuilt {
+            start_rebuild(&mut driver, &records, ALL_STAMPS);
+            driver.store.set_coverage(REPLICA, Coverage::new_complete());
+        } else {
+            let versions = Content::from_records(&records).read_versions(0..256, ALL_STAMPS);
+            driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+        }
+        driver.resolve_future(driver.store.checkpoint(REPLICA));
+        driver
+            .store
+            .clone_replica(NEW_CLONE, create_header(0), REPLICA, SnapshotId(2), Coverage::new_complete())
+            .unwrap();
+
+        let expected = Ok(Content::from_records(&records[..2]).head.read_blocks(0..256));
+        assert!(read_region(&mut driver, NEW_CLONE) == expected, "is_rebuilt={is_rebuilt}");
+        for record in [delete_snapshot(7, 2), create_trim(8, 3..30)] {
+            commit_record(&mut driver, &record);
+            driver.run_for(4 * SECOND);
+            driver = restart_driver(driver);
+            assert!(read_region(&mut driver, NEW_CLONE) == expected, "is_rebuilt={is_rebuilt}");
+            assert_eq!(read_region(&mut driver, CLONE).err(), Some(ReadError::Damaged { blocks: 0..256 }));
+        }
+    }
+}
+
+#[test]
+fn read_no_zeros_from_a_source_whose_rebuild_restored_only_some_versions() {
+    let records = [create_write(1, 0..30), create_snapshot(2, 1), create_write(3, 0..3), create_trim(4, 20..23)];
+    let mut driver = start_with_records(&records);
+    create_clone(&mut driver, CLONE);
+    driver.run_for(4 * SECOND);
+    damage_table(&mut driver);
+    let mut driver = restart_driver(driver);
+    start_rebuild(&mut driver, &records, Lsn(3)..=Lsn(4));
+    for _ in 0..2 {
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 0..3));
+        assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 0..3 }));
+        driver.resolve_future(driver.store.checkpoint(REPLICA));
+        driver = restart_driver(driver);
+    }
+}
+
+#[test]
+fn inherit_no_lost_page_through_a_repaired_clone() {
+    let records = [create_write(1, 0..30), create_trim(2, 0..3), create_snapshot(3, 1)];
+    let mut driver = start_with_records(&records[..2]);
+    driver.run_for(4 * SECOND);
+    commit_record(&mut driver, &records[2]);
+    create_clone(&mut driver, CLONE);
+    damage_table(&mut driver);
+    let mut driver = restart_driver(driver);
+    assert!(driver.resolve_future(driver.store.read_blocks(CLONE, 0..256)).is_err());
+    let content = Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap();
+    driver.resolve_future(driver.store.merge_versions(CLONE, content.read_versions(0..256, ALL_STAMPS))).unwrap();
+    driver.wait_for_ticket(driver.store.append(CLONE, create_snapshot(4, 2)));
+    driver.store.apply_through(CLONE, Lsn(4));
+    let second_id = ReplicaId(9);
+    driver.store.clone_replica(second_id, create_header(0), CLONE, SnapshotId(2), Coverage::new_complete()).unwrap();
+    let result = driver.resolve_future(driver.store.read_blocks(second_id, 0..256));
+    assert!(result == Ok(content.head.read_blocks(0..256)), "error={:?}", result.err());
+}
+
+#[test]
+fn quarantine_a_clone_whose_source_has_a_damaged_index_log() {
     let mut driver = start_with_records(&[create_write(1, 0..2), create_snapshot(2, 1)]);
     create_clone(&mut driver, CLONE);
     write_checkpoint(&mut driver);
@@ -147,7 +303,7 @@ fn clear_a_clone_whose_source_has_a_damaged_index_log() {
     assert!(disk.flip_bit(FileName::Index { replica_id: REPLICA, generation: 0 }, 24, 0));
     let driver = restart_driver(Driver::open(disk, 2).unwrap());
     let clone = &driver.recovery.replicas[1];
-    assert!(clone.header.is_suspect && !clone.coverage.is_complete && clone.applied == Position::default());
+    assert!(clone.header.is_suspect && !clone.coverage.is_complete && clone.coverage.watermarks.is_empty());
 }
 
 #[test]

@@ -1,13 +1,14 @@
-//! `tervol volume attach`, `detach` and `handoff`
+//! `tervol volume attach`, `detach`, `handoff` and `multi-writer`
 
 use anyhow::Result;
+use tervol_controller::api::VolumeStatus;
 
 use super::Client;
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum AttachmentCommand {
-    /// Reserve a volume for one gateway, also while no client is connected
+    /// Reserve a volume for one gateway, also while no client is connected, and lift its fence
     Attach {
         name: String,
         /// [default: the first gateway of the client configuration]
@@ -34,6 +35,14 @@ pub enum AttachmentCommand {
         #[arg(long, conflicts_with = "to")]
         cancel: bool,
     },
+    /// Set whether several processes on one gateway may write to a volume at once
+    MultiWriter {
+        name: String,
+        /// With on, the writers must coordinate, as a cluster file system does
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, required = true, hide_possible_values = true)]
+        #[arg(value_parser = clap::builder::BoolishValueParser::new())]
+        is_enabled: bool,
+    },
 }
 
 impl AttachmentCommand {
@@ -46,8 +55,12 @@ impl AttachmentCommand {
                 print_line(format_args!("Attached {name} to {gateway}{}", format_uri_suffix(client, &name, &gateway)))
             }
             Self::Detach { name, force } => {
-                api.detach_volume(&name, force).await?;
-                print_line(format_args!("Detached {name}"))
+                let volume = api.detach_volume(&name, force).await?;
+                print_line(format_args!("Detached {name}{}", format_fence_suffix(&volume)))
+            }
+            Self::MultiWriter { name, is_enabled } => {
+                api.set_multi_writer(&name, is_enabled).await?;
+                print_line(format_args!("{name} admits {}", if is_enabled { "several writers" } else { "one writer" }))
             }
             Self::Handoff { name, to: Some(gateway), .. } => {
                 api.start_handoff(&name, &gateway).await?;
@@ -60,6 +73,15 @@ impl AttachmentCommand {
             }
         }
     }
+}
+
+/// Returns one line for each fenced gateway, with the command that readmits it.
+pub fn format_fence_suffix(volume: &VolumeStatus) -> String {
+    let name = &volume.name;
+    let format_line = |gateway| {
+        format!("\n{gateway} is fenced. Once its guest has stopped: tervol volume attach {name} --gateway {gateway}")
+    };
+    volume.fenced_gateways.iter().map(format_line).collect()
 }
 
 /// Only the socket of a gateway on this machine is known.

@@ -9,8 +9,8 @@ use tervol_controller::client::ApiClient;
 use tervol_transport::Credentials;
 
 use super::TlsGateway;
+use crate::address::validate_controllers;
 use crate::config_file::{Config, load_config};
-use crate::node::validate_controllers;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,10 +57,14 @@ impl Client {
 
     /// Without `gateway`, uses the first gateway by name.
     pub fn format_volume_uri(&self, volume_name: &str, gateway: Option<&str>) -> Result<String> {
+        Ok(tervol_nbd::format_export_uri(self.get_socket_path(gateway)?, volume_name))
+    }
+
+    pub fn get_socket_path(&self, gateway: Option<&str>) -> Result<&Path> {
         let name = gateway.map_or_else(|| self.get_default_gateway(), Ok)?;
         let socket_path = self.socket_paths.get(name).with_context(|| {
             format!("gateway={name:?} is not among the configured gateways {:?}", self.socket_paths.keys())
         });
-        Ok(tervol_nbd::format_export_uri(socket_path?, volume_name))
+        Ok(socket_path?)
     }
 }

@@ -16,19 +16,22 @@ pub struct EventsCommand {
     /// Show only this server's events
     #[arg(long, value_name = "NAME")]
     server: Option<String>,
+    /// Show only what this admin or gateway asked for
+    #[arg(long, value_name = "NAME")]
+    actor: Option<String>,
     /// Show only these kinds, such as election_started,eviction,stale_session_refused,promotion
     #[arg(long, value_name = "KIND,...")]
     kind: Option<String>,
     /// Show only the events of this last period, such as 15m
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     since: Option<Duration>,
-    /// Show only the events with a greater sequence number
-    #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
-    after: u64,
+    /// Show the first events with a greater sequence number, instead of the latest ones
+    #[arg(long, value_name = "SEQUENCE")]
+    after: Option<u64>,
     /// Show only the events with a lower sequence number
     #[arg(long, value_name = "SEQUENCE")]
     before: Option<u64>,
-    /// Show at most this many of the latest matching events
+    /// Show at most this many events
     #[arg(long, value_name = "N", default_value_t = 1000)]
     limit: usize,
     #[command(flatten)]
@@ -37,18 +40,22 @@ pub struct EventsCommand {
 
 impl EventsCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let Self { volume, server, kind, since, after, before, limit, format } = self;
+        let Self { volume, server, actor, kind, since, after, before, limit, format } = self;
         let since_unix_milliseconds =
             UNIX_EPOCH.elapsed()?.saturating_sub(since.unwrap_or(Duration::MAX)).as_millis() as u64;
-        let query = EventQuery { volume, server, kind, after, before, since_unix_milliseconds, limit };
+        let is_forward = after.is_some() && before.is_none();
+        let after = after.unwrap_or(0);
+        let query =
+            EventQuery { volume, server, actor, kind, after, is_forward, before, since_unix_milliseconds, limit };
         format.print_value(&client.api.list_events(&query).await?, |events| {
-            format_table("SEQUENCE\tTIME\tKIND\tVOLUME\tSERVER\tDETAIL", events.iter().map(format_event))
+            format_table("SEQUENCE\tTIME\tKIND\tVOLUME\tSERVER\tACTOR\tDETAIL", events.iter().map(format_event))
         })
     }
 }
 
 fn format_event(event: &Event) -> String {
     let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.unix_milliseconds));
-    let [volume, server] = [&event.volume, &event.server].map(|name| name.as_deref().unwrap_or("-"));
-    format!("{}\t{time}\t{}\t{volume}\t{server}\t{}", event.sequence, event.kind, event.detail)
+    let [volume, server, actor] =
+        [&event.volume, &event.server, &event.actor].map(|name| name.as_deref().unwrap_or("-"));
+    format!("{}\t{time}\t{}\t{volume}\t{server}\t{actor}\t{}", event.sequence, event.kind, event.detail)
 }

@@ -10,8 +10,14 @@ use crate::output::{Format, format_table, print_line};
 pub enum GrantCommand {
     /// Let a gateway use volumes
     Add(GrantArguments),
-    /// Remove grants; the gateway's guests lose the volumes at once
-    Remove(GrantArguments),
+    /// Remove grants that no running guest depends on
+    Remove {
+        #[command(flatten)]
+        arguments: GrantArguments,
+        /// Remove them although guests use the volumes. Their I/O fails at once
+        #[arg(long)]
+        force: bool,
+    },
     /// List the grants of every gateway
     List(Format),
 }
@@ -36,7 +42,9 @@ impl GrantCommand {
                 }
                 Ok(())
             }
-            Self::Remove(GrantArguments { gateway, patterns }) => remove_grants(client, &gateway, &patterns).await,
+            Self::Remove { arguments, force } => {
+                remove_grants(client, &arguments.gateway, &arguments.patterns, force).await
+            }
             Self::List(format) => format.print_value(&api.list_grants().await?, |grants| {
                 let rows = grants.iter().map(|grants| format!("{}\t{}", grants.gateway, grants.patterns.join(" ")));
                 format_table("GATEWAY\tVOLUMES", rows)
@@ -46,7 +54,7 @@ impl GrantCommand {
 }
 
 /// A typing error or a wider grant must not leave the operator believing that access has ended.
-async fn remove_grants(client: &Client, gateway: &str, patterns: &[String]) -> Result<()> {
+async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_forced: bool) -> Result<()> {
     let grants = client.api.list_grants().await?.into_iter().find(|grants| grants.gateway == gateway);
     let mut granted = grants.map(|grants| grants.patterns).unwrap_or_default();
     for pattern in patterns {
@@ -54,7 +62,7 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String]) -> R
     }
     granted.retain(|pattern| !patterns.contains(pattern));
     for pattern in patterns {
-        client.api.remove_grant(gateway, pattern).await?;
+        client.api.remove_grant(gateway, pattern, is_forced).await?;
         print_line(format_args!("Removed {pattern} from {gateway}"))?;
         let is_overlapping = |other: &&String| {
             matches_volume_pattern(other, pattern.trim_end_matches('*'))

@@ -1,17 +1,17 @@
 //! `tervol volume import` and `tervol volume export`: raw images, through a gateway's NBD socket.
 
+mod format;
 pub mod lock;
 pub mod pending_file;
 pub mod progress;
 pub mod transfer;
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::io::{IsTerminal, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use tervol_protocol::BLOCK_BYTES;
@@ -21,21 +21,6 @@ use self::pending_file::PendingFile;
 use self::progress::{print_summary, run_transfer};
 use super::Client;
 
-const CONVERT: &str = "convert it with `qemu-img convert -O raw`";
-/// Files that are mistaken for raw images: the offset and bytes of the signature, the format, and the remedy.
-const SIGNATURES: [(u64, &[u8], &str, &str); 11] = [
-    (0, b"QFI\xfb", "qcow2", CONVERT),
-    (0, b"KDMV", "VMDK", CONVERT),
-    (0, b"# Disk DescriptorFile", "VMDK", CONVERT),
-    (0, b"vhdxfile", "VHDX", CONVERT),
-    (0, b"conectix", "VHD", CONVERT),
-    (64, b"\x7f\x10\xda\xbe", "VDI", CONVERT),
-    (0, b"\x1f\x8b\x08", "gzip", "decompress it"),
-    (0, b"\xfd7zXZ\0", "xz", "decompress it"),
-    (0, b"\x28\xb5\x2f\xfd", "zstd", "decompress it"),
-    (257, b"ustar", "tar", "extract it"),
-    (0, b"TVSTREAM", "backup stream", "use `tervol snapshot import`"),
-];
 const DETACH_TIMEOUT: Duration = Duration::from_secs(5);
 const DETACH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -59,7 +44,7 @@ pub struct ImportCommand {
 pub struct ExportCommand {
     /// A volume, or VOLUME@SNAPSHOT
     name: String,
-    /// The new file
+    /// The new file, or - for the standard output
     output: PathBuf,
     /// Export a volume that is in use. Writes during the export make the image inconsistent
     #[arg(long)]
@@ -71,18 +56,23 @@ pub struct ExportCommand {
 
 impl ImportCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let (name, input, start_time) = (&self.name, self.input.display(), Instant::now());
-        let uri = format_locked_uri(client, name, self.gateway.as_deref())?;
+        let name = &self.name;
+        let input = self.input.display();
+        let start_time = Instant::now();
+        let import_token = rand::random();
+        let uri = format_locked_uri(client, name, import_token, self.gateway.as_deref())?;
         let (file, image_bytes) =
             open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
-        client.api.create_volume(name, size_bytes).await?;
+        client.api.create_incomplete_volume(name, size_bytes, import_token).await?;
         let copy_image = move |uri: &str, _, bar: &ProgressBar| transfer::copy_to_export(&file, image_bytes, uri, bar);
         let copy_locked = async {
             let lock = VolumeLock::acquire(uri.clone()).await?;
             let data_bytes = run_transfer(format!("Importing {name}"), uri, copy_image).await?;
-            lock.verify().await.map(|_| data_bytes)
+            let _lock = lock.verify().await?;
+            client.api.finish_import(name, import_token).await?;
+            anyhow::Ok(data_bytes)
         };
         match copy_locked.await {
             Ok(data_bytes) => {
@@ -103,18 +93,19 @@ impl ExportCommand {
         let name = &self.name;
         let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
         if name.contains(tervol_protocol::SNAPSHOT_SEPARATOR) {
-            return export_image(name, uri, None, PendingFile::create(&self.output)?).await;
+            return export_image(name, uri, None, open_output(&self.output)?).await;
         }
         let is_attached = client.api.get_volume(name).await?.attachment.is_some();
         ensure!(
             !is_attached || self.allow_attached,
             "volume {name:?} is attached, so its content may change: export a snapshot, or pass --allow-attached"
         );
-        let file = PendingFile::create(&self.output)?;
+        let file = open_output(&self.output)?;
         let (uri, lock) = if self.allow_attached {
-            (uri, None)
+            let read_only_name = format!("{name}{}", tervol_gateway::READ_ONLY_SUFFIX);
+            (client.format_volume_uri(&read_only_name, self.gateway.as_deref())?, None)
         } else {
-            let uri = format_locked_uri(client, name, self.gateway.as_deref())?;
+            let uri = format_locked_uri(client, name, rand::random(), self.gateway.as_deref())?;
             (uri.clone(), Some(VolumeLock::acquire(uri).await?))
         };
         export_image(name, uri, lock, file).await?;
@@ -125,19 +116,34 @@ impl ExportCommand {
     }
 }
 
-/// Copies the export at `uri`, called `name` in messages, to `pending_file`.
-async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, pending_file: PendingFile) -> Result<()> {
-    let (output, start_time) = (pending_file.path.clone(), Instant::now());
-    let file = pending_file.clone_handle()?;
+/// Returns `None` for `-`, the standard output.
+pub fn open_output(path: &Path) -> Result<Option<PendingFile>> {
+    if path != Path::new("-") {
+        return PendingFile::create(path).map(Some);
+    }
+    ensure!(!std::io::stdout().is_terminal(), "the standard output is a terminal");
+    Ok(None)
+}
+
+/// Copies the export at `uri`, called `name` in messages, to `output` or else to the standard output.
+async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, output: Option<PendingFile>) -> Result<()> {
+    let start_time = Instant::now();
+    let file = output.as_ref().map(PendingFile::clone_handle).transpose()?;
     let copy_image = move |uri: &str, size_bytes, bar: &ProgressBar| {
-        Ok((size_bytes, transfer::copy_from_export(uri, size_bytes, &file, bar)?))
+        let data_bytes = match file {
+            Some(file) => transfer::copy_from_export(uri, size_bytes, &file, bar)?,
+            None => transfer::stream_export(uri, size_bytes, std::io::stdout().lock(), bar).map(|()| size_bytes)?,
+        };
+        Ok((size_bytes, data_bytes))
     };
     let (size_bytes, data_bytes) = run_transfer(format!("Exporting {name}"), uri, copy_image).await?;
     if let Some(lock) = lock {
         lock.verify().await?;
     }
-    pending_file.persist()?;
-    print_summary(format!("Exported {name} to {}", output.display()), size_bytes, data_bytes, start_time)
+    let Some(output) = output else { return Ok(()) };
+    let action = format!("Exported {name} to {}", output.path.display());
+    output.persist()?;
+    print_summary(action, size_bytes, data_bytes, start_time)
 }
 
 /// Returns the file and its size.
@@ -145,11 +151,8 @@ fn open_image(path: &Path, is_raw: bool) -> Result<(File, u64)> {
     let mut file = File::open(path)?;
     ensure!(!file.metadata()?.is_dir(), "it is a directory");
     let size_bytes = file.seek(SeekFrom::End(0)).context("the input must be a file or a block device")?;
-    for (offset, signature, format, remedy) in SIGNATURES {
-        let mut bytes = vec![0; signature.len()];
-        if !is_raw && file.read_exact_at(&mut bytes, offset).is_ok() && bytes == signature {
-            bail!("it has a {format} header: {remedy}, or pass --raw");
-        }
+    if !is_raw {
+        format::check_raw_format(&file, size_bytes)?;
     }
     Ok((file, size_bytes))
 }
@@ -168,5 +171,5 @@ pub async fn wait_until_detached(client: &Client, name: &str) {
 /// Fences the transfer's connections first, because an interrupted transfer still has them.
 pub async fn delete_volume(client: &Client, name: &str) -> Result<()> {
     client.api.detach_volume(name, true).await?;
-    Ok(client.api.delete_volume(name, true).await?)
+    Ok(client.api.delete_volume(name, true, true).await?)
 }

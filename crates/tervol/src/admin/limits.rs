@@ -6,7 +6,7 @@ use clap::builder::BoolishValueParser;
 use tervol_protocol::IoLimits;
 
 use super::Client;
-use super::rebuild::Limit;
+use super::rebuild::{Limit, parse_rate};
 use crate::output::{Format, format_bytes};
 
 #[derive(clap::Args)]
@@ -16,7 +16,7 @@ pub struct LimitsCommand {
     #[arg(long, value_name = "COUNT")]
     max_iops: Option<Limit<u64>>,
     /// Bytes read and written per second, such as 100MB, or "unlimited"
-    #[arg(long, value_name = "BYTES")]
+    #[arg(long, value_name = "BYTES", value_parser = parse_rate)]
     max_rate: Option<Limit<ByteSize>>,
     /// Whether the volume yields to its neighbors while it saturates its servers
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use tervol_controller::api::{BaseSource, RebuildLimits};
@@ -12,32 +12,43 @@ use super::Client;
 use crate::output::Format;
 
 const UNLIMITED: &str = "unlimited";
+/// A smaller number without a unit was probably meant in kB or MB.
+const MIN_RATE_WITHOUT_UNIT: u64 = 1_000_000;
 
 #[derive(clap::Subcommand)]
 pub enum RebuildCommand {
     /// Show the rebuild limits, after changing those that are given
-    Limits {
-        /// Concurrent rebuilds that one server may send
-        #[arg(long, value_name = "N|unlimited")]
-        source_slots: Option<Limit<u32>>,
-        /// Concurrent rebuilds that one server may receive
-        #[arg(long, value_name = "N|unlimited")]
-        target_slots: Option<Limit<u32>>,
-        /// Base-lane bytes that one server may send per second, such as 50MB
-        #[arg(long, value_name = "SIZE|unlimited")]
-        max_rate: Option<Limit<ByteSize>>,
-        /// Whether rebuilds slow down when guest latency rises
-        #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
-        pacing: Option<bool>,
-        /// Whether log lanes omit overwritten data
-        #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
-        coalescing: Option<bool>,
-        /// Which member sends the base lane
-        #[arg(long, value_name = "auto|primary|backup")]
-        base_source: Option<BaseSource>,
-        #[command(flatten)]
-        format: Format,
+    Limits(LimitsArguments),
+    /// Set whether a volume's rebuilds start before others and do not yield to guests
+    Priority {
+        volume: String,
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        is_enabled: bool,
     },
+}
+
+#[derive(clap::Args)]
+pub struct LimitsArguments {
+    /// Concurrent rebuilds that one server may send
+    #[arg(long, value_name = "N|unlimited")]
+    source_slots: Option<Limit<u32>>,
+    /// Concurrent rebuilds that one server may receive
+    #[arg(long, value_name = "N|unlimited")]
+    target_slots: Option<Limit<u32>>,
+    /// Base-lane bytes that one server may send per second, such as 50MB
+    #[arg(long, value_name = "SIZE|unlimited", value_parser = parse_rate)]
+    max_rate: Option<Limit<ByteSize>>,
+    /// Whether rebuilds slow down when guest latency rises
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pacing: Option<bool>,
+    /// Whether log lanes omit overwritten data
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    coalescing: Option<bool>,
+    /// Which member sends the base lane
+    #[arg(long, value_name = "auto|primary|backup")]
+    base_source: Option<BaseSource>,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(Clone)]
@@ -60,9 +71,28 @@ impl<T: Display> Display for Limit<T> {
     }
 }
 
+/// Parses bytes per second.
+pub fn parse_rate(text: &str) -> Result<Limit<ByteSize>> {
+    let is_ambiguous = text.trim().parse::<f64>().is_ok_and(|rate| rate > 0.0 && rate < MIN_RATE_WITHOUT_UNIT as f64);
+    ensure!(!is_ambiguous, "the rate needs a unit: write {text}MB, or {text}B for bytes per second");
+    text.strip_suffix("/s").unwrap_or(text).parse().map_err(|error| anyhow!("{error}"))
+}
+
 impl RebuildCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let Self::Limits { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
+        match self {
+            Self::Limits(arguments) => arguments.update_limits(client).await,
+            Self::Priority { volume, is_enabled } => {
+                client.api.set_rebuild_priority(&volume, is_enabled).await?;
+                Ok(())
+            }
+        }
+    }
+}
+
+impl LimitsArguments {
+    async fn update_limits(self, client: &Client) -> Result<()> {
+        let Self { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
         let current = client.api.get_rebuild_limits().await?;
         let limits = RebuildLimits {
             source_slots: source_slots.map_or(current.source_slots, |limit| limit.0),

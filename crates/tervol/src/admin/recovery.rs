@@ -30,7 +30,10 @@ impl RecoverCommand {
         if let Some(plan_id) = self.confirm {
             let volume = client.api.recover_volume(&name, plan_id).await?;
             let remainder = "I/O resumes once it is copied to a second server; follow that with `tervol status`";
-            return self.format.print_value(&volume, |_| format!("Recovered {name} from one replica. {remainder}"));
+            let fences = super::attachment::format_fence_suffix(&volume);
+            return self
+                .format
+                .print_value(&volume, |_| format!("Recovered {name} from one replica. {remainder}{fences}"));
         }
         let bar = create_progress_bar(format!("Reading the reachable replicas of {name}"));
         let mut status = client.api.plan_recovery(&name, self.from).await?;
@@ -54,7 +57,7 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
         format!(
             "Recovery would keep only the replica of {name} on {server}, which ends at epoch {epoch}, LSN {lsn}.\n"
         ),
-        format!("Writes:\t{}", format_write_loss(server, plan.write_loss)),
+        format!("Writes:\t{}", format_write_loss(plan)),
     ];
     let ranges = &plan.damaged_byte_ranges;
     lines.push(match ranges.iter().map(|range| range.end - range.start).sum() {
@@ -70,6 +73,10 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
         lines.push("Snapshots:\tThose taken after the first lost write are lost with it".into());
     }
     lines.extend(plan.damaged_snapshots.iter().map(|name| format!("Snapshot:\t{name} is damaged and will be deleted")));
+    if !plan.damaged_snapshots.is_empty() {
+        let command = "tervol replica export --salvage --snapshot-id ID";
+        lines.push(format!("\tTo keep what is left of a snapshot, first stop {server} and run `{command}` there"));
+    }
     lines.extend(plan.dropped_replicas.iter().map(format_dropped_replica));
     if plan.is_attached {
         lines.push("Guest:\tIts requests will fail. Stop it now, because its memory may be ahead of the volume".into());
@@ -79,11 +86,13 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
     lines.join("\n")
 }
 
-fn format_write_loss(server: &str, write_loss: WriteLoss) -> String {
-    match write_loss {
+fn format_write_loss(RecoveryPlan { server, lsn, write_loss, .. }: &RecoveryPlan) -> String {
+    match *write_loss {
         WriteLoss::None => format!("None is lost; {server} holds every acknowledged write"),
         WriteLoss::Arbitrary => {
-            format!("ANY WRITE MAY BE LOST. {server} was being rebuilt, so its blocks are of different ages or missing")
+            format!(
+                "ANY WRITE MAY BE LOST. {server} was being rebuilt or has a damaged index, so blocks may be old or zero"
+            )
         }
         WriteLoss::Recent => format!(
             "The last acknowledged writes MAY BE LOST. {server} was in sync, but the others can save a write before it does"
@@ -93,7 +102,9 @@ fn format_write_loss(server: &str, write_loss: WriteLoss) -> String {
             format!("ALL WRITES ARE LOST since {server} fell behind, shortly before its eviction at {time}")
         }
         WriteLoss::SinceDeparture { unix_milliseconds: None } => {
-            format!("ALL WRITES ARE LOST since an unknown time, when {server} fell behind or its disk was rolled back")
+            format!(
+                "Any after LSN {lsn} ARE LOST. Their number is unknown: {server} had a damaged log or an old disk, or fell behind"
+            )
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tervol_controller::api::{RebalanceStatus, ServerDetails, ServerMode, ServerStatus};
+use tervol_controller::api::{RebalanceStatus, ServerDetails, ServerMode, ServerStatus, describe_usage};
 
 use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
@@ -59,7 +59,7 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
     let spinner = create_spinner("");
     let mut placeable_at = Instant::now();
     loop {
-        let ServerDetails { status, stop_blocker, placement_error } = client.api.get_server(name).await?;
+        let ServerDetails { status, stop_blocker, placement_error, .. } = client.api.get_server(name).await?;
         if status.mode != mode {
             bail!("server {name:?} changed to mode={} while waiting in mode={mode}", status.mode);
         }
@@ -102,6 +102,14 @@ fn format_details(details: &ServerDetails) -> String {
     let safety = details.stop_blocker.as_ref().map_or("yes".into(), |blocker| format!("no, {blocker}"));
     let mut lines =
         vec![format_table(TABLE_HEADER, [format_server(&details.status)]), format!("\nSafe to stop: {safety}")];
+    let ServerStatus { usage, capacity_bytes, reserved_bytes, provisioned_bytes, space_level, .. } = details.status;
+    let [used, capacity, reserved, provisioned] =
+        [usage.get_total_bytes(), capacity_bytes, reserved_bytes, provisioned_bytes].map(format_bytes);
+    lines.extend([
+        format!("Space: {used} of {capacity} used ({space_level}), {reserved} reserved, {provisioned} provisioned"),
+        format!("Used by: {}", describe_usage(&usage)),
+        format!("Volumes: {}", details.volumes.join(", ")),
+    ]);
     lines.extend(details.placement_error.clone());
     lines.join("\n")
 }

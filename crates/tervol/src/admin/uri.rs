@@ -35,7 +35,8 @@ pub struct UriArguments {
 
 impl UriArguments {
     pub fn print_uri(&self, client: &Client, export_name: &str) -> Result<()> {
-        let (key, text) = (if self.qemu { "qemu_arguments" } else { "uri" }, self.format_uri(client, export_name)?);
+        let key = if self.qemu { "qemu_arguments" } else { "uri" };
+        let text = self.format_uri(client, export_name)?;
         self.format.print_value(&serde_json::json!({ key: text }), |_| text.clone())
     }
 

@@ -1,17 +1,24 @@
 //! `tervol volume`
 
+mod socket;
+
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use tervol_controller::api::VerifyResult;
+use tervol_controller::api::{ApiError, Health, VerifyResult, VolumeQuery};
+use tervol_controller::client::ClientError;
 use tervol_protocol::REPLICA_COUNT;
 
 use super::Client;
 use super::status::{format_volume, format_volume_table};
 use crate::output::{Format, create_progress_bar, create_spinner, format_bytes, print_line, set_progress};
 
-const VERIFY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The controllers move replicas by themselves, and a move's handover, promotion and retirement each end a verification.
+const MAX_VERIFY_RESTART_COUNT: u32 = 10;
+/// Lets an election finish.
+const VERIFY_RESTART_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum VolumeCommand {
@@ -24,27 +31,48 @@ pub enum VolumeCommand {
     },
     /// Create a writable volume from a snapshot, without copying data, and wait until it is usable
     Clone {
-        /// The volume that has the snapshot
-        source: String,
-        snapshot: String,
-        /// The new volume
-        name: String,
+        #[command(flatten)]
+        names: super::snapshot::name::SnapshotArguments,
+        /// Required: the new volume
+        name: Option<std::ffi::OsString>,
     },
-    /// List all volumes
-    List(Format),
-    /// Delete a volume that is not attached, and all its data
+    /// Copy the blocks that a clone shares into its own replicas, online, and wait until it has no parent
+    Flatten { name: String },
+    /// List the volumes
+    List {
+        /// Only those with a replica on this server
+        #[arg(long, value_name = "NAME")]
+        server: Option<String>,
+        /// Only those with this health
+        #[arg(long, value_name = "healthy|degraded|unavailable")]
+        health: Option<Health>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Delete a volume that is not attached. It can be restored during the retention period
     Delete {
         name: String,
         /// Delete its snapshots too. Otherwise a volume that has any is refused
         #[arg(long)]
         with_snapshots: bool,
+        /// Free its space at once, so that it cannot be restored
+        #[arg(long)]
+        purge: bool,
     },
+    /// Undo a deletion: restore the volume with its snapshots and grants
+    Restore(super::retention::RestoreCommand),
+    /// Make a volume refuse deletion and rollback
+    Protect { name: String },
+    /// Permit the deletion and rollback of a volume again
+    Unprotect { name: String },
     /// Print the NBD URI; connecting to it attaches the volume
     Uri {
         name: String,
         #[command(flatten)]
         arguments: super::uri::UriArguments,
     },
+    /// Create the vhost-user-blk socket and print its path; using it attaches the volume
+    Socket(socket::SocketCommand),
     /// Show a volume's health, replicas and rebuilds
     Show {
         name: String,
@@ -63,7 +91,7 @@ pub enum VolumeCommand {
     Import(super::image::ImportCommand),
     /// Write a volume to a new sparse raw image
     Export(super::image::ExportCommand),
-    /// Grow a volume online. NBD connections that are opened afterwards have the new size
+    /// Grow a volume online. Guests on vhost-user, and NBD connections that are opened afterwards, have the new size
     Resize {
         name: String,
         /// A multiple of 4 KiB, such as 2GiB
@@ -88,7 +116,9 @@ impl VolumeCommand {
                 drop(spinner);
                 print_line(format_args!("Created {name} ({})", format_bytes(size.0)))
             }
-            Self::Clone { source, snapshot, name } => {
+            Self::Clone { mut names, name } => {
+                let name = names.take_last_argument(name, "NAME")?.to_string_lossy().into_owned();
+                let (source, snapshot) = names.resolve_names()?;
                 let spinner = create_spinner(format!("Cloning {name}"));
                 let volume = api.clone_volume(&source, &snapshot, &name).await?;
                 drop(spinner);
@@ -97,12 +127,29 @@ impl VolumeCommand {
                     format_bytes(volume.size_bytes)
                 ))
             }
-            Self::List(format) => {
-                format.print_value(&api.list_volumes().await?, |volumes| format_volume_table(volumes))
+            Self::Flatten { name } => flatten_volume(client, &name).await,
+            Self::List { server, health, format } => {
+                let volumes = api.search_volumes(VolumeQuery { server, health, ..VolumeQuery::default() }).await?;
+                format.print_value(&volumes, |volumes| format_volume_table(volumes))
             }
-            Self::Delete { name, with_snapshots } => {
-                api.delete_volume(&name, with_snapshots).await?;
+            Self::Delete { name, with_snapshots, purge } => {
+                api.delete_volume(&name, with_snapshots, purge).await?;
                 print_line(format_args!("Deleted {name}"))
+            }
+            Self::Restore(command) => command.run_command(client).await,
+            Self::Protect { name } => {
+                api.set_protection(&name, true).await?;
+                print_line(format_args!("{name} is protected"))
+            }
+            Self::Unprotect { name } => {
+                api.set_protection(&name, false).await?;
+                print_line(format_args!("{name} is not protected"))
+            }
+            Self::Uri { ref name, arguments }
+                if let Some((volume, snapshot)) = name.split_once(tervol_protocol::SNAPSHOT_SEPARATOR) =>
+            {
+                super::snapshot::get_snapshot(client, volume, snapshot).await?;
+                arguments.print_uri(client, name)
             }
             Self::Uri { name, arguments } => arguments.print_uri(client, &api.get_volume(&name).await?.name),
             Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),
@@ -121,11 +168,23 @@ impl VolumeCommand {
                 drop(spinner);
                 print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))
             }
+            Self::Socket(command) => command.run_command(client).await,
             Self::Limits(command) => command.run_command(client).await,
             Self::Attachment(command) => command.run_command(client).await,
             Self::Recover(command) => command.run_command(client).await,
         }
     }
+}
+
+async fn flatten_volume(client: &Client, name: &str) -> Result<()> {
+    let spinner = create_spinner(format!("Flattening {name}"));
+    let mut volume = client.api.flatten_volume(name).await?;
+    while volume.parent.is_some_and(|parent| parent.is_flattening) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        volume = client.api.get_volume(name).await?;
+    }
+    drop(spinner);
+    print_line(format_args!("{name} has no parent"))
 }
 
 /// Refuses a unit of one letter: `bytesize` reads `64G` as decimal, whereas QEMU and LVM read it as binary.
@@ -136,19 +195,32 @@ pub fn parse_volume_size(text: &str) -> Result<ByteSize> {
     Ok(size)
 }
 
-/// Fails unless the replicas are identical.
-pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Result<()> {
+async fn run_verification(client: &Client, name: &str) -> Result<VerifyResult, ClientError> {
     let bar = create_progress_bar(format!("Verifying {name}"));
     let mut status = client.api.start_verification(name).await?;
-    let outcome = loop {
+    loop {
         if let Some(outcome) = status.outcome {
-            break outcome;
+            return Ok(outcome);
         }
         set_progress(&bar, status.completed_bytes, status.total_bytes);
-        tokio::time::sleep(VERIFY_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         status = client.api.get_verification(status.verify_id).await?;
-    };
-    drop(bar);
+    }
+}
+
+/// Fails unless the replicas are identical.
+pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Result<()> {
+    let mut result = run_verification(client, name).await;
+    for _ in 0..MAX_VERIFY_RESTART_COUNT {
+        // An election interrupts a running verification, and prevents a new one.
+        if !matches!(result, Ok(VerifyResult::Interrupted) | Err(ClientError::Api(ApiError::VolumeUnavailable { .. })))
+        {
+            break;
+        }
+        tokio::time::sleep(VERIFY_RESTART_DELAY).await;
+        result = run_verification(client, name).await;
+    }
+    let outcome = result?;
     let failure = match &outcome {
         VerifyResult::Identical { servers, lsn, digest } => {
             if servers.len() < REPLICA_COUNT {
@@ -157,8 +229,13 @@ pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Resul
             let servers = servers.join(", ");
             return format.print_value(&outcome, |_| format!("{servers} are identical at LSN {lsn}, digest {digest}"));
         }
-        VerifyResult::Different { server, byte_range, lsn } => {
-            format!("the replica on {server} is damaged or differs in byte_range={byte_range:?} at lsn={lsn}")
+        VerifyResult::Different { differences, .. } => {
+            let lines = differences.iter().map(|range| {
+                format!("the replica on {} is damaged or differs in byte_range={:?}\n", range.server, range.byte_range)
+            });
+            lines
+                .chain(["Damaged blocks are now repaired from their peers; run the command again to confirm".into()])
+                .collect::<String>()
         }
         VerifyResult::Interrupted => "a replica failed or the in-sync set changed; run the command again".into(),
     };

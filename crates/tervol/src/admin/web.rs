@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use tervol_controller::api::ApiError;
 use tervol_controller::client::ClientError;
-use tervol_controller::web::{PageQuery, RESPONSE_HEADERS, render_error};
+use tervol_controller::web::{PageQuery, get_response_headers, render_error, render_not_found};
 use tokio::net::TcpListener;
 
 use super::Client;
@@ -38,10 +39,13 @@ impl WebCommand {
             }
             let (status, html) = match api.get_page(&query).await {
                 Ok(html) => (StatusCode::OK, html),
+                Err(ClientError::Api(error @ (ApiError::UnknownVolume { .. } | ApiError::UnknownServer { .. }))) => {
+                    (error.get_status_code(), render_not_found(&error.to_string()))
+                }
                 Err(ClientError::Api(error)) => (error.get_status_code(), render_error(&error.to_string())),
                 Err(error) => (StatusCode::BAD_GATEWAY, render_error(&error.to_string())),
             };
-            (status, RESPONSE_HEADERS, html).into_response()
+            (status, get_response_headers(), html).into_response()
         };
         let router = axum::Router::new().route("/{token}", axum::routing::get(forward_page)).fallback(refuse_request);
         eprintln!("Open this URL in a browser. It is valid until this command ends.");

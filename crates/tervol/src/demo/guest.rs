@@ -35,7 +35,8 @@ impl Guest {
         while !is_stopped.load(Ordering::Relaxed) {
             let index = rand::random_range(0..self.versions.len());
             self.versions[index] += 1;
-            let (block, start) = (self.generate_block(index), Instant::now());
+            let block = self.generate_block(index);
+            let start = Instant::now();
             self.client.write_at(index as u64 * BLOCK_BYTES, &block)?;
             self.longest_write = self.longest_write.max(start.elapsed());
             self.write_count += 1;

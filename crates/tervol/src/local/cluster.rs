@@ -1,6 +1,7 @@
 //! Starts and stops the processes of a local cluster.
 
-use std::fs::{self, File};
+use std::fs;
+use std::fs::File;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,13 +12,13 @@ use rustix::process::Signal;
 use tervol_transport::Role;
 
 use super::addresses::{get_socket_directory, reserve_subnet};
-use super::files::{CLIENT_CONFIG_FILE, generate_files, get_socket_path, replace_file};
+use super::files::{CLIENT_CONFIG_FILE, generate_files, get_socket_path};
 use super::process::{Lifetime, Process};
 use super::readiness::{wait_for_cluster, wait_for_node};
 use super::state::{ClusterState, Settings};
 use crate::admin::Client;
+use crate::files::{CLUSTER_STATE_FILE, replace_file};
 
-const STATE_FILE: &str = "cluster.json";
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A killed process exits only after its disk requests have completed.
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +38,7 @@ impl LocalCluster {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let directory = directory.canonicalize()?;
         let lock = lock_directory(&directory)?;
-        let (mut state, reservation) = if directory.join(STATE_FILE).exists() {
+        let (mut state, reservation) = if directory.join(CLUSTER_STATE_FILE).exists() {
             (load_state(&directory)?, None)
         } else {
             let (subnet, reservation) = reserve_subnet()?;
@@ -53,7 +54,8 @@ impl LocalCluster {
                 Some(reservation),
             )
         };
-        let (previous, settings) = (state.settings, settings.merge_with(state.settings));
+        let previous = state.settings;
+        let settings = settings.merge_with(state.settings);
         ensure!(
             settings.server_count >= previous.server_count && settings.gateway_count >= previous.gateway_count,
             "cannot remove nodes: {} has {} servers and {} gateways",
@@ -158,7 +160,7 @@ impl LocalCluster {
     }
 
     fn save_state(&self) -> Result<()> {
-        replace_file(&self.directory.join(STATE_FILE), &serde_json::to_string_pretty(&self.state)?)
+        replace_file(&self.directory.join(CLUSTER_STATE_FILE), &serde_json::to_string_pretty(&self.state)?)
     }
 }
 
@@ -178,7 +180,7 @@ fn lock_directory(directory: &Path) -> Result<File> {
 }
 
 fn load_state(directory: &Path) -> Result<ClusterState> {
-    let path = directory.join(STATE_FILE);
+    let path = directory.join(CLUSTER_STATE_FILE);
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut state: ClusterState = serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))?;
     // In a copy of a cluster directory, the recorded processes are those of the original.

@@ -1,10 +1,9 @@
 //! Generates the credentials and configuration files of a local cluster.
 
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tervol_transport::{CertificateAuthority, Identity, Role};
@@ -12,6 +11,7 @@ use tervol_transport::{CertificateAuthority, Identity, Role};
 use super::addresses::{API_PORT, METRICS_PORT, NBD_PORT, NODE_PORT, create_private_directory, get_socket_directory};
 use super::state::{ClusterState, NodeState};
 use crate::admin::{ClientConfig, TlsGateway};
+use crate::files::replace_file;
 use crate::node::{ControllerConfig, GatewayConfig, ServerConfig};
 
 /// Shorter than a controller's default, because a local node restarts in seconds and its volumes are small.
@@ -54,7 +54,8 @@ pub fn generate_files(state: &ClusterState, is_stale: bool) -> Result<()> {
         &state.directory.join(&certificate_directory),
     )?;
     let describe_gateway = |node: &NodeState| {
-        let (address, certificate_directory) = (node.format_address(NBD_PORT), certificate_directory.clone());
+        let address = node.format_address(NBD_PORT);
+        let certificate_directory = certificate_directory.clone();
         (node.name.clone(), TlsGateway { address, certificate_directory })
     };
     for (file_name, role) in [(CLIENT_CONFIG_FILE, Role::Admin), ("client-read-only.toml", Role::ReadOnly)] {
@@ -113,12 +114,14 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 rack: None,
                 failure_timeout,
                 poll_duration: None,
-                send_threads: None,
                 wal_size: state.settings.wal_bytes.map(ByteSize),
                 memory_limit: state.settings.memory_bytes.map(ByteSize),
                 metadata_cache_size: None,
                 metadata_delta_size: None,
                 redirect_threshold: None,
+                hedged_read_percent: None,
+                shard_count: state.settings.server_shard_count,
+                min_shard_replicas: state.settings.min_shard_replica_count,
             };
             write_config(&node.config_file, &config)
         }
@@ -127,6 +130,7 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 credentials,
                 socket_path: get_socket_path(&state.directory, node),
                 socket_group_access: false,
+                socket_isolates_users: false,
                 tls_listen_address: Some(node.format_address(NBD_PORT)),
                 tls_clients: [(NBD_CLIENT_NAME.into(), vec!["*".into()])].into(),
                 reload_closes_tls: false,
@@ -135,7 +139,8 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
                 controllers,
                 failure_timeout,
                 poll_duration: None,
-                send_threads: None,
+                memory_limit: state.settings.memory_bytes.map(ByteSize),
+                shard_count: None,
                 force_attach: false,
             };
             write_config(&node.config_file, &config)
@@ -145,18 +150,4 @@ fn write_node_config(state: &ClusterState, node: &NodeState, credentials: PathBu
 
 fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
     replace_file(path, &toml::to_string(config)?)
-}
-
-/// Atomic, because other commands and scripts read these files at any time.
-pub fn replace_file(path: &Path, text: &str) -> Result<()> {
-    let write_file = || -> Result<()> {
-        if fs::read(path).is_ok_and(|existing| existing == text.as_bytes()) {
-            return Ok(());
-        }
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().context("the path has no parent")?)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        Ok(file.persist(path).map(drop)?)
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -33,9 +33,15 @@ pub struct Settings {
     /// WAL size of each newly formatted server [default: 256MiB]
     #[arg(long = "wal-size", value_name = "SIZE", value_parser = crate::node::parse_wal_size)]
     pub wal_bytes: Option<u64>,
-    /// Memory budget of each server [default: 1GiB]
+    /// Memory budget of each server and gateway [default: 1GiB]
     #[arg(long = "memory-limit", value_name = "SIZE", value_parser = crate::node::parse_memory_limit)]
     pub memory_bytes: Option<u64>,
+    /// Shards of each server [default: a quarter of the cores, at most 4]
+    #[arg(long = "server-shards", value_name = "COUNT", value_parser = crate::node::parse_shard_count)]
+    pub server_shard_count: Option<usize>,
+    /// Replicas that a shard gets before new volumes use the next one [default: 4]
+    #[arg(long = "min-shard-replicas", value_name = "COUNT")]
+    pub min_shard_replica_count: Option<u64>,
 }
 
 impl Settings {
@@ -47,6 +53,8 @@ impl Settings {
             failure_timeout: self.failure_timeout.or(previous.failure_timeout),
             wal_bytes: self.wal_bytes.or(previous.wal_bytes),
             memory_bytes: self.memory_bytes.or(previous.memory_bytes),
+            server_shard_count: self.server_shard_count.or(previous.server_shard_count),
+            min_shard_replica_count: self.min_shard_replica_count.or(previous.min_shard_replica_count),
         }
     }
 
@@ -112,7 +120,8 @@ impl ClusterState {
         ];
         for (role, node_count) in node_counts {
             for number in 1..=node_count.unwrap_or(0) {
-                let (name, ip) = (format!("{role}-{number}"), get_node_ip(self.subnet, role, number));
+                let name = format!("{role}-{number}");
+                let ip = get_node_ip(self.subnet, role, number);
                 let previous = previous_nodes.iter().find(|node| node.name == name);
                 self.nodes.push(NodeState {
                     role,

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::config_file::Config;
 
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
-pub const DEFAULT_POLL_DURATION: Duration = Duration::from_micros(500);
+/// Off, because a polling node uses a whole core for one busy volume. On a machine with a spare core per node, 500 µs
+/// lowers the latency at depth 1 by about 30%. See `journal/data-path.md`.
+pub const DEFAULT_POLL_DURATION: Duration = Duration::ZERO;
 pub const DEFAULT_REPLACEMENT_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
@@ -50,8 +52,6 @@ pub struct ServerConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
-    /// Threads that send and receive large batches. Defaults to half the cores, at most 4, or to 0 below four cores.
-    pub send_threads: Option<usize>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
     /// Scales the retained log and the defaults of the next two.
@@ -61,6 +61,12 @@ pub struct ServerConfig {
     pub metadata_delta_size: Option<ByteSize>,
     /// The least part of a write, within one 1 MiB region, that bypasses the WAL. Above 1 MiB nothing does.
     pub redirect_threshold: Option<ByteSize>,
+    /// Bound on the hedged reads that do not help, as a share of all reads. Zero disables hedging.
+    pub hedged_read_percent: Option<u64>,
+    /// Threads that each have their own replicas, WAL and connections. Defaults to a quarter of the cores, at most 4.
+    pub shard_count: Option<usize>,
+    /// New volumes use a further shard only when each one before it has this many replicas.
+    pub min_shard_replicas: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +77,9 @@ pub struct GatewayConfig {
     /// Whether members of the gateway's group may connect to the socket.
     #[serde(default)]
     pub socket_group_access: bool,
+    /// Whether the user `NAME` reaches only the volumes `NAME` and `NAME.*` on the socket.
+    #[serde(default)]
+    pub socket_isolates_users: bool,
     /// For NBD over TCP, which requires TLS.
     pub tls_listen_address: Option<String>,
     /// The volume patterns of each `nbd-client` that may use `tls_listen_address`.
@@ -88,8 +97,10 @@ pub struct GatewayConfig {
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
     #[serde(default, with = "humantime_serde")]
     pub poll_duration: Option<Duration>,
-    /// Threads that send and receive large batches. Defaults to half the cores, at most 4, or to 0 below four cores.
-    pub send_threads: Option<usize>,
+    /// Threads that serve volumes. Defaults to half the cores, at least 2 and at most 8.
+    pub shard_count: Option<usize>,
+    /// Requests that would exceed it wait in their sockets.
+    pub memory_limit: Option<ByteSize>,
     /// Whether a connection to the socket takes its volume from another gateway, instead of being refused.
     #[serde(default)]
     pub force_attach: bool,

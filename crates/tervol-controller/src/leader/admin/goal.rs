@@ -1,30 +1,34 @@
 //! The next step toward each kind of goal, given the committed state.
 
-use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, Timestamp, VolumeId};
+use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, VolumeId};
 
 use super::{AdminReply, Step};
-use crate::api::{ApiError, RebuildLimits, ServerMode};
-use crate::leader::placement::{PlacementRequest, choose_server};
+use crate::api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
+use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
+use crate::leader::retention::choose_purge_step;
 use crate::leader::servers::Resource;
-use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
-use crate::leader::view::VolumeView;
-use crate::leader::{Leader, StatusReader};
+use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_flattening};
+use crate::leader::view::ClusterView;
 use crate::state::SnapshotCommand;
-use crate::{ClusterState, Command, VolumeRecord, VolumeUpdate};
+use crate::{Command, PurgeCause, VolumeRecord, VolumeUpdate};
 
 /// A request with its names resolved, so that it never affects a later volume or attachment of the same name.
 pub(super) enum Goal {
     Create { content: InitialContent, token: u64 },
     Snapshot(SnapshotGoal),
-    Delete { volume_id: VolumeId, with_snapshots: bool },
+    Delete { volume_id: VolumeId, with_snapshots: bool, is_purged: bool },
+    Restore { volume_id: VolumeId, retention_id: u64 },
+    Purge { retention_id: u64 },
+    SetRetention(RetentionSettings),
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
     Update { volume_id: VolumeId, token: u64, update: VolumeUpdate, is_applied: bool },
     SetLimits(RebuildLimits),
+    SetSpaceLimits(SpaceLimits),
     SetMode { server_id: ServerId, mode: ServerMode },
 }
 
 pub(super) enum InitialContent {
-    Empty { size_bytes: u64 },
+    Empty { size_bytes: u64, import_token: Option<u64> },
     Clone(CloneGoal),
 }
 
@@ -36,35 +40,30 @@ impl Goal {
                 "the {kind} snapshot {snapshot_name:?}, which may still happen once volume {name:?} is available"
             ),
             Goal::Delete { .. } => format!("the deletion of volume {name:?}"),
+            Goal::Restore { .. } => format!("the restoration of volume {name:?}"),
+            Goal::Purge { retention_id } => format!("the purge of retention_id={retention_id} of volume {name:?}"),
+            Goal::SetRetention(_) => "the commit of the retention period".into(),
             Goal::Handover { server_name, .. } => format!("the handover of volume {name:?} to server {server_name:?}"),
             Goal::Update { update: VolumeUpdate::Resize { .. }, .. } => {
                 format!("two replicas of volume {name:?} to save its size; the resize stays pending")
             }
             Goal::Update { .. } => format!("the update of volume {name:?}"),
             Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
+            Goal::SetSpaceLimits(_) => "the commit of the space limits".into(),
             Goal::SetLimits(_) => "the commit of the rebuild limits".into(),
         }
     }
-}
 
-impl Leader {
-    pub(super) fn choose_step(
-        &self,
-        now: Timestamp,
-        state: &ClusterState,
-        goal: &Goal,
-        name: &str,
-    ) -> Result<Step, ApiError> {
-        let volumes = state.get_volumes();
-        let finish_with_volume = |record: &VolumeRecord| {
-            Step::Finish(AdminReply::Volume(Box::new(StatusReader::new(now, state, self).describe_volume(record))))
-        };
-        Ok(match *goal {
-            Goal::Snapshot(ref goal) => goal.choose_step(now, state, name)?,
-            Goal::Create { ref content, token } => match state.find_volume(name) {
+    pub(super) fn choose_step(&self, cluster: ClusterView, name: &str) -> Result<Step, ApiError> {
+        let finish_with_volume = |record: &VolumeRecord| Step::FinishWithVolume(record.config.volume_id);
+        Ok(match *self {
+            Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
+            Goal::Create { ref content, token } => match cluster.state.find_volume(name) {
                 None => match content {
-                    InitialContent::Empty { size_bytes } => self.place_volume(state, name, *size_bytes, token)?,
-                    InitialContent::Clone(goal) => self.place_clone(now, state, goal, name, token)?,
+                    InitialContent::Empty { size_bytes, import_token } => {
+                        place_volume(cluster, name, *size_bytes, token, *import_token)?
+                    }
+                    InitialContent::Clone(goal) => place_clone(cluster, goal, name, token)?,
                 },
                 Some(record) if record.creation_token != token => {
                     return Err(ApiError::VolumeExists { name: name.into() });
@@ -72,21 +71,51 @@ impl Leader {
                 Some(record) if record.config.primary.is_some() => finish_with_volume(record),
                 Some(_) => Step::Wait,
             },
-            Goal::Delete { volume_id, with_snapshots } => {
-                let Some(record) = volumes.get(&volume_id) else { return Ok(Step::Finish(AdminReply::Done)) };
+            Goal::Delete { volume_id, with_snapshots, is_purged } => {
+                let Some(record) = cluster.state.find_live_volume(volume_id) else {
+                    return Ok(Step::Finish(AdminReply::Done));
+                };
                 record.validate_deletion(with_snapshots)?;
-                if state.has_pending_clone(volume_id, None) {
+                if cluster.state.has_pending_clone(volume_id, None) {
                     return Ok(Step::Wait);
                 }
-                Step::Propose(Command::DeleteVolume { volume_id, with_snapshots }, Vec::new())
+                // A volume that never had a primary has no content.
+                let command = if is_purged || record.config.is_new || !cluster.state.is_retention_enabled(record) {
+                    Command::DeleteVolume { volume_id, with_snapshots }
+                } else {
+                    Command::RetainVolume { volume_id, config_revision: record.config.revision, with_snapshots }
+                };
+                Step::Propose(command, Vec::new())
             }
+            Goal::Restore { volume_id, retention_id } => match cluster.state.find_volume(name) {
+                Some(record) if record.config.volume_id == volume_id => finish_with_volume(record),
+                _ => {
+                    cluster.state.validate_restoration(retention_id, name)?;
+                    Step::Propose(Command::RestoreVolume { retention_id, name: name.into() }, Vec::new())
+                }
+            },
+            Goal::Purge { retention_id } => match cluster.state.find_retained_item(retention_id) {
+                Some(item) => choose_purge_step(cluster.state, &item, PurgeCause::Requested),
+                None => Step::Finish(AdminReply::Done),
+            },
+            Goal::SetRetention(settings) if cluster.state.get_retention_settings() == settings => {
+                Step::Finish(AdminReply::Done)
+            }
+            Goal::SetRetention(settings) => Step::Propose(
+                Command::SetRetention { previous_version: cluster.state.get_limits_version(), settings },
+                Vec::new(),
+            ),
             Goal::Handover { volume_id, server_id, ref server_name } => {
-                let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
-                let view = VolumeView::new(now, self.options, state, record, &self.servers);
+                let record = cluster
+                    .state
+                    .find_live_volume(volume_id)
+                    .ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+                let view = cluster.build_view(record);
                 let target = (view.iter_voters())
                     .find(|voter| voter.server_id == server_id && view.get_server(voter).lost_since.is_none())
                     .ok_or_else(|| ApiError::NotInSync { name: name.into(), server: server_name.clone() })?;
-                let (epoch, target) = (record.config.epoch, target.replica_id);
+                let epoch = record.config.epoch;
+                let target = target.replica_id;
                 match record.find_primary_server() {
                     Some(primary) if primary == server_id => finish_with_volume(record),
                     Some(primary) => Step::Send(primary, ControlCommand::PrepareHandover { volume_id, epoch, target }),
@@ -94,48 +123,83 @@ impl Leader {
                 }
             }
             Goal::Update { volume_id, token, ref update, is_applied } => {
-                let record = volumes.get(&volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+                let record = cluster
+                    .state
+                    .find_live_volume(volume_id)
+                    .ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
                 match *update {
                     _ if !is_applied => {
                         record.validate_update(update)?;
-                        let (previous_token, update) = (record.update_token, update.clone());
+                        validate_growth(cluster, record, update)?;
+                        if *update == VolumeUpdate::Flatten {
+                            validate_flattening(cluster, record)?;
+                        }
+                        let previous_token = record.update_token;
+                        let update = update.clone();
                         Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new())
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
                     _ => finish_with_volume(record),
                 }
             }
-            Goal::SetMode { server_id, mode } => match &state.get_servers()[&server_id] {
+            Goal::SetMode { server_id, mode } => match &cluster.state.get_servers()[&server_id] {
                 server if server.mode == mode => Step::Finish(AdminReply::Done),
                 server => Step::Propose(
                     Command::SetServerMode { server_id, previous_mode_revision: server.mode_revision, mode },
                     Vec::new(),
                 ),
             },
-            Goal::SetLimits(limits) if state.get_limits() == limits => Step::Finish(AdminReply::Done),
+            Goal::SetSpaceLimits(limits) if cluster.state.get_space_limits() == limits => {
+                Step::Finish(AdminReply::Done)
+            }
+            Goal::SetSpaceLimits(limits) => Step::Propose(
+                Command::SetSpaceLimits { previous_version: cluster.state.get_limits_version(), limits },
+                Vec::new(),
+            ),
+            Goal::SetLimits(limits) if cluster.state.get_limits() == limits => Step::Finish(AdminReply::Done),
             Goal::SetLimits(limits) => Step::Propose(
-                Command::SetRebuildLimits { previous_version: state.get_limits_version(), limits },
+                Command::SetRebuildLimits { previous_version: cluster.state.get_limits_version(), limits },
                 Vec::new(),
             ),
         })
     }
+}
 
-    fn place_volume(&self, state: &ClusterState, name: &str, size_bytes: u64, token: u64) -> Result<Step, ApiError> {
-        let mut servers = Vec::new();
-        while servers.len() < REPLICA_COUNT {
-            let request = PlacementRequest {
-                size_bytes,
-                occupied_servers: &servers,
-                retained_servers: &servers,
-                avoided_server: None,
-                seed: token,
-            };
-            let result = choose_server(state, &self.servers, &request);
-            servers.push(result.map_err(|reason| ApiError::PlacementImpossible { name: name.into(), reason })?);
-        }
-        let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
-        let command =
-            Command::CreateVolume { name: name.into(), size_bytes, token, servers, revision: state.get_revision() };
-        Ok(Step::Propose(command, reservations))
+fn validate_growth(cluster: ClusterView, record: &VolumeRecord, update: &VolumeUpdate) -> Result<(), ApiError> {
+    let VolumeUpdate::Resize { size_bytes } = update else { return Ok(()) };
+    let added_bytes = size_bytes.saturating_sub(record.config.size_bytes);
+    let mut server_ids = record.config.iter_locations().map(|location| location.server_id);
+    let Some(server_id) =
+        server_ids.find(|id| added_bytes > 0 && is_overcommitted(cluster.state, cluster.servers, *id, added_bytes))
+    else {
+        return Ok(());
+    };
+    let server = cluster.state.get_server_name(server_id);
+    let reason = format!("with size_bytes={size_bytes}, server {server:?} would exceed max_provisioned_percent");
+    Err(ApiError::PlacementImpossible { name: record.config.name.clone(), reason })
+}
+
+fn place_volume(
+    cluster: ClusterView,
+    name: &str,
+    size_bytes: u64,
+    token: u64,
+    import_token: Option<u64>,
+) -> Result<Step, ApiError> {
+    let mut servers = Vec::new();
+    while servers.len() < REPLICA_COUNT {
+        let request = PlacementRequest::for_new_volume(size_bytes, &servers, token);
+        let result = choose_server(cluster.state, cluster.servers, &request);
+        servers.push(result.map_err(|reason| ApiError::PlacementImpossible { name: name.into(), reason })?);
     }
+    let reservations = servers.iter().map(|server_id| (*server_id, Resource::Replica)).collect();
+    let command = Command::CreateVolume {
+        name: name.into(),
+        size_bytes,
+        token,
+        servers,
+        revision: cluster.state.get_revision(),
+        import_token,
+    };
+    Ok(Step::Propose(command, reservations))
 }

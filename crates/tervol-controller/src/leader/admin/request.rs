@@ -6,15 +6,16 @@ use super::Operation;
 use super::goal::{Goal, InitialContent};
 use crate::api::{
     ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
-    ServerMode, SnapshotRequest, SnapshotStatus, VerifyStatus, VolumeStatus,
+    RetentionSettings, ServerMode, SnapshotRequest, SnapshotStatus, SpaceLimits, VerifyStatus, VolumeStatus,
 };
 use crate::leader::Leader;
+use crate::leader::balancer::Balancer;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
+use crate::leader::view::ClusterView;
 use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
 use crate::{ClusterState, VolumeUpdate};
 
 const OPERATION_CAPACITY: usize = 1024;
-const OPERATION_TIMEOUTS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AdminRequest {
@@ -22,6 +23,12 @@ pub enum AdminRequest {
     CreateVolume(CreateVolumeRequest),
     /// Answered by `Done`.
     DeleteVolume { name: String, query: DeleteVolumeQuery },
+    /// Answered by `Volume`.
+    RestoreVolume { retention_id: u64, name: String },
+    /// Answered by `Done` once the item is gone.
+    Purge { retention_id: u64 },
+    /// Answered by `Done`.
+    SetRetention(RetentionSettings),
     /// Answered by `Snapshot` for a creation, and otherwise by `Done`, once the change is saved.
     ChangeSnapshots { name: String, kind: SnapshotCommandKind, request: SnapshotRequest },
     /// Answered by `Volume` once the clone has a primary.
@@ -38,6 +45,8 @@ pub enum AdminRequest {
     StartVerify { name: String },
     /// Answered by `Done`.
     SetRebuildLimits(RebuildLimits),
+    /// Answered by `Done`.
+    SetSpaceLimits(SpaceLimits),
     /// Answered by `Done` once the mode is committed. [`StatusReader::get_server`] returns the progress.
     SetServerMode { name: String, mode: ServerMode },
     /// Starts one round of moves or handovers, and is answered by `Rebalance` at once.
@@ -59,20 +68,23 @@ impl Leader {
         &mut self,
         now: Timestamp,
         state: &ClusterState,
+        actor: Option<String>,
         request: AdminRequest,
     ) -> Result<u64, ApiError> {
-        if self.operations.len() + self.admin_replies.len() >= OPERATION_CAPACITY {
+        if self.operations.count_operations() + self.admin_replies.len() >= OPERATION_CAPACITY {
             return Err(ApiError::Overloaded);
         }
-        let request_id = self.allocate_unique_id();
+        self.gate.validate_state(state)?;
+        let request_id = self.ids.allocate_id();
+        let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
         let find_volume =
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
         let (goal, name) = match request {
-            AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token }) => {
+            AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
                 validate_volume(&name, size_bytes)?;
                 (
                     Goal::Create {
-                        content: InitialContent::Empty { size_bytes },
+                        content: InitialContent::Empty { size_bytes, import_token },
                         token: idempotency_token.unwrap_or(request_id),
                     },
                     name,
@@ -85,10 +97,15 @@ impl Leader {
             }
             AdminRequest::ChangeSnapshots { name, kind, request } => {
                 let token = request.idempotency_token.unwrap_or(request_id);
+                let is_retained = state.is_retention_enabled(find_volume(&name)?);
+                let kind = match kind {
+                    SnapshotCommandKind::ReversibleRollback if !is_retained => SnapshotCommandKind::Rollback,
+                    kind => kind,
+                };
                 let command =
                     SnapshotCommand { kind, snapshot_name: request.name, content_id: request.content_id, token };
-                let (volume_id, detach_deadline) =
-                    (find_volume(&name)?.config.volume_id, now + self.options.failure_timeout / 2);
+                let volume_id = find_volume(&name)?.config.volume_id;
+                let detach_deadline = now + self.timeouts.client_release;
                 (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)
             }
             AdminRequest::DeleteVolume { name, query } => {
@@ -96,8 +113,18 @@ impl Leader {
                 if query.volume_id.is_some_and(|expected| expected != volume_id.0) {
                     return Err(ApiError::UnknownVolume { name });
                 }
-                (Goal::Delete { volume_id, with_snapshots: query.with_snapshots }, name)
+                (Goal::Delete { volume_id, with_snapshots: query.with_snapshots, is_purged: query.is_purged }, name)
             }
+            AdminRequest::RestoreVolume { retention_id, name } => {
+                let volume_id = state.validate_restoration(retention_id, &name)?.config.volume_id;
+                (Goal::Restore { volume_id, retention_id }, name)
+            }
+            AdminRequest::Purge { retention_id } => {
+                let item =
+                    state.find_retained_item(retention_id).ok_or(ApiError::UnknownRetainedItem { retention_id })?;
+                (Goal::Purge { retention_id }, item.record.config.name.clone())
+            }
+            AdminRequest::SetRetention(settings) => (Goal::SetRetention(settings), String::new()),
             AdminRequest::SetPrimary { name, server } => {
                 let volume_id = find_volume(&name)?.config.volume_id;
                 (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
@@ -108,13 +135,14 @@ impl Leader {
                 (Goal::Update { volume_id, token: request_id, update, is_applied: false }, name)
             }
             AdminRequest::PlanRecovery { name, server } => {
-                let status = self.start_recovery_plan(now, state, find_volume(&name)?, server)?;
+                let status =
+                    self.recoveries.start_recovery_plan(cluster, &mut self.ids, find_volume(&name)?, server)?;
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Recovery(Box::new(status)))));
                 return Ok(request_id);
             }
             AdminRequest::Recover { name, plan_id } => {
                 let record = find_volume(&name)?;
-                let update = VolumeUpdate::Recover(self.find_recovery_order(now, state, record, plan_id)?);
+                let update = VolumeUpdate::Recover(self.recoveries.find_recovery_order(cluster, record, plan_id)?);
                 (
                     Goal::Update { volume_id: record.config.volume_id, token: request_id, update, is_applied: false },
                     name,
@@ -124,30 +152,40 @@ impl Leader {
                 validate_limits(&limits)?;
                 (Goal::SetLimits(limits), String::new())
             }
+            AdminRequest::SetSpaceLimits(SpaceLimits { max_provisioned_percent: Some(0) }) => {
+                return Err(ApiError::InvalidLimit { parameter: "max_provisioned_percent".into() });
+            }
+            AdminRequest::SetSpaceLimits(limits) => (Goal::SetSpaceLimits(limits), String::new()),
             AdminRequest::SetServerMode { name, mode } => {
                 let server_id = ServerId::from_name(&name);
                 let Some(server) = state.get_servers().get(&server_id) else {
                     return Err(ApiError::UnknownServer { name });
                 };
-                let (replica_count, observation) = (server.load.volumes.len(), self.servers.get_observation(server_id));
+                let replica_count = server.load.volumes.len();
+                let observation = self.servers.get_observation(server_id);
                 if mode == ServerMode::Removed && server.mode != mode && replica_count > 0 && observation.is_online() {
                     return Err(ApiError::ServerInUse { name, replica_count });
                 }
                 (Goal::SetMode { server_id, mode }, name)
             }
             AdminRequest::Rebalance => {
-                let status = self.run_rebalance_round(now, state);
+                let first_index = self.outbox.count_commands();
+                let status = self.run_balancer(now, state, Balancer::plan_requested_round);
+                self.outbox.attribute_commands(first_index, actor.as_deref(), |_| true);
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Rebalance(status))));
                 return Ok(request_id);
             }
             AdminRequest::StartVerify { name } => {
-                let status = self.start_verification(now, state, find_volume(&name)?)?;
+                let status = self.verifications.start_verification(cluster, &mut self.ids, find_volume(&name)?)?;
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Verify(status))));
                 return Ok(request_id);
             }
         };
-        let deadline = now + self.options.failure_timeout * OPERATION_TIMEOUTS;
-        self.operations.insert(request_id, Operation { goal, name, deadline, next_attempt_at: now, pending: None });
+        let deadline = now + self.timeouts.admin_operation;
+        self.operations.insert_operation(
+            request_id,
+            Operation { goal, name, actor, deadline, next_attempt_at: now, pending: None },
+        );
         Ok(request_id)
     }
 }

@@ -1,16 +1,18 @@
-//! Replaces replicas that work: members of drained servers, slow backups and slow learners.
+//! Replaces replicas that work: those of drained servers, of servers that stay slow, and of crowded clones.
 
-use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId, Session};
+use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId};
 
-use super::{Repair, RepairStep, build_admission, build_removal, build_removal_command, is_learner_usable};
-use crate::api::ServerMode;
+use super::{
+    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_learner_usable,
+};
+use crate::api::{ServerMode, SpaceLevel};
+use crate::leader::claims::compute_demand;
 use crate::leader::handover::find_required_target;
+use crate::leader::images::Image;
+use crate::leader::placement::{PlacementRequest, check_server, choose_server, count_rack_peers};
 use crate::leader::servers::Resource;
 use crate::leader::view::VolumeView;
 use crate::{Command, MoveCause};
-
-/// How long a session is measured before its learner can count as slow.
-const MIN_SESSION_TIMEOUTS: u32 = 15;
 
 impl Repair {
     /// Decides for a volume that has at least three in-sync replicas.
@@ -24,7 +26,7 @@ impl Repair {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
                     *self = Self::default();
-                    None
+                    spread_clone(view)
                 }
             },
         }
@@ -34,10 +36,11 @@ impl Repair {
         let locations = view.config.iter_locations().filter(|location| location.replica_id != member.replica_id);
         let retained_servers: Vec<_> = locations.map(|location| location.server_id).collect();
         let server_id = match cause {
-            MoveCause::SlowBackup => self.choose_faster_target(view, &retained_servers)?,
+            MoveCause::SlowServer => self.choose_faster_target(view, &retained_servers)?,
             _ => self.choose_target(view, &retained_servers)?,
         };
-        let (volume_id, config_version) = (view.config.volume_id, view.config.config_version);
+        let volume_id = view.config.volume_id;
+        let config_version = view.config.config_version;
         let command = Command::StartMove { volume_id, config_version, replica_id: member.replica_id, server_id, cause };
         Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
     }
@@ -48,13 +51,20 @@ impl Repair {
         let is_member_in_maintenance = view.iter_voters().any(|voter| view.get_mode(voter) == ServerMode::Maintenance);
         if view.get_mode(&learner.location) != ServerMode::Active
             || is_member_in_maintenance
-            || self.is_learner_expired(view, learner, view.options.replacement_delay)
+            || self.is_learner_expired(view, learner, view.timeouts.replacement_delay)
         {
             return Some(build_removal(view, learner));
         }
-        if learner.session_id.is_some() {
+        if is_flagged(view, &learner.location) {
             let voters = view.iter_voters().filter(|voter| Some(voter.replica_id) != config.retiring_member);
-            return self.remove_slow_learner(view, learner, &voters.map(|voter| voter.server_id).collect::<Vec<_>>());
+            let retained_servers: Vec<_> = voters.map(|voter| voter.server_id).collect();
+            let target = self.choose_successor(view, learner, &retained_servers);
+            if target.is_some() {
+                return Some(build_removal(view, learner));
+            }
+        }
+        if learner.session_id.is_some() {
+            return None;
         }
         // A handover would end the session.
         if !is_learner_usable(view, learner) || find_required_target(view).is_some() {
@@ -63,32 +73,100 @@ impl Repair {
         build_admission(view, self.choose_learner(view, &[learner])?, REPLICA_COUNT)
     }
 
-    pub(super) fn remove_slow_learner(
+    /// Places and then admits another learner. The slow one stays until the volume has settled, because it may hold
+    /// nearly all data.
+    pub(super) fn replace_slow_learner(
+        &mut self,
+        view: &VolumeView,
+        retained_servers: &[ServerId],
+        survivor_count: usize,
+    ) -> Option<RepairStep> {
+        let config = view.config;
+        let usable_learners = config.learners.iter().filter(|learner| is_learner_usable(view, learner));
+        let (slow_learners, other_learners): (Vec<_>, Vec<_>) =
+            usable_learners.partition(|learner| is_flagged(view, &learner.location));
+        let slow_learner = *slow_learners.first()?;
+        if !other_learners.is_empty() {
+            let is_preempted = slow_learner.session_id.is_some()
+                && self.slow_learner.is_none_or(|first_id| first_id == slow_learner.location.replica_id);
+            let successor = self.choose_learner(view, &other_learners).filter(|_| is_preempted)?;
+            self.slow_learner = Some(slow_learner.location.replica_id);
+            return build_admission(view, successor, survivor_count).filter(|_| !self.has_failed_repeatedly(successor));
+        }
+        if config.learners.len() >= MAX_LEARNER_COUNT {
+            return None;
+        }
+        let server_id = self.choose_successor(view, slow_learner, retained_servers)?;
+        let command =
+            Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
+        Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+    }
+
+    fn choose_successor(
         &mut self,
         view: &VolumeView,
         learner: &Learner,
         retained_servers: &[ServerId],
-    ) -> Option<RepairStep> {
-        // Under an operator's rate limit, another target would be no faster.
-        if self.has_removed_slow_learner || view.state.get_limits().max_bytes_per_second.is_some() {
+    ) -> Option<ServerId> {
+        let replica_id = learner.location.replica_id;
+        if self.slow_learner.is_some_and(|first_id| first_id != replica_id) {
             return None;
         }
-        let progress = self.find_progress(Session { epoch: view.config.epoch, id: learner.session_id? })?;
-        let min_duration = view.options.failure_timeout * MIN_SESSION_TIMEOUTS;
-        if !progress.is_much_slower_than(view.servers.typical_rebuild_rate?, min_duration) {
-            return None;
-        }
-        self.choose_faster_target(view, retained_servers)?;
-        self.has_removed_slow_learner = true;
-        Some(RepairStep::RemoveSlowLearner(build_removal_command(view, learner), learner.location.server_id))
+        let server_id = self.choose_faster_target(view, retained_servers)?;
+        self.slow_learner = Some(replica_id);
+        Some(server_id)
+    }
+
+    fn has_failed_repeatedly(&self, learner: &Learner) -> bool {
+        let failures = self.failures.get(&learner.location.replica_id);
+        failures.is_some_and(|failures| failures.is_disk_full || failures.failure_count >= MAX_FAILURE_COUNT)
     }
 
     /// Finding none is no error, because the slow replica works.
     fn choose_faster_target(&mut self, view: &VolumeView, retained_servers: &[ServerId]) -> Option<ServerId> {
         let server_id = self.choose_target(view, retained_servers);
         self.placement_error = None;
-        server_id.filter(|server_id| !view.servers.get_observation(*server_id).is_slow())
+        server_id.filter(|server_id| !view.servers.performance.is_slow(*server_id))
     }
+}
+
+/// Moves a member of a clone away from a server that has too many of its siblings.
+fn spread_clone(view: &VolumeView) -> Option<RepairStep> {
+    let config = view.config;
+    let is_movable =
+        view.record.is_settled() && view.iter_voters().all(|voter| view.get_mode(voter).allows_primaries());
+    let image = Image::find_inheritable(view.state, view.record).filter(|_| is_movable)?;
+    let member = image.find_crowded_member(view.record)?;
+    let occupied_servers: Vec<_> = config.iter_locations().map(|location| location.server_id).collect();
+    let retained_servers: Vec<_> = occupied_servers.iter().copied().filter(|id| *id != member.server_id).collect();
+    let request = PlacementRequest {
+        compute_demand: &|server_id| compute_demand(view, server_id),
+        image: Some(image),
+        retained_servers: &retained_servers,
+        ..PlacementRequest::for_new_volume(config.size_bytes, &occupied_servers, config.revision.0)
+    };
+    let server_id = choose_server(view.state, view.servers, &request).ok()?;
+    let penalties = check_server(view.state, view.servers, &request, server_id).ok()?;
+    let pending_count = view.servers.get_observation(server_id).get_reserved_count(Resource::Replica);
+    if penalties.space_level > SpaceLevel::Normal
+        || penalties.is_slow
+        || penalties.rack_peer_count > count_rack_peers(view.state, &retained_servers, member.server_id)
+        || !image.is_move_useful(member.server_id, server_id, pending_count as usize)
+    {
+        return None;
+    }
+    let command = Command::StartMove {
+        volume_id: config.volume_id,
+        config_version: config.config_version,
+        replica_id: member.replica_id,
+        server_id,
+        cause: MoveCause::Crowded,
+    };
+    Some(RepairStep::Propose(command, vec![(server_id, Resource::Replica)]))
+}
+
+pub(super) fn is_flagged(view: &VolumeView, location: &ReplicaLocation) -> bool {
+    view.servers.performance.slow_servers.is_flagged(location.server_id)
 }
 
 /// Backups go first. A primary goes once it has become a backup, or if no member can take its role.
@@ -101,7 +179,7 @@ fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation
     let drained = view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas());
     let drained = drained.min_by_key(|voter| view.record.is_primary(voter.replica_id));
     drained.map(|member| (member, MoveCause::Drain)).or_else(|| {
-        let slow_members = &view.find_report()?.slow_members;
-        Some((view.iter_voters().find(|voter| slow_members.contains(&voter.replica_id))?, MoveCause::SlowBackup))
+        let mut backups = view.iter_voters().filter(|voter| !view.record.is_primary(voter.replica_id));
+        Some((backups.find(|backup| is_flagged(view, backup))?, MoveCause::SlowServer))
     })
 }

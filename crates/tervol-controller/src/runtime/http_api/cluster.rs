@@ -1,12 +1,18 @@
 //! Cluster status.
 
+use std::time::{Duration, SystemTime};
+
 use axum::extract::State;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, read_status};
-use crate::api::{ClusterStatus, ControllerStatus};
+use crate::api::{ClusterStatus, ControllerStatus, ExpiringCredentials};
+
+/// That of the alert `TervolCredentialsExpiring`.
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+const MAX_EXPIRING_CREDENTIALS_COUNT: usize = 200;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_status))
@@ -17,14 +23,26 @@ pub(super) fn build_routes() -> Routes {
 async fn get_status(State(context): SharedContext) -> ApiResult {
     read_status(&context, |reader| {
         let mut status = reader.get_cluster_status();
-        add_controllers(&context, &mut status);
+        add_runtime_status(&context, &mut status);
         Ok(status)
     })
     .await
 }
 
-pub(in crate::runtime) fn add_controllers(context: &Context, status: &mut ClusterStatus) {
-    (status.leader, status.controllers) = (context.name.clone(), list_controllers(context));
+pub(in crate::runtime) fn add_runtime_status(context: &Context, status: &mut ClusterStatus) {
+    status.leader = context.name.clone();
+    status.controllers = list_controllers(context);
+    let now = SystemTime::now();
+    let mut certificates = context.credentials.list_expiring_certificates(now + EXPIRY_WARNING_PERIOD);
+    certificates.sort_by_key(|certificate| (certificate.expires_at, certificate.serial));
+    status.expiring_credentials_count = certificates.len();
+    status.expiring_credentials = (certificates.into_iter().take(MAX_EXPIRING_CREDENTIALS_COUNT))
+        .map(|certificate| ExpiringCredentials {
+            name: certificate.identity.name,
+            role: certificate.identity.role.to_string(),
+            remaining_seconds: certificate.expires_at.duration_since(now).unwrap_or_default().as_secs(),
+        })
+        .collect();
 }
 
 fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
@@ -35,7 +53,7 @@ fn list_controllers(context: &Context) -> Vec<ControllerStatus> {
             let is_leader = *name == context.name;
             let acknowledged_at = heartbeats.get(member_id).copied().flatten();
             let is_reachable =
-                is_leader || acknowledged_at.is_some_and(|time| time.elapsed() < context.failure_timeout);
+                is_leader || acknowledged_at.is_some_and(|time| time.elapsed() < context.timeouts.failure);
             let is_caught_up = context.lock_recovery().is_member_caught_up(*member_id);
             ControllerStatus { name: name.clone(), address: address.clone(), is_leader, is_reachable, is_caught_up }
         })

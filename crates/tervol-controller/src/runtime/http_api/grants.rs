@@ -1,7 +1,7 @@
 //! The volumes that each gateway may use.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use tervol_protocol::GatewayId;
 use utoipa_axum::routes;
@@ -11,6 +11,14 @@ use crate::Command;
 use crate::api::{ApiError, GatewayGrants};
 use crate::runtime::driver::commit_commands;
 use crate::state::validate_grant;
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+struct RemovalQuery {
+    /// Whether to fence the gateway from the volumes that it holds through this grant. Otherwise those cause a refusal.
+    #[serde(default)]
+    is_forced: bool,
+}
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_grants)).routes(routes!(add_grant, remove_grant))
@@ -36,10 +44,24 @@ async fn add_grant(State(context): SharedContext, Path((gateway, pattern)): Path
     Ok(Json(commit_commands(&context, vec![Command::AddGrant { gateway_id, gateway, pattern }]).await?).into_response())
 }
 
-/// Removes a grant, and ends the gateway's attachments that no other grant covers.
-#[utoipa::path(delete, path = "/v1/grants/{gateway}/{pattern}", responses((status = OK, body = ())))]
-async fn remove_grant(State(context): SharedContext, Path((gateway, pattern)): Path<(String, String)>) -> ApiResult {
+/// Removes a grant. Refused while the gateway holds a volume that no other grant covers, unless forced.
+#[utoipa::path(
+    delete, path = "/v1/grants/{gateway}/{pattern}", params(RemovalQuery), responses((status = OK, body = ()))
+)]
+async fn remove_grant(
+    State(context): SharedContext,
+    Path((gateway, pattern)): Path<(String, String)>,
+    Query(query): Query<RemovalQuery>,
+) -> ApiResult {
     validate_grant(&gateway, &pattern)?;
+    let is_match = |(name, patterns): (&str, Vec<String>)| name == gateway && patterns.contains(&pattern);
+    if !read_state(&context, |state| state.iter_grants().any(is_match)).await? {
+        return Err(ApiError::UnknownGrant { gateway, pattern });
+    }
     let gateway_id = GatewayId::from_name(&gateway);
+    if !query.is_forced {
+        let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
+        ApiError::check_affected_guests(volumes)?;
+    }
     Ok(Json(commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern }]).await?).into_response())
 }

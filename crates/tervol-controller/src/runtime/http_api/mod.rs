@@ -1,16 +1,22 @@
 //! Routes of the public API, one module per topic. A route is registered only through its `#[utoipa::path]`, so the
 //! OpenAPI description covers all of them.
 
+mod activity;
 mod authorization;
 mod cluster;
+mod controller_recovery;
 mod events;
 mod grants;
+mod idempotency;
 mod openapi;
 mod page;
+mod partial_update;
 mod rebuilds;
+mod retention;
 mod revocations;
 mod servers;
 mod snapshots;
+mod space;
 mod updates;
 mod volumes;
 
@@ -26,7 +32,7 @@ use tokio::sync::oneshot;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
-pub(super) use self::cluster::add_controllers;
+pub(super) use self::cluster::add_runtime_status;
 pub use self::openapi::build_openapi;
 use super::Context;
 use crate::api::ApiError;
@@ -55,12 +61,16 @@ fn get_default_page_size() -> usize {
 
 fn collect_routes() -> Routes {
     Routes::new()
+        .merge(activity::build_routes())
         .merge(cluster::build_routes())
+        .merge(controller_recovery::build_routes())
         .merge(events::build_routes())
         .merge(grants::build_routes())
         .merge(openapi::build_routes())
         .merge(page::build_routes())
         .merge(rebuilds::build_routes())
+        .merge(space::build_routes())
+        .merge(retention::build_routes())
         .merge(revocations::build_routes())
         .merge(servers::build_routes())
         .merge(snapshots::build_routes())
@@ -68,10 +78,11 @@ fn collect_routes() -> Routes {
         .merge(volumes::build_routes())
 }
 
-pub(super) fn build_router() -> Router<Arc<Context>> {
+pub(super) fn build_router(context: Arc<Context>) -> Router<Arc<Context>> {
     Router::from(collect_routes())
         .fallback((axum::http::StatusCode::NOT_FOUND, "no such route in API version v1, which is the only one"))
         .layer(middleware::map_response(convert_rejection))
+        .layer(middleware::from_fn_with_state(context, revocations::record_client))
         .layer(middleware::from_fn(authorization::authorize_request))
 }
 
@@ -97,7 +108,7 @@ impl IntoResponse for ApiError {
 /// A deposed leader must not answer from its stale state.
 async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
-    let confirmation = tokio::time::timeout(context.failure_timeout, raft.ensure_linearizable(ReadPolicy::ReadIndex));
+    let confirmation = tokio::time::timeout(context.timeouts.failure, raft.ensure_linearizable(ReadPolicy::ReadIndex));
     matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)
 }
 
@@ -123,7 +134,7 @@ async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult 
     let (sender, receiver) = oneshot::channel();
     {
         let (mut locked, now) = context.shared.lock();
-        let request_id = locked.core.submit_admin_request(now, request)?;
+        let request_id = locked.core.submit_request_as(now, super::actor::find_actor(), request)?;
         locked.admin_waiters.insert(request_id, sender);
     }
     context.shared.input_signal.notify_one();

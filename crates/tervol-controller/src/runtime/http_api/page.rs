@@ -4,9 +4,9 @@ use axum::extract::{Query, State};
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
 
-use super::cluster::add_controllers;
+use super::cluster::add_runtime_status;
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
-use crate::web::{Page, PageQuery, RESPONSE_HEADERS};
+use crate::web::{Page, PageQuery, get_response_headers};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_page))
@@ -20,9 +20,9 @@ async fn get_page(State(context): SharedContext, Query(query): Query<PageQuery>)
         let (locked, now) = context.shared.lock();
         Page::collect(&locked.core.read_status(now)?, query)?
     };
-    add_controllers(&context, &mut page.status);
+    add_runtime_status(&context, &mut page.status);
     let history = context.lock_history().clone();
     // A large cluster takes milliseconds to render, which must not delay a failover.
     let html = tokio::task::spawn_blocking(move || page.render_html(&history)).await.expect("rendering does not panic");
-    Ok((RESPONSE_HEADERS, html).into_response())
+    Ok((get_response_headers(), html).into_response())
 }

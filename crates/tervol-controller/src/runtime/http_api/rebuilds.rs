@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
+use super::partial_update::PartialUpdate;
+use super::{ApiResult, Routes, SharedContext, read_status};
 use crate::AdminRequest;
 use crate::api::RebuildLimits;
 
@@ -18,8 +19,8 @@ async fn get_rebuild_limits(State(context): SharedContext) -> ApiResult {
     read_status(&context, |reader| Ok(reader.get_rebuild_limits())).await
 }
 
-/// Replaces all rebuild limits.
-#[utoipa::path(put, path = "/v1/rebuild-limits", responses((status = OK, body = ())))]
-async fn set_rebuild_limits(State(context): SharedContext, Json(limits): Json<RebuildLimits>) -> ApiResult {
-    execute_request(&context, AdminRequest::SetRebuildLimits(limits)).await
+/// Changes the rebuild limits. An omitted field keeps its value.
+#[utoipa::path(put, path = "/v1/rebuild-limits", request_body = RebuildLimits, responses((status = OK, body = ())))]
+async fn set_rebuild_limits(State(context): SharedContext, Json(update): Json<PartialUpdate>) -> ApiResult {
+    update.execute_update(&context, |state| Ok(state.get_limits()), AdminRequest::SetRebuildLimits).await
 }

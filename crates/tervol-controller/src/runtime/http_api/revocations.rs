@@ -1,19 +1,75 @@
 //! Revoked credentials.
 
-use axum::Json;
-use axum::extract::State;
-use axum::response::IntoResponse;
-use tervol_transport::{Identity, get_current_serial};
+use axum::extract::{Query, Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::Deserialize;
+use tervol_protocol::{GatewayId, ServerId};
+use tervol_transport::{Identity, Role, get_current_serial};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Routes, SharedContext, read_state};
-use crate::Command;
+use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::api::{ApiError, RevocationEntry};
 use crate::runtime::driver::commit_commands;
 use crate::runtime::revocation::publish_revocations;
+use crate::{ClusterState, Command};
 
 /// A revocation is permanent, so one far in the future would block its name.
 const MAX_SERIAL_LEAD: std::time::Duration = std::time::Duration::from_secs(3600);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+struct RevokeQuery {
+    /// Whether to accept a name and role that the controllers do not know, or that running guests depend on.
+    #[serde(default)]
+    is_forced: bool,
+}
+
+/// Credentials are issued offline, so the controllers learn of an API client only when it calls.
+pub(super) async fn record_client(
+    State(context): SharedContext,
+    Extension(peer): Extension<Identity>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let holder = peer.get_holder();
+    let is_new = {
+        let core = &context.shared.lock().0.core;
+        core.is_leading() && !core.get_state().has_api_client(&holder)
+    };
+    if is_new {
+        // After a failure, the client's next call repeats this.
+        let _ = commit_commands(&context, vec![Command::RecordApiClient { holder }]).await;
+    }
+    next.run(request).await
+}
+
+fn is_identity_known(context: &Context, state: &ClusterState, identity: &Identity) -> bool {
+    let holder = identity.get_holder();
+    let is_in_use = match identity.role {
+        Role::Controller => context.peers.members.values().any(|(name, _)| *name == identity.name),
+        Role::Server => state.get_servers().contains_key(&ServerId::from_name(&identity.name)),
+        Role::Gateway => state.find_gateway_name(GatewayId::from_name(&identity.name)).is_some(),
+        _ => state.has_api_client(&holder),
+    };
+    is_in_use || state.iter_revocations().any(|revocation| revocation.holder == holder)
+}
+
+/// Returns the names of the volumes whose guests may lose their I/O through the revocation.
+fn list_affected_volumes(context: &Context, identity: &Identity, min_serial: u64) -> Result<Vec<String>, ApiError> {
+    let (locked, now) = context.shared.lock();
+    let state = locked.core.get_state();
+    let holder = identity.get_holder();
+    let is_repeated = state.iter_revocations().any(|known| known.holder == holder && known.min_serial >= min_serial);
+    Ok(match identity.role {
+        _ if is_repeated => Vec::new(),
+        Role::Gateway => state.list_held_volumes(GatewayId::from_name(&identity.name)),
+        Role::Server => locked.core.read_status(now)?.list_dependent_volumes(ServerId::from_name(&identity.name)),
+        _ => Vec::new(),
+    })
+}
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_revocations, revoke_credentials))
@@ -31,14 +87,24 @@ async fn list_revocations(State(context): SharedContext) -> ApiResult {
 }
 
 /// Permanently revokes the credentials of a name and role that were issued before a time.
-#[utoipa::path(post, path = "/v1/revocations", responses((status = OK, body = ())))]
-async fn revoke_credentials(State(context): SharedContext, Json(entry): Json<RevocationEntry>) -> ApiResult {
+#[utoipa::path(post, path = "/v1/revocations", params(RevokeQuery), responses((status = OK, body = ())))]
+async fn revoke_credentials(
+    State(context): SharedContext,
+    Query(query): Query<RevokeQuery>,
+    Json(entry): Json<RevocationEntry>,
+) -> ApiResult {
     let refuse = |reason| ApiError::MalformedRequest { reason };
     let RevocationEntry { name, role, min_serial } = entry;
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
     if min_serial > get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64 {
         return Err(refuse(format!("min_serial={min_serial} is over {MAX_SERIAL_LEAD:?} ahead of the leader's clock")));
+    }
+    if !query.is_forced && !read_state(&context, |state| is_identity_known(&context, state, &identity)).await? {
+        return Err(ApiError::UnknownHolder { name: identity.name, role });
+    }
+    if !query.is_forced {
+        ApiError::check_affected_guests(list_affected_volumes(&context, &identity, min_serial)?)?;
     }
     let command = Command::RevokeCredentials { holder: identity.get_holder(), min_serial };
     commit_commands(&context, vec![command]).await?;

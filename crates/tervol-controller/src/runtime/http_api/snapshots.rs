@@ -4,8 +4,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
-use crate::api::{CloneRequest, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
+use crate::api::{CloneRequest, RollbackQuery, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
 use crate::{AdminRequest, SnapshotCommandKind};
 
 pub(super) fn build_routes() -> Routes {
@@ -17,6 +18,19 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(clone_volume))
 }
 
+async fn change_snapshots(
+    State(context): SharedContext,
+    name: String,
+    kind: SnapshotCommandKind,
+    mut request: SnapshotRequest,
+) -> ApiResult {
+    request.idempotency_token = bind_token(request.idempotency_token, (kind, &request));
+    if kind == SnapshotCommandKind::Create {
+        request.content_id.get_or_insert_with(|| rand::random_range(0..crate::api::EXACT_INTEGER_LIMIT));
+    }
+    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind, request }).await
+}
+
 /// Returns all snapshots of a volume, oldest first.
 #[utoipa::path(get, path = "/v1/volumes/{name}/snapshots", responses((status = OK, body = Vec<SnapshotStatus>)))]
 async fn list_snapshots(State(context): SharedContext, Path(name): Path<String>) -> ApiResult {
@@ -26,12 +40,11 @@ async fn list_snapshots(State(context): SharedContext, Path(name): Path<String>)
 /// Creates a snapshot, and returns once it is durable on two replicas.
 #[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", responses((status = OK, body = SnapshotStatus)))]
 async fn create_snapshot(
-    State(context): SharedContext,
+    context: SharedContext,
     Path(name): Path<String>,
-    Json(mut request): Json<SnapshotRequest>,
+    Json(request): Json<SnapshotRequest>,
 ) -> ApiResult {
-    request.content_id.get_or_insert_with(rand::random);
-    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Create, request }).await
+    change_snapshots(context, name, SnapshotCommandKind::Create, request).await
 }
 
 /// Deletes a snapshot. Its space is freed in the background.
@@ -39,23 +52,24 @@ async fn create_snapshot(
     delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", params(TokenQuery), responses((status = OK, body = ()))
 )]
 async fn delete_snapshot(
-    State(context): SharedContext,
+    context: SharedContext,
     Path((name, snapshot)): Path<(String, String)>,
     Query(query): Query<TokenQuery>,
 ) -> ApiResult {
     let request = SnapshotRequest { name: snapshot, content_id: None, idempotency_token: query.idempotency_token };
-    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Delete, request }).await
+    change_snapshots(context, name, SnapshotCommandKind::Delete, request).await
 }
 
-/// Replaces a volume's content with a snapshot's. Refused while the volume is attached.
-#[utoipa::path(post, path = "/v1/volumes/{name}/rollbacks", responses((status = OK, body = ())))]
+/// Replaces a volume's content with a snapshot's, by default reversibly. Refused while it is attached or protected.
+#[utoipa::path(post, path = "/v1/volumes/{name}/rollbacks", params(RollbackQuery), responses((status = OK, body = ())))]
 async fn roll_back_volume(
-    State(context): SharedContext,
+    context: SharedContext,
     Path(name): Path<String>,
+    Query(query): Query<RollbackQuery>,
     Json(request): Json<SnapshotRequest>,
 ) -> ApiResult {
-    execute_request(&context, AdminRequest::ChangeSnapshots { name, kind: SnapshotCommandKind::Rollback, request })
-        .await
+    let kind = if query.is_purged { SnapshotCommandKind::Rollback } else { SnapshotCommandKind::ReversibleRollback };
+    change_snapshots(context, name, kind, request).await
 }
 
 /// Creates a writable volume from a snapshot of this one, and returns once it has a primary.
@@ -63,7 +77,8 @@ async fn roll_back_volume(
 async fn clone_volume(
     State(context): SharedContext,
     Path(name): Path<String>,
-    Json(request): Json<CloneRequest>,
+    Json(mut request): Json<CloneRequest>,
 ) -> ApiResult {
+    request.idempotency_token = bind_token(request.idempotency_token, ("clone", &name, &request));
     execute_request(&context, AdminRequest::CloneVolume { source_name: name, request }).await
 }

@@ -7,9 +7,11 @@ use tervol_protocol::IoLimits;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
 use crate::api::{
-    AttachRequest, HandoffRequest, PlanRecoveryRequest, RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus,
+    ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
+    RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
 };
 use crate::{AdminRequest, VolumeUpdate};
 
@@ -25,6 +27,11 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(resize_volume))
         .routes(routes!(set_volume_limits))
+        .routes(routes!(set_writers))
+        .routes(routes!(set_protection))
+        .routes(routes!(flatten_volume))
+        .routes(routes!(set_rebuild_priority))
+        .routes(routes!(start_import, finish_import))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
         .routes(routes!(start_handoff))
@@ -44,13 +51,70 @@ async fn resize_volume(context: SharedContext, name: Path<String>, Json(request)
     update_volume(context, name, VolumeUpdate::Resize { size_bytes: request.size_bytes }).await
 }
 
-/// Replaces a volume's IOPS and bandwidth limits.
-#[utoipa::path(put, path = "/v1/volumes/{name}/limits", responses((status = OK, body = VolumeStatus)))]
-async fn set_volume_limits(context: SharedContext, name: Path<String>, Json(limits): Json<IoLimits>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetLimits(limits)).await
+/// Changes a volume's IOPS and bandwidth limits. An omitted field keeps its value.
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/limits", request_body = IoLimits, responses((status = OK, body = VolumeStatus))
+)]
+async fn set_volume_limits(
+    State(context): SharedContext,
+    Path(name): Path<String>,
+    Json(update): Json<PartialUpdate>,
+) -> ApiResult {
+    let read_limits = |state: &crate::ClusterState| {
+        Ok(state.find_volume(&name).ok_or_else(|| ApiError::UnknownVolume { name: name.clone() })?.config.limits)
+    };
+    let build_request =
+        |limits| AdminRequest::UpdateVolume { name: name.clone(), update: VolumeUpdate::SetLimits(limits) };
+    update.execute_update(&context, read_limits, build_request).await
 }
 
-/// Reserves a volume for one gateway until it is detached.
+/// Sets whether several clients may write to a volume at once. Turning that off is refused while a gateway holds it.
+#[utoipa::path(put, path = "/v1/volumes/{name}/writers", responses((status = OK, body = VolumeStatus)))]
+async fn set_writers(context: SharedContext, name: Path<String>, Json(request): Json<WritersRequest>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetMultiWriter(request.is_multi_writer)).await
+}
+
+/// Sets whether a volume's rebuilds start before others and do not yield to guests.
+#[utoipa::path(put, path = "/v1/volumes/{name}/rebuild-priority", responses((status = OK, body = VolumeStatus)))]
+async fn set_rebuild_priority(
+    context: SharedContext,
+    name: Path<String>,
+    Json(request): Json<RebuildPriorityRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetRebuildPriority(request.has_rebuild_priority)).await
+}
+
+/// Sets whether a volume refuses deletion and rollback.
+#[utoipa::path(put, path = "/v1/volumes/{name}/protection", responses((status = OK, body = VolumeStatus)))]
+async fn set_protection(
+    context: SharedContext,
+    name: Path<String>,
+    Json(request): Json<ProtectionRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetProtection(request.is_protected)).await
+}
+
+/// Starts to copy the blocks that a clone shares into its own files. `parent` is null once that has finished.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/parent", responses((status = OK, body = VolumeStatus)))]
+async fn flatten_volume(context: SharedContext, name: Path<String>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Flatten).await
+}
+
+/// Marks a volume as incomplete. It then refuses snapshots, and attachments without the lock `import_token`.
+#[utoipa::path(put, path = "/v1/volumes/{name}/imports/{import_token}", responses((status = OK, body = VolumeStatus)))]
+async fn start_import(context: SharedContext, Path((name, import_token)): Path<(String, u64)>) -> ApiResult {
+    update_volume(context, Path(name), VolumeUpdate::StartImport { import_token }).await
+}
+
+/// Marks a volume as complete.
+#[utoipa::path(
+    delete, path = "/v1/volumes/{name}/imports/{import_token}", responses((status = OK, body = VolumeStatus))
+)]
+async fn finish_import(context: SharedContext, Path((name, import_token)): Path<(String, u64)>) -> ApiResult {
+    update_volume(context, Path(name), VolumeUpdate::FinishImport { import_token }).await
+}
+
+/// Reserves a volume for one gateway until it is detached, and lifts the fence of that gateway.
 #[utoipa::path(put, path = "/v1/volumes/{name}/attachment", responses((status = OK, body = VolumeStatus)))]
 async fn attach_volume(context: SharedContext, name: Path<String>, Json(request): Json<AttachRequest>) -> ApiResult {
     update_volume(context, name, VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced }).await

@@ -4,9 +4,12 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
-use super::{ApiResult, PageQuery, Routes, SharedContext, execute_request, read_status};
+use super::idempotency::bind_token;
+use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
 use crate::AdminRequest;
-use crate::api::{CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeStatus};
+use crate::api::{
+    CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeQuery, VolumeStatus,
+};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -20,14 +23,15 @@ pub(super) fn build_routes() -> Routes {
 }
 
 /// Returns one page of volumes.
-#[utoipa::path(get, path = "/v1/volumes", params(PageQuery), responses((status = OK, body = VolumePage)))]
-async fn list_volumes(State(context): SharedContext, Query(query): Query<PageQuery>) -> ApiResult {
-    read_status(&context, |reader| Ok(reader.list_volumes(&query.after, query.limit))).await
+#[utoipa::path(get, path = "/v1/volumes", params(VolumeQuery), responses((status = OK, body = VolumePage)))]
+async fn list_volumes(State(context): SharedContext, Query(query): Query<VolumeQuery>) -> ApiResult {
+    read_status(&context, |reader| Ok(reader.search_volumes(&query)?.0)).await
 }
 
 /// Creates a volume, and returns once it has a primary.
 #[utoipa::path(post, path = "/v1/volumes", responses((status = OK, body = VolumeStatus)))]
-async fn create_volume(State(context): SharedContext, Json(request): Json<CreateVolumeRequest>) -> ApiResult {
+async fn create_volume(State(context): SharedContext, Json(mut request): Json<CreateVolumeRequest>) -> ApiResult {
+    request.idempotency_token = bind_token(request.idempotency_token, ("create", &request));
     execute_request(&context, AdminRequest::CreateVolume(request)).await
 }
 
@@ -37,7 +41,7 @@ async fn get_volume(State(context): SharedContext, Path(name): Path<String>) -> 
     read_status(&context, |reader| reader.get_volume(&name)).await
 }
 
-/// Deletes a volume. Refused while it is attached, and by default while it has snapshots.
+/// Deletes a volume, by default reversibly. Refused while it is attached or protected, and by default while it has snapshots.
 #[utoipa::path(delete, path = "/v1/volumes/{name}", params(DeleteVolumeQuery), responses((status = OK, body = ())))]
 async fn delete_volume(
     State(context): SharedContext,

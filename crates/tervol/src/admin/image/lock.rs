@@ -13,8 +13,8 @@ pub struct VolumeLock {
 }
 
 /// Returns the URI for [`VolumeLock::acquire`].
-pub fn format_locked_uri(client: &Client, volume_name: &str, gateway: Option<&str>) -> Result<String> {
-    client.format_volume_uri(&format_locked_name(volume_name, rand::random()), gateway)
+pub fn format_locked_uri(client: &Client, volume_name: &str, token: u64, gateway: Option<&str>) -> Result<String> {
+    client.format_volume_uri(&format_locked_name(volume_name, token), gateway)
 }
 
 impl VolumeLock {

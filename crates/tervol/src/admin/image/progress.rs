@@ -6,8 +6,8 @@ use anyhow::{Result, bail};
 use indicatif::ProgressBar;
 use tervol_nbd::client::NbdClient;
 
-use crate::node::watch_termination;
 use crate::output::{create_progress_bar, format_bytes, print_line};
+use crate::signals::watch_termination;
 
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 

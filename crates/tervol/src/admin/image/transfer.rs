@@ -1,6 +1,7 @@
 //! Sparse copies between a file and an NBD export, on several connections at once. Everything here blocks.
 
 use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
@@ -36,7 +37,8 @@ impl DataMap {
 
     /// A file without support for holes, such as a block device, is all data.
     pub fn from_file(file: &File, size_bytes: u64) -> Result<Self> {
-        let (mut map, mut offset) = (Self::default(), 0);
+        let mut map = Self::default();
+        let mut offset = 0;
         while offset < size_bytes {
             let range = match seek(file, SeekFrom::Data(offset)) {
                 Ok(start) => start..seek(file, SeekFrom::Hole(start))?,
@@ -108,7 +110,8 @@ pub fn run_workers<Item: Send, Connection>(
     connect: impl Fn() -> Result<Connection> + Sync,
     process_item: impl Fn(&mut Connection, Item) -> Result<()> + Sync,
 ) -> Result<()> {
-    let (items, has_failed) = (Mutex::new(items), AtomicBool::new(false));
+    let items = Mutex::new(items);
+    let has_failed = AtomicBool::new(false);
     let take_item = || items.lock().expect("no worker panicked").next().filter(|_| !has_failed.load(Ordering::Relaxed));
     let run_worker = |first_item| {
         let mut connection = connect()?;
@@ -116,7 +119,8 @@ pub fn run_workers<Item: Send, Connection>(
         items.try_for_each(|item| process_item(&mut connection, item))
     };
     std::thread::scope(|scope| {
-        let (run_worker, has_failed) = (&run_worker, &has_failed);
+        let run_worker = &run_worker;
+        let has_failed = &has_failed;
         let spawn_worker =
             |item| scope.spawn(move || run_worker(item).inspect_err(|_| has_failed.store(true, Ordering::Relaxed)));
         // No thread starts without an item, so an empty call is cheap.
@@ -128,7 +132,8 @@ pub fn run_workers<Item: Send, Connection>(
 /// Splits `data` into runs of zero blocks and of other blocks. Returns (offset, run, whether it has data) for each.
 pub fn list_block_runs(offset: u64, data: &[u8]) -> Vec<(u64, &[u8], bool)> {
     let has_data: Vec<_> = data.chunks(BLOCK_SIZE).map(|block| block != &[0; BLOCK_SIZE][..block.len()]).collect();
-    let (mut runs, mut start) = (Vec::new(), 0);
+    let mut runs = Vec::new();
+    let mut start = 0;
     for run in has_data.chunk_by(PartialEq::eq) {
         let end = data.len().min(start + run.len() * BLOCK_SIZE);
         runs.push((offset + start as u64, &data[start..end], run[0]));
@@ -167,6 +172,22 @@ pub fn copy_from_export(uri: &str, size_bytes: u64, file: &File, bar: &ProgressB
     })?;
 
     Ok(data_bytes)
+}
+
+/// Writes the first `size_bytes` of an export to `output` in order, with zeros for its holes.
+pub fn stream_export(uri: &str, size_bytes: u64, mut output: impl Write, bar: &ProgressBar) -> Result<()> {
+    let mut client = NbdClient::connect(uri)?;
+    let build_read =
+        |chunk: Range<u64>| Command::Read { offset: chunk.start, length: (chunk.end - chunk.start) as u32 };
+    bar.set_length(size_bytes);
+    for window in split_range(0..size_bytes, WORKER_COUNT as u64 * CHUNK_BYTES) {
+        let chunks = client.execute_commands(split_range(window.clone(), CHUNK_BYTES).map(build_read));
+        for data in chunks.with_context(|| format!("cannot read byte_range={window:?}"))? {
+            output.write_all(&data).context("cannot write the image")?;
+        }
+        bar.set_position(window.end);
+    }
+    output.flush().context("cannot write the image")
 }
 
 #[cfg(test)]

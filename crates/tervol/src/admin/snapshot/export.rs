@@ -1,8 +1,8 @@
 //! `tervol snapshot export`: a snapshot, or its changes since another, as a stream.
 
-use std::io::{BufWriter, IsTerminal, Write};
+use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Instant;
 
@@ -13,9 +13,10 @@ use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{BLOCK_BYTES, MAX_RANGE_BYTES, format_snapshot_name};
 
 use super::get_snapshot;
+use super::name::{SnapshotArguments, strip_volume};
 use super::stream::{Change, Frame, Header, MAX_CHANGE_COUNT, SnapshotIdentity, StreamWriter};
 use crate::admin::Client;
-use crate::admin::image::pending_file::PendingFile;
+use crate::admin::image::open_output;
 use crate::admin::image::progress::{print_summary, run_transfer};
 use crate::admin::image::transfer::{list_block_runs, run_workers, split_range};
 
@@ -26,10 +27,10 @@ const MIN_ALLOCATION_QUERY_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct ExportCommand {
-    volume: String,
-    snapshot: String,
-    /// The new file, or - for the standard output
-    output: PathBuf,
+    #[command(flatten)]
+    names: SnapshotArguments,
+    /// Required: the new file, or - for the standard output
+    output: Option<std::ffi::OsString>,
     /// Export only the changes since this snapshot
     #[arg(long, value_name = "SNAPSHOT")]
     base: Option<String>,
@@ -39,17 +40,32 @@ pub struct ExportCommand {
 }
 
 impl ExportCommand {
-    pub async fn run_command(self, client: &Client) -> Result<()> {
-        let (name, start_time) = (format_snapshot_name(&self.volume, &self.snapshot), Instant::now());
-        let (header, uri) =
-            (self.build_header(client).await?, client.format_volume_uri(&name, self.gateway.as_deref())?);
-        let (file, output): (_, Box<dyn Write + Send>) = if self.output == Path::new("-") {
-            ensure!(!std::io::stdout().is_terminal(), "the standard output is a terminal");
-            (None, Box::new(std::io::stdout()))
-        } else {
-            let file = PendingFile::create(&self.output)?;
-            let handle = file.clone_handle()?;
-            (Some(file), Box::new(handle))
+    pub async fn run_command(mut self, client: &Client) -> Result<()> {
+        let output = self.names.take_last_argument(self.output, "OUTPUT")?.into();
+        let (volume, snapshot) = self.names.resolve_names()?;
+        let base = self.base.map(|base| strip_volume(&base, &volume)).transpose()?;
+        Export { volume, snapshot, output, base, gateway: self.gateway }.write_stream(client).await
+    }
+}
+
+struct Export {
+    volume: String,
+    snapshot: String,
+    output: PathBuf,
+    base: Option<String>,
+    gateway: Option<String>,
+}
+
+impl Export {
+    async fn write_stream(self, client: &Client) -> Result<()> {
+        let name = format_snapshot_name(&self.volume, &self.snapshot);
+        let start_time = Instant::now();
+        let header = self.build_header(client).await?;
+        let uri = client.format_volume_uri(&name, self.gateway.as_deref())?;
+        let file = open_output(&self.output)?;
+        let output: Box<dyn Write + Send> = match &file {
+            Some(file) => Box::new(file.clone_handle()?),
+            None => Box::new(std::io::stdout()),
         };
         let writer = Mutex::new(StreamWriter::start(BufWriter::new(output), &header)?);
         let base_name = self.base.clone();
@@ -74,7 +90,8 @@ impl ExportCommand {
     async fn build_header(&self, client: &Client) -> Result<Header> {
         let identify = |status: SnapshotStatus| SnapshotIdentity { name: status.name, content_id: status.content_id };
         let target = get_snapshot(client, &self.volume, &self.snapshot).await?;
-        let (size_bytes, mut base) = (target.size_bytes, None);
+        let size_bytes = target.size_bytes;
+        let mut base = None;
         if let Some(name) = &self.base {
             let status = get_snapshot(client, &self.volume, name).await?;
             ensure!(*name != target.name, "the base and the exported snapshot are both {name:?}");
@@ -132,7 +149,8 @@ fn separate_trims(
     allocation: &mut AllocationClient,
     changed_ranges: Vec<Range<u64>>,
 ) -> Result<(Vec<Range<u64>>, Vec<Change<'static>>)> {
-    let (mut data_ranges, mut holes) = (Vec::new(), Vec::new());
+    let mut data_ranges = Vec::new();
+    let mut holes = Vec::new();
     for range in changed_ranges {
         if range.end - range.start < MIN_ALLOCATION_QUERY_BYTES {
             data_ranges.push(range);
@@ -152,7 +170,8 @@ fn separate_trims(
 
 /// Splits and groups block-aligned `ranges` into batches of at most `BATCH_BYTES`.
 fn group_ranges(ranges: Vec<Range<u64>>) -> Vec<Vec<Range<u64>>> {
-    let (mut batches, mut free_bytes) = (Vec::<Vec<_>>::new(), 0);
+    let mut batches = Vec::<Vec<_>>::new();
+    let mut free_bytes = 0;
     for piece in ranges.into_iter().flat_map(|range| split_range(range, BATCH_BYTES)) {
         if piece.end - piece.start > free_bytes {
             batches.push(Vec::new());

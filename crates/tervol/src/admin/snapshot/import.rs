@@ -32,12 +32,17 @@ pub struct ImportCommand {
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
+    /// Locks the volume, and marks it as incomplete.
+    #[arg(skip = rand::random::<u64>())]
+    import_token: u64,
 }
 
 impl ImportCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let (volume, input, start_time) = (&self.volume, self.input.display(), Instant::now());
-        let uri = format_locked_uri(client, volume, self.gateway.as_deref())?;
+        let volume = &self.volume;
+        let input = self.input.display();
+        let start_time = Instant::now();
+        let uri = format_locked_uri(client, volume, self.import_token, self.gateway.as_deref())?;
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
         let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
         let name = format_snapshot_name(volume, &header.target.name);
@@ -51,7 +56,7 @@ impl ImportCommand {
             let result = self.apply_stream(client, uri, lock, file, &header).await;
             undo_on_error(&name, result, roll_back_volume(client, volume, base_name)).await?
         } else {
-            client.api.create_volume(volume, header.size_bytes).await?;
+            client.api.create_incomplete_volume(volume, header.size_bytes, self.import_token).await?;
             let fill_volume = async {
                 let lock = VolumeLock::acquire(uri.clone()).await?;
                 self.apply_stream(client, uri, lock, file, &header).await
@@ -84,13 +89,19 @@ impl ImportCommand {
     /// Locks the volume, with the base's content and the stream's size. Unless a client connects meanwhile, it makes
     /// every refusal before its first change.
     async fn prepare_volume(&self, client: &Client, uri: &str, header: &Header, base_name: &str) -> Result<VolumeLock> {
-        let (api, volume, size_bytes) = (&client.api, &self.volume, header.size_bytes);
+        let api = &client.api;
+        let volume = &self.volume;
+        let size_bytes = header.size_bytes;
         let status = api.get_volume(volume).await?;
+        ensure!(!status.is_incomplete || self.roll_back, "an earlier import has not finished: pass --roll-back");
         ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: volume.clone() });
         ensure!(status.size_bytes <= size_bytes, "size_bytes={} exceeds the stream's {size_bytes}", status.size_bytes);
+        let gateway = self.gateway.as_deref().map_or_else(|| client.get_default_gateway(), Ok)?;
+        let is_fenced = status.fenced_gateways.iter().any(|fenced| fenced == gateway);
+        ensure!(!is_fenced, tervol_protocol::AttachError::Fenced { name: volume.clone() });
         let must_grow = status.size_bytes < size_bytes;
         if self.roll_back {
-            api.roll_back_volume(volume, base_name).await?;
+            api.roll_back_volume(volume, base_name, false).await?;
         } else if must_grow {
             // A resize cannot be undone, so this refusal precedes it. Only the check under the lock excludes a guest.
             self.check_unchanged(client, base_name).await?;
@@ -110,7 +121,8 @@ impl ImportCommand {
 
     /// Only snapshots can be compared, so this takes a temporary one.
     async fn check_unchanged(&self, client: &Client, base_name: &str) -> Result<()> {
-        let (name, base_name) = (format!("import-check-{:08x}", rand::random::<u32>()), base_name.to_owned());
+        let name = format!("import-check-{:08x}", rand::random::<u32>());
+        let base_name = base_name.to_owned();
         let uri = client.format_volume_uri(&format_snapshot_name(&self.volume, &name), self.gateway.as_deref())?;
         client.api.create_snapshot(&self.volume, &name).await?;
         let find_change = move |uri: &str, size_bytes, _: &ProgressBar| {
@@ -140,6 +152,7 @@ impl ImportCommand {
         file: File,
         header: &Header,
     ) -> Result<u64> {
+        client.api.start_import(&self.volume, self.import_token).await?;
         let expected_header = header.clone();
         let write_changes = move |uri: &str, _, bar: &ProgressBar| {
             let header = process_stream(
@@ -159,6 +172,7 @@ impl ImportCommand {
         };
         let data_bytes = run_transfer(format!("Importing {}", self.volume), uri, write_changes).await?;
         let lock = lock.verify().await?;
+        client.api.finish_import(&self.volume, self.import_token).await?;
         client.api.create_snapshot_copy(&self.volume, &header.target.name, header.target.content_id).await?;
         if let Err(error) = lock.verify().await {
             // Its `content_id` could be that of other content.
@@ -181,7 +195,7 @@ async fn undo_on_error<T>(name: &str, result: Result<T>, undo: impl Future<Outpu
 /// Fences the transfer's connections first, because an interrupted transfer still has them.
 async fn roll_back_volume(client: &Client, volume: &str, snapshot: &str) -> Result<()> {
     client.api.detach_volume(volume, true).await?;
-    Ok(client.api.roll_back_volume(volume, snapshot).await?)
+    Ok(client.api.roll_back_volume(volume, snapshot, true).await?)
 }
 
 fn find_content<'a>(snapshots: &'a [SnapshotStatus], identity: &SnapshotIdentity) -> Option<&'a SnapshotStatus> {

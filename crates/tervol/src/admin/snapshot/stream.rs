@@ -84,7 +84,7 @@ impl Frame {
 
 pub struct StreamWriter<W> {
     output: W,
-    /// Of the frames' hashes, in order.
+    /// Hashes the hashes of the frames, in order.
     hasher: blake3::Hasher,
 }
 
@@ -138,7 +138,8 @@ impl<R: Read> StreamReader<R> {
     }
 
     fn read_frame(&mut self) -> Result<Option<Frame>> {
-        let (length, hash) = (u32::from_le_bytes(self.read_array()?), blake3::Hash::from_bytes(self.read_array()?));
+        let length = u32::from_le_bytes(self.read_array()?);
+        let hash = blake3::Hash::from_bytes(self.read_array()?);
         if length == 0 {
             ensure!(hash == self.hasher.finalize(), "the stream is damaged: its end does not match its frames");
             ensure!(self.input.read(&mut [0])? == 0, "data follows the end of the stream");
@@ -203,7 +204,8 @@ mod tests {
     #[test]
     fn read_format_version_1() -> Result<()> {
         let bodies: [&[u8]; 2] = [b"\x01\x03old\x05\x03new\x07\x64", b"\x02\x00\x01\x04data\x01\x5a\x0a"];
-        let (mut stream, mut hashes) = (b"TVSTREAM\x01\0\0\0".to_vec(), Vec::new());
+        let mut stream = b"TVSTREAM\x01\0\0\0".to_vec();
+        let mut hashes = Vec::new();
         for body in bodies {
             hashes.extend(blake3::hash(body).as_bytes());
             stream.extend([&[body.len() as u8, 0, 0, 0], &blake3::hash(body).as_bytes()[..], body].concat());

@@ -1,0 +1,55 @@
+//! Disk space: levels, totals and limits.
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+use tervol_protocol::SpaceUsage;
+use utoipa::ToSchema;
+
+/// How much of a server's space is used. A small disk reaches each level earlier.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum SpaceLevel {
+    #[default]
+    Normal,
+    /// Above 85%: replicas move to other servers.
+    Filling,
+    /// Above 90%: the server gets no new replica.
+    Low,
+    /// Above 95%: rebuilds onto the server stop.
+    Critical,
+    /// The server refuses writes.
+    Full,
+}
+
+/// Sums over all servers, so each volume counts once per replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SpaceSummary {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub provisioned_bytes: u64,
+    /// The part of `free_bytes` that rebuilds and moves will take.
+    pub reserved_bytes: u64,
+    pub usage: SpaceUsage,
+    /// The deleted volumes and the rollbacks that can be undone.
+    #[serde(default)]
+    pub retained_item_count: usize,
+    /// The part of `usage` that purging them frees.
+    #[serde(default)]
+    pub retained_bytes: u64,
+    /// Online servers whose level is `filling`, `low` or `critical`.
+    pub filling_server_count: usize,
+    pub full_server_count: usize,
+    /// Volumes whose writes fail with ENOSPC.
+    pub out_of_space_volume_count: usize,
+    /// At most 200 online servers whose level is not `normal`, the fullest first.
+    pub fullest_servers: Vec<super::ServerStatus>,
+}
+
+/// `None`, or `null` in JSON, means unlimited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SpaceLimits {
+    /// The most that the sizes of a server's volumes may add up to, in percent of its capacity.
+    pub max_provisioned_percent: Option<u32>,
+}

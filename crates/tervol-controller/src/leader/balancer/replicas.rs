@@ -1,0 +1,228 @@
+//! Plans moves of replicas. Each lowers the worse of two space levels or the larger of two loads, so the moves end.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use tervol_protocol::{ReplicaSpace, ServerId, VolumeId};
+
+use super::{Fleet, MAX_EXAMINED_COUNT, Move, TOLERANCE_DIVISOR};
+use crate::api::{ServerMode, SpaceLevel};
+use crate::leader::claims::compute_demand;
+use crate::leader::images::{Image, ImagePenalty};
+use crate::leader::ledger::Demand;
+use crate::leader::placement::{
+    PlacementRequest, check_server, compute_load, compute_weight, count_rack_peers, mix_bits,
+};
+use crate::leader::servers::ServerObservation;
+use crate::leader::view::VolumeView;
+use crate::{Command, MoveCause, ServerRecord};
+
+/// Concurrent copies from or to one server.
+const MAX_MOVES_PER_SERVER: usize = 2;
+/// The least loaded servers that are considered as targets of one replica.
+const TARGET_COUNT: usize = 32;
+
+/// A server as it will be once the running and the planned moves have ended.
+struct Projection<'a> {
+    server_id: ServerId,
+    record: &'a ServerRecord,
+    server: &'a ServerObservation,
+    /// Whether its load is evened out. Otherwise only space levels count.
+    is_evened: bool,
+    is_slow: bool,
+    weight: u64,
+    /// The data and the sizes of the replicas that this round adds.
+    added_bytes: u64,
+    added_size_bytes: u64,
+    removed_bytes: u64,
+    move_count: usize,
+}
+
+impl<'a> Projection<'a> {
+    fn new(
+        fleet: &Fleet,
+        server_id: ServerId,
+        record: &'a ServerRecord,
+        server: &'a ServerObservation,
+        is_evened: bool,
+    ) -> Self {
+        let mut projection = Self {
+            server_id,
+            record,
+            server,
+            is_evened,
+            is_slow: fleet.servers.performance.is_slow(server_id),
+            weight: compute_weight(fleet.servers, record, server),
+            added_bytes: 0,
+            added_size_bytes: 0,
+            removed_bytes: server.space.count_departed_bytes(),
+            move_count: server.space.iter_arriving_volumes().len(),
+        };
+        for volume_id in server.space.get_leaving_volumes() {
+            projection.remove_replica(fleet, *volume_id);
+        }
+        projection
+    }
+
+    fn get_exclusive_bytes(&self, volume_id: VolumeId) -> u64 {
+        self.server.space.find_replica(volume_id).map_or(0, ReplicaSpace::get_exclusive_bytes)
+    }
+
+    fn remove_replica(&mut self, fleet: &Fleet, volume_id: VolumeId) {
+        let exclusive_bytes = self.get_exclusive_bytes(volume_id);
+        self.weight = self.weight.saturating_sub(exclusive_bytes + fleet.servers.get_free_bytes_per_replica());
+        self.removed_bytes += exclusive_bytes;
+        self.move_count += 1;
+    }
+
+    fn add_replica(&mut self, view: &VolumeView) {
+        let copy_bytes = compute_demand(view, self.server_id).copy_bytes;
+        self.weight += copy_bytes + view.servers.get_free_bytes_per_replica();
+        self.added_bytes += copy_bytes;
+        self.added_size_bytes += view.config.size_bytes;
+        self.move_count += 1;
+    }
+
+    fn get_level(&self) -> SpaceLevel {
+        self.server.space.project_level(self.added_bytes, self.removed_bytes)
+    }
+
+    fn get_load(&self) -> u128 {
+        compute_load(self.weight, self.server)
+    }
+
+    fn can_receive(&self) -> bool {
+        self.move_count < MAX_MOVES_PER_SERVER && self.record.mode == ServerMode::Active && !self.is_slow
+    }
+
+    /// Returns why some replica should move from this server to `target`.
+    fn find_move_cause(&self, target: &Self, load_tolerance: u128) -> Option<MoveCause> {
+        if self.move_count >= MAX_MOVES_PER_SERVER || !target.can_receive() {
+            None
+        } else if target.get_level() < self.get_level().min(SpaceLevel::Low) {
+            Some(MoveCause::Filling)
+        } else {
+            let is_uneven = self.is_evened && target.is_evened && target.get_load() + load_tolerance < self.get_load();
+            is_uneven.then_some(MoveCause::Rebalance)
+        }
+    }
+}
+
+/// Relieves the filling servers. With `min_uptime`, also evens out the loads of those that have been online so long.
+pub(super) fn plan_moves(fleet: &Fleet, min_uptime: Option<Duration>) -> Vec<Move> {
+    let is_filling = |server: &ServerObservation| server.space.project_level(0, 0) > SpaceLevel::Normal;
+    if min_uptime.is_none() && !fleet.servers.iter_observations().any(is_filling) {
+        return Vec::new();
+    }
+    let is_evened =
+        |record, server| min_uptime.is_some_and(|min_uptime| fleet.is_server_stable(record, server, min_uptime));
+    let mut servers: Vec<_> = (fleet.iter_servers())
+        .filter(|(_, record, server)| record.mode.allows_primaries() && server.is_online())
+        .map(|(server_id, record, server)| Projection::new(fleet, server_id, record, server, is_evened(record, server)))
+        .collect();
+    servers.sort_by_cached_key(|server| (server.get_level(), server.get_load()));
+    let mean_load = servers.iter().map(Projection::get_load).sum::<u128>() / servers.len().max(1) as u128;
+    let load_tolerance = mean_load / u128::from(TOLERANCE_DIVISOR);
+    let mut receiver_indexes: Vec<_> = (0..servers.len()).filter(|index| servers[*index].can_receive()).collect();
+    let mut moves = Vec::<Move>::new();
+    let mut examined_count = 0;
+    for source_index in (0..servers.len()).rev() {
+        let source = &servers[source_index];
+        let is_normal = source.get_level() == SpaceLevel::Normal;
+        if source.move_count >= MAX_MOVES_PER_SERVER || is_normal && !source.is_evened {
+            continue;
+        }
+        let target_indexes: Vec<_> = (receiver_indexes.iter().copied().take(TARGET_COUNT))
+            .filter(|index| source.find_move_cause(&servers[*index], load_tolerance).is_some())
+            .collect();
+        if target_indexes.is_empty() {
+            // The remaining sources have lower loads, so they have no target either.
+            if is_normal {
+                break;
+            }
+            continue;
+        }
+        for volume_id in list_volumes_in_move_order(source) {
+            if servers[source_index].move_count >= MAX_MOVES_PER_SERVER {
+                break;
+            }
+            examined_count += 1;
+            let is_unplanned = moves.iter().all(|planned| planned.volume_id != volume_id);
+            let Some(view) = fleet.find_movable_volume(volume_id).filter(|_| is_unplanned) else { continue };
+            let source = &servers[source_index];
+            let choice = target_indexes.iter().find_map(|&index| {
+                let cause = source.find_move_cause(&servers[index], load_tolerance)?;
+                Some((index, build_move(&view, source, &servers[index], cause, load_tolerance)?))
+            });
+            let Some((target_index, planned_move)) = choice else { continue };
+            moves.push(planned_move);
+            servers[source_index].remove_replica(fleet, volume_id);
+            servers[target_index].add_replica(&view);
+            if !servers[target_index].can_receive() {
+                receiver_indexes.retain(|index| *index != target_index);
+            }
+        }
+        if examined_count >= MAX_EXAMINED_COUNT {
+            break;
+        }
+    }
+    moves
+}
+
+/// A filling server moves its largest replicas first. The rest of the order differs between servers, or they would all
+/// move the same volumes, and new servers would only have each other as peers.
+fn list_volumes_in_move_order(source: &Projection) -> Vec<VolumeId> {
+    let is_filling = source.get_level() > SpaceLevel::Normal;
+    let mut volume_ids: Vec<_> = source.record.load.volumes.iter().copied().collect();
+    volume_ids.sort_by_cached_key(|volume_id| {
+        let exclusive_bytes = is_filling.then(|| source.get_exclusive_bytes(*volume_id));
+        (Reverse(exclusive_bytes), mix_bits(mix_bits(volume_id.0) ^ source.server_id.0))
+    });
+    volume_ids
+}
+
+/// Returns the move if placement permits it, it serves `cause`, and it does not weaken the volume's failure domains.
+fn build_move(
+    view: &VolumeView,
+    source: &Projection,
+    target: &Projection,
+    cause: MoveCause,
+    load_tolerance: u128,
+) -> Option<Move> {
+    let volume_id = view.config.volume_id;
+    let copy_bytes = compute_demand(view, target.server_id).copy_bytes;
+    let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+    let retained_servers: Vec<_> = occupied_servers.iter().copied().filter(|id| *id != source.server_id).collect();
+    let request = PlacementRequest {
+        size_bytes: target.added_size_bytes + view.config.size_bytes,
+        compute_demand: &|_| Demand { copy_bytes: target.added_bytes + copy_bytes, is_urgent: false },
+        image: Image::find_inheritable(view.state, view.record),
+        is_replacement: false,
+        occupied_servers: &occupied_servers,
+        retained_servers: &retained_servers,
+        avoided_server: None,
+        seed: 0,
+    };
+    let penalties = check_server(view.state, view.servers, &request, target.server_id).ok()?;
+    let is_useful = if cause == MoveCause::Filling {
+        source.get_exclusive_bytes(volume_id) > 0 && penalties.space_level < source.get_level()
+    } else {
+        let target_weight = target.weight + copy_bytes + view.servers.get_free_bytes_per_replica();
+        // Evenness is not worth a second copy of blocks that are shared with clones.
+        view.find_space().is_none_or(|space| copy_bytes <= space.get_exclusive_bytes())
+            && penalties.space_level == SpaceLevel::Normal
+            && penalties.image <= ImagePenalty::NeedsCopy
+            && compute_load(target_weight, target.server) + load_tolerance / 2 < source.get_load()
+    };
+    if !is_useful || penalties.rack_peer_count > count_rack_peers(view.state, &retained_servers, source.server_id) {
+        return None;
+    }
+    let command = Command::StartMove {
+        volume_id,
+        config_version: view.config.config_version,
+        replica_id: view.record.find_replica(source.server_id)?,
+        server_id: target.server_id,
+        cause,
+    };
+    Some(Move { volume_id, target_id: target.server_id, command })
+}

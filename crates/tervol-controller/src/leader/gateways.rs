@@ -1,0 +1,82 @@
+//! What the leader has heard from each gateway.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tervol_protocol::{BootId, ControlCommand, GATEWAY_REPORT_INTERVAL, GatewayId, GatewayReport, Timestamp};
+
+use super::StatusReader;
+use crate::ClusterState;
+use crate::api::GatewayStatus;
+
+/// A running gateway reports at least once in this time.
+const SILENCE_TIMEOUT: Duration = GATEWAY_REPORT_INTERVAL.saturating_mul(3);
+
+struct GatewayObservation {
+    name: String,
+    boot_id: BootId,
+    client_count: u64,
+    report_time: Timestamp,
+    /// No other process has reported under this name since.
+    exclusive_since: Timestamp,
+}
+
+/// The certificate authority bounds the number of entries.
+#[derive(Default)]
+pub(super) struct GatewayTable {
+    observations: BTreeMap<GatewayId, GatewayObservation>,
+}
+
+impl GatewayTable {
+    /// Returns the `AttachmentList` if it is requested, unless the attachments may be those of a second running process.
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        gateway_id: GatewayId,
+        report: GatewayReport,
+    ) -> Option<ControlCommand> {
+        let GatewayReport { name, boot_id, instance, client_count, needs_attachment_list, .. } = report;
+        let previous = self.observations.get(&gateway_id).filter(|previous| previous.boot_id == boot_id);
+        let exclusive_since = previous.map_or(now, |previous| previous.exclusive_since);
+        self.observations
+            .insert(gateway_id, GatewayObservation { name, boot_id, client_count, report_time: now, exclusive_since });
+        if !needs_attachment_list || now - exclusive_since < SILENCE_TIMEOUT {
+            return None;
+        }
+        let records = state.get_volumes().values();
+        let attachments =
+            records.filter_map(|record| record.find_releasable_attachment(gateway_id, instance)).collect();
+        Some(ControlCommand::AttachmentList { boot_id, attachments })
+    }
+}
+
+impl StatusReader<'_> {
+    /// Returns the gateways that have a grant or are online, sorted by name.
+    pub fn list_gateways(&self) -> Vec<GatewayStatus> {
+        let build_status = |name: &str| GatewayStatus { name: name.to_owned(), ..GatewayStatus::default() };
+        let mut gateways: BTreeMap<_, _> =
+            self.state.iter_grants().map(|(name, _)| (GatewayId::from_name(name), build_status(name))).collect();
+        for (gateway_id, gateway) in &self.leader.gateways.observations {
+            if self.now - gateway.report_time < SILENCE_TIMEOUT {
+                let client_count = Some(gateway.client_count);
+                gateways.insert(
+                    *gateway_id,
+                    GatewayStatus { is_online: true, client_count, ..build_status(&gateway.name) },
+                );
+            }
+        }
+        for record in self.state.iter_volumes_after("") {
+            let name = &record.config.name;
+            for attachment in record.config.iter_attachments() {
+                gateways.entry(attachment.gateway_id).and_modify(|gateway| gateway.volumes.push(name.clone()));
+            }
+            for gateway_id in record.fences.iter_gateways() {
+                gateways.entry(gateway_id).and_modify(|gateway| gateway.fenced_volumes.push(name.clone()));
+            }
+        }
+        let mut gateways: Vec<_> = gateways.into_values().collect();
+        gateways.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        gateways
+    }
+}

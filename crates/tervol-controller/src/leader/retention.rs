@@ -1,0 +1,208 @@
+//! Decides when retained items are purged, and describes them for the API.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tervol_protocol::{ServerId, Timestamp};
+
+use super::StatusReader;
+use super::admin::Step;
+use super::claims::compute_demand;
+use super::ledger::SpaceAccount;
+use super::placement::{PlacementRequest, check_server};
+use super::servers::ServerTable;
+use super::view::VolumeView;
+use crate::api::{MAX_RETAINED_PAGE_SIZE, RetainedQuery, RetainedStatus, SpaceLevel};
+use crate::state::{RetainedItem, parse_deleted_name};
+use crate::{ClusterState, Command, PurgeCause, Timeouts, VolumeRecord};
+
+/// Each tick of the retention clock is a log entry, and an item outlives its period by up to two ticks.
+const TICKS_PER_PERIOD: u64 = 100;
+const MAX_TICK_SECONDS: u64 = 60;
+/// Each blocked volume costs a pass over all servers.
+const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
+
+pub(super) struct Purger {
+    next_round_at: Timestamp,
+    last_tick_at: Timestamp,
+}
+
+impl Purger {
+    pub fn new(now: Timestamp) -> Self {
+        Self { next_round_at: now, last_tick_at: now }
+    }
+
+    /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
+    pub fn plan_due_round<'a>(
+        &mut self,
+        now: Timestamp,
+        timeouts: Timeouts,
+        state: &'a ClusterState,
+        servers: &ServerTable,
+        blocked_volumes: impl Iterator<Item = &'a VolumeRecord>,
+    ) -> Vec<Command> {
+        if now < self.next_round_at {
+            return Vec::new();
+        }
+        self.next_round_at = now + timeouts.purge_interval;
+        let mut expiring_items = state.iter_retained_items(0).filter(is_expiring).peekable();
+        if expiring_items.peek().is_none() {
+            self.last_tick_at = now;
+            return Vec::new();
+        }
+
+        let filling_items = state.get_servers().keys().flat_map(|id| list_filling_items(state, servers, *id));
+        let blocking_items = blocked_volumes
+            .take(MAX_BLOCKED_VOLUME_COUNT)
+            .find_map(|record| find_blocking_items(&VolumeView::new(now, timeouts, state, record, servers)));
+        let mut causes: BTreeMap<_, _> = (filling_items.chain(blocking_items.into_iter().flatten()))
+            .filter(|item| is_purgeable(state, item))
+            .map(|item| (item.retention.id, PurgeCause::LowSpace))
+            .collect();
+
+        let period_seconds = state.get_retention_settings().period_seconds;
+        let tick_seconds = (period_seconds / TICKS_PER_PERIOD).clamp(1, MAX_TICK_SECONDS);
+        let clock_seconds = state.get_retention_clock();
+        // An item's first tick may come right after its start.
+        let is_expired =
+            |item: &RetainedItem| state.compute_age_seconds(item) >= Some(period_seconds.saturating_add(tick_seconds));
+        let expired_items = expiring_items.take_while(is_expired).filter(|item| is_purgeable(state, item));
+        causes.extend(expired_items.map(|item| (item.retention.id, PurgeCause::Expired)));
+
+        let mut commands: Vec<_> =
+            causes.into_iter().map(|(retention_id, cause)| Command::Purge { retention_id, cause }).collect();
+        let elapsed_seconds = (now - self.last_tick_at).as_secs();
+        if elapsed_seconds >= tick_seconds {
+            // Of a pause of this process, or a jump of its clock, only one round counts.
+            let counted_seconds = elapsed_seconds.min(tick_seconds + timeouts.purge_interval.as_secs());
+            self.last_tick_at = self.last_tick_at + Duration::from_secs(elapsed_seconds);
+            commands.push(Command::AdvanceRetentionClock { clock_seconds: clock_seconds + counted_seconds });
+        }
+        commands
+    }
+}
+
+fn is_expiring(item: &RetainedItem) -> bool {
+    item.retention.start_seconds.is_some()
+}
+
+/// A volume runs one snapshot operation at a time, and a pending clone needs its origin.
+fn is_purgeable(state: &ClusterState, item: &RetainedItem) -> bool {
+    let config = &item.record.config;
+    item.snapshot.is_none_or(|snapshot| {
+        config.snapshot_operation.is_none() && !state.has_pending_clone(config.volume_id, Some(snapshot.id))
+    })
+}
+
+pub(super) fn choose_purge_step(state: &ClusterState, item: &RetainedItem, cause: PurgeCause) -> Step {
+    if !is_purgeable(state, item) {
+        return Step::Wait;
+    }
+    Step::Propose(Command::Purge { retention_id: item.retention.id, cause }, Vec::new())
+}
+
+/// Returns what the purge of `item` frees on one server. A hidden snapshot counts for itself, not for its volume.
+fn count_item_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
+    let Some(replica) = space.find_replica(item.record.config.volume_id) else { return 0 };
+    let get_snapshot_bytes = |item: RetainedItem| item.snapshot.map_or(0, |found| replica.get_snapshot_bytes(found.id));
+    if item.snapshot.is_some() {
+        return get_snapshot_bytes(*item);
+    }
+    replica.get_exclusive_bytes().saturating_sub(item.record.iter_retained_items().map(get_snapshot_bytes).sum())
+}
+
+/// Returns the expiring items with a replica on the server, oldest first.
+fn list_server_items(state: &ClusterState, server_id: ServerId) -> Vec<RetainedItem<'_>> {
+    let records = state.get_servers()[&server_id].load.volumes.iter().map(|id| &state.get_volumes()[id]);
+    let mut items: Vec<_> = records.flat_map(VolumeRecord::iter_retained_items).filter(is_expiring).collect();
+    items.sort_unstable_by_key(|item| item.retention.id);
+    items
+}
+
+/// Returns how many of the first `items` must be purged until `is_sufficient` accepts the freed bytes.
+fn count_required_items(
+    state: &ClusterState,
+    space: &SpaceAccount,
+    items: &[RetainedItem],
+    is_sufficient: impl Fn(u64) -> bool,
+) -> Option<usize> {
+    let reported_replicas = space.get_report().replicas.iter();
+    let purged_replicas = reported_replicas.filter(|replica| {
+        !state.get_volumes().contains_key(&replica.volume_id) && !state.is_volume_unresolved(replica.volume_id)
+    });
+    let mut freed_bytes = purged_replicas.map(|replica| replica.get_exclusive_bytes()).sum();
+    for (index, item) in items.iter().enumerate() {
+        if is_sufficient(freed_bytes) {
+            return Some(index);
+        }
+        freed_bytes += count_item_bytes(item, space);
+    }
+    is_sufficient(freed_bytes).then_some(items.len())
+}
+
+/// Returns the oldest items whose purge returns the server to the normal level, or all if that is not enough.
+fn list_filling_items<'a>(
+    state: &'a ClusterState,
+    servers: &ServerTable,
+    server_id: ServerId,
+) -> Vec<RetainedItem<'a>> {
+    let server = servers.get_observation(server_id);
+    let space = &server.space;
+    let is_sufficient = |freed_bytes| space.project_level(0, freed_bytes) == SpaceLevel::Normal;
+    let is_exhausted = space.is_full() || space.get_report().is_out_of_resources;
+    if !server.is_online() || !space.is_measured() || is_sufficient(0) && !is_exhausted {
+        return Vec::new();
+    }
+    let mut items = list_server_items(state, server_id);
+    let item_count = count_required_items(state, space, &items, is_sufficient).unwrap_or(items.len());
+    items.truncate(item_count.max(is_exhausted.into()));
+    items
+}
+
+/// Returns the oldest items whose purge lets one server take the volume's missing replica.
+fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<Vec<RetainedItem<'a>>> {
+    let occupied_ids: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+    let request = PlacementRequest::for_new_volume(0, &occupied_ids, 0);
+    let list_items = |&server_id: &ServerId| {
+        check_server(view.state, view.servers, &request, server_id).ok()?;
+        let space = &view.servers.get_observation(server_id).space;
+        let copy_bytes = compute_demand(view, server_id).copy_bytes;
+        let is_sufficient = |freed_bytes| space.project_level(copy_bytes, freed_bytes) < SpaceLevel::Low;
+        let mut items = list_server_items(view.state, server_id);
+        items.truncate(count_required_items(view.state, space, &items, is_sufficient)?);
+        Some(items)
+    };
+    let candidates = view.state.get_servers().keys().filter_map(list_items);
+    candidates.min_by_key(|items| items.last().map(|item| item.retention.id))
+}
+
+impl StatusReader<'_> {
+    pub fn list_retained_items(&self, query: &RetainedQuery) -> Vec<RetainedStatus> {
+        let items = self.state.iter_retained_items(query.after.saturating_add(1));
+        let matches = items.filter(|item| query.volume.as_deref().is_none_or(|name| name == get_volume_name(item)));
+        matches.take(MAX_RETAINED_PAGE_SIZE).map(|item| self.describe_retained_item(&item)).collect()
+    }
+
+    pub(super) fn count_retained_bytes(&self, item: &RetainedItem) -> u64 {
+        let view = self.build_view(item.record);
+        view.config.iter_locations().map(|location| count_item_bytes(item, &view.get_server(location).space)).sum()
+    }
+
+    fn describe_retained_item(&self, item: &RetainedItem) -> RetainedStatus {
+        let period_seconds = self.state.get_retention_settings().period_seconds;
+        let age_seconds = self.state.compute_age_seconds(item);
+        RetainedStatus {
+            retention_id: item.retention.id,
+            volume: get_volume_name(item).to_owned(),
+            volume_id: item.record.config.volume_id,
+            snapshot: item.snapshot.map(|snapshot| snapshot.name.clone()),
+            retained_bytes: self.count_retained_bytes(item),
+            unix_milliseconds: item.retention.unix_milliseconds,
+            remaining_seconds: age_seconds.map(|age_seconds| period_seconds.saturating_sub(age_seconds)),
+        }
+    }
+}
+
+fn get_volume_name<'a>(item: &RetainedItem<'a>) -> &'a str {
+    parse_deleted_name(&item.record.config.name).unwrap_or(&item.record.config.name)
+}

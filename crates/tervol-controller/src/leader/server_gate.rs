@@ -1,0 +1,218 @@
+//! Stands between the leader and the nodes, so that no config reaches a server that knows more than the state does.
+//!
+//! A server deletes the replicas that its assignments omit. That is right only if the state has a record of all of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tervol_protocol::{
+    ClusterId, ControlCommand, ControlRequest, Heartbeat, Holdings, Message, NetworkOutput, NodeId, ServerId, Timestamp,
+};
+
+use super::outbox::Outbox;
+use crate::api::{ApiError, ControllerRecoveryStatus};
+use crate::{ClusterState, Command, RecoveryCommand, Timeouts};
+
+/// Each inventory becomes a command of about 50 KB, and a whole fleet's would stall the Raft log.
+const INVENTORY_REQUESTS_PER_INTERVAL: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct ServerGate {
+    /// The connected servers whose holdings the state does not cover.
+    refused_servers: BTreeMap<ServerId, Holdings>,
+    /// The other connected servers.
+    accepted_servers: BTreeSet<ServerId>,
+    request_interval: Duration,
+    request_count: usize,
+    interval_end: Timestamp,
+}
+
+impl ServerGate {
+    pub(super) fn new(timeouts: &Timeouts) -> Self {
+        Self { request_interval: timeouts.admin_retry_interval, ..Self::default() }
+    }
+
+    /// Returns whether most connected servers are refused. A single server must not be able to stop the controllers.
+    pub(super) fn is_state_outdated(&self) -> bool {
+        self.refused_servers.len() > self.accepted_servers.len().max(1)
+    }
+
+    pub(super) fn validate_state(&self, state: &ClusterState) -> Result<(), ApiError> {
+        if state.is_collecting_inventories() || self.is_state_outdated() {
+            return Err(ApiError::ControllerRecoveryRequired {
+                reason: self.describe_problem(state).unwrap_or_default(),
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn are_volumes_missing(&self, state: &ClusterState) -> bool {
+        self.validate_state(state).is_err() || state.count_unresolved_volumes() > 0
+    }
+
+    /// Returns why servers or volumes are missing from the state, if any are.
+    pub(super) fn describe_problem(&self, state: &ClusterState) -> Option<String> {
+        if let Some(required_count) = state.find_required_server_count() {
+            let reported_count = state.count_reported_servers();
+            return Some(format!(
+                "a controller recovery has the reports of {reported_count} of {required_count} servers"
+            ));
+        }
+        if !self.refused_servers.is_empty() {
+            let server_count = self.refused_servers.len();
+            return Some(format!(
+                "server_count={server_count} belong to another cluster, or to a newer state of this one"
+            ));
+        }
+        let volume_count = state.count_unresolved_volumes();
+        (volume_count > 0).then(|| format!("volume_count={volume_count} lack replicas since the controller recovery"))
+    }
+
+    /// Returns `request` if the leader may handle it.
+    pub(super) fn filter_request(
+        &mut self,
+        now: Timestamp,
+        state: &ClusterState,
+        outbox: &mut Outbox,
+        source: NodeId,
+        mut request: ControlRequest,
+    ) -> Option<ControlRequest> {
+        let NodeId::Server(server_id) = source else { return self.validate_state(state).ok().map(|()| request) };
+        match request {
+            ControlRequest::Heartbeat(ref mut heartbeat) => {
+                if state.is_behind_server(server_id, &heartbeat.holdings) {
+                    self.refuse_server(state, outbox, server_id, heartbeat.holdings);
+                    // The leader's challenge makes a server of another cluster log both IDs.
+                    return is_foreign(state, &heartbeat.holdings).then_some(request);
+                }
+                self.refused_servers.remove(&server_id);
+                self.accepted_servers.insert(server_id);
+                if now >= self.interval_end {
+                    self.interval_end = now + self.request_interval;
+                    self.request_count = 0;
+                }
+                self.request_inventory(state, outbox, server_id, heartbeat);
+                let unclaimed_count = state.iter_unclaimed_ids(server_id).count();
+                heartbeat.has_assignments &= heartbeat.holdings.unclaimed_replica_count == unclaimed_count;
+                Some(request)
+            }
+            _ if self.refused_servers.contains_key(&server_id) => None,
+            ControlRequest::Inventory(inventory) => {
+                if state.is_inventory_required(server_id) {
+                    outbox.propose(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+                }
+                None
+            }
+            _ => Some(request),
+        }
+    }
+
+    fn refuse_server(&mut self, state: &ClusterState, outbox: &mut Outbox, server_id: ServerId, holdings: Holdings) {
+        self.accepted_servers.remove(&server_id);
+        self.refused_servers.insert(server_id, holdings);
+        if state.is_collecting_inventories() && !is_foreign(state, &holdings) {
+            let generation = holdings.revision.compute_next_generation();
+            outbox.propose(Command::Recover(RecoveryCommand::RaiseGeneration { generation }));
+        }
+    }
+
+    fn request_inventory(
+        &mut self,
+        state: &ClusterState,
+        outbox: &mut Outbox,
+        server_id: ServerId,
+        heartbeat: &Heartbeat,
+    ) {
+        if !state.is_inventory_required(server_id) || self.request_count >= INVENTORY_REQUESTS_PER_INTERVAL {
+            return;
+        }
+        self.request_count += 1;
+        let command = ControlCommand::TakeInventory {
+            cluster_id: state.get_cluster_id(),
+            boot_id: heartbeat.boot_id,
+            generation: state.get_revision().get_generation(),
+        };
+        outbox.send(NodeId::Server(server_id), command);
+    }
+
+    pub(super) fn is_output_permitted(&self, output: &NetworkOutput) -> bool {
+        let NetworkOutput::Send {
+            destination: NodeId::Server(server_id),
+            message: Message::ControlCommand(command),
+            ..
+        } = output
+        else {
+            return true;
+        };
+        let changes_replicas = matches!(
+            **command,
+            ControlCommand::Assignments { .. } | ControlCommand::Volume(_) | ControlCommand::VolumeDeleted { .. }
+        );
+        !changes_replicas || !self.refused_servers.contains_key(server_id)
+    }
+
+    pub(super) fn record_disconnect(&mut self, server_id: ServerId) {
+        self.refused_servers.remove(&server_id);
+        self.accepted_servers.remove(&server_id);
+    }
+
+    /// A new leader's state may have been behind only because it had entries left to apply.
+    pub(super) fn record_state_change(&mut self, state: &ClusterState) {
+        let covered = self.refused_servers.extract_if(.., |id, holdings| !state.is_behind_server(*id, holdings));
+        self.accepted_servers.extend(covered.map(|(server_id, _)| server_id));
+    }
+
+    /// Returns the cluster whose replicas the most refused servers have.
+    fn find_refused_cluster(&self) -> Option<ClusterId> {
+        let mut server_counts = BTreeMap::<ClusterId, usize>::new();
+        for cluster_id in self.refused_servers.values().filter_map(|holdings| holdings.cluster_id) {
+            *server_counts.entry(cluster_id).or_default() += 1;
+        }
+        server_counts.into_iter().max_by_key(|(_, server_count)| *server_count).map(|(cluster_id, _)| cluster_id)
+    }
+
+    /// Guest I/O waits from the first inventory to the last, so all `server_count` servers must be connected before.
+    pub(crate) fn build_start_command(
+        &self,
+        state: &ClusterState,
+        surviving_state: Option<&ClusterState>,
+        server_count: usize,
+    ) -> Result<RecoveryCommand, ApiError> {
+        state.validate_recovery_start()?;
+        let refuse = |reason: String| Err(ApiError::ControllerRecoveryRefused { reason });
+        let started_cluster_id = state.is_collecting_inventories().then(|| state.get_cluster_id());
+        let Some(cluster_id) = started_cluster_id.or(self.find_refused_cluster()) else {
+            return refuse("no connected server has a replica".into());
+        };
+        if let Some(other_id) = surviving_state.map(ClusterState::get_cluster_id).filter(|id| *id != cluster_id) {
+            return refuse(format!("the surviving state has cluster_id={other_id}, but the servers have {cluster_id}"));
+        }
+        // With a lower count, the servers that report first would decide alone.
+        let connected_count = self.refused_servers.len() + self.accepted_servers.len();
+        let min_count = if started_cluster_id.is_some() { state.count_reported_servers() } else { connected_count };
+        if !(min_count..=connected_count.max(min_count)).contains(&server_count) {
+            return refuse(format!("server_count={server_count}, but connected_server_count={connected_count}"));
+        }
+        let holdings = self.refused_servers.values().filter(|holdings| holdings.cluster_id == Some(cluster_id));
+        let revisions =
+            holdings.map(|holdings| holdings.revision).chain(surviving_state.map(ClusterState::get_revision));
+        let generation = revisions.max().unwrap_or_default().compute_next_generation();
+        Ok(RecoveryCommand::Start { cluster_id, generation, server_count })
+    }
+
+    pub(crate) fn describe_recovery(&self, state: &ClusterState) -> ControllerRecoveryStatus {
+        ControllerRecoveryStatus {
+            is_started: state.get_revision().get_generation() > 0,
+            connected_server_count: self.refused_servers.len() + self.accepted_servers.len(),
+            refused_server_count: self.refused_servers.len(),
+            reported_server_count: state.count_reported_servers(),
+            required_server_count: state.find_required_server_count(),
+            missing_servers: state.iter_missing_servers().cloned().collect(),
+            unclaimed_volumes: state.list_unclaimed_volumes(),
+        }
+    }
+}
+
+fn is_foreign(state: &ClusterState, holdings: &Holdings) -> bool {
+    holdings.cluster_id.is_some_and(|cluster_id| cluster_id != state.get_cluster_id())
+}

@@ -1,0 +1,58 @@
+//! Derives the entries of the `ConditionIndex` from the trackers.
+
+use std::cell::Ref;
+use std::cmp::Reverse;
+
+use tervol_protocol::REPLICA_COUNT;
+
+use super::VolumeReconciler;
+use crate::api::Health;
+use crate::leader::conditions::{Condition, ConditionIndex, RepairStage};
+use crate::leader::view::{ClusterView, VolumeView};
+
+impl VolumeReconciler {
+    /// The entries are those of the last [`Self::refresh_conditions`].
+    pub fn get_conditions(&self) -> Ref<'_, ConditionIndex> {
+        self.conditions.borrow()
+    }
+
+    /// Makes every entry current.
+    pub fn refresh_conditions(&self, cluster: ClusterView) {
+        let conditions = &mut *self.conditions.borrow_mut();
+
+        for volume_id in conditions.take_stale_volumes(cluster) {
+            let entry = cluster.state.find_live_volume(volume_id).and_then(|record| {
+                let view = cluster.build_view(record);
+                Some((self.compute_condition(&view)?, record.config.size_bytes))
+            });
+            conditions.set_entry(volume_id, entry);
+        }
+    }
+
+    fn compute_condition(&self, view: &VolumeView) -> Option<Condition> {
+        let volume_id = view.config.volume_id;
+        let health = view.compute_health();
+        let in_sync_count = view.count_in_sync();
+        let is_incomplete = view.record.import_token.is_some();
+        let stage = if view.config.learners.iter().any(|learner| learner.session_id.is_some()) {
+            RepairStage::Rebuilding
+        } else if health == Health::Healthy {
+            is_incomplete.then_some(RepairStage::Complete)?
+        } else if self.admission_queue.contains(volume_id) {
+            RepairStage::Queued
+        } else if self.trackers.get(&volume_id).is_some_and(|tracker| tracker.repair.placement_error.is_some()) {
+            RepairStage::Blocked
+        } else if in_sync_count < REPLICA_COUNT {
+            RepairStage::Waiting
+        } else {
+            RepairStage::Complete
+        };
+        Some(Condition {
+            health: Reverse(health),
+            is_out_of_space: Reverse(view.is_out_of_space()),
+            stage,
+            in_sync_count,
+            is_incomplete,
+        })
+    }
+}

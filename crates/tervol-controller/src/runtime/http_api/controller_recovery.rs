@@ -1,0 +1,104 @@
+//! The recovery of controllers that have lost their state.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::response::IntoResponse;
+use tervol_protocol::VolumeId;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
+use crate::api::{ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState};
+use crate::runtime::driver::commit_commands;
+use crate::runtime::raft_rpc::MAX_BODY_BYTES;
+use crate::runtime::state_machine::decode_state;
+use crate::state::validate_grant;
+use crate::{Command, RecoveryCommand};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_controller_recovery, start_controller_recovery))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .routes(routes!(accept_volume))
+        .routes(routes!(discard_replicas))
+        .routes(routes!(admit_gateway))
+}
+
+/// Gives each command a log entry of its own, because an import is large.
+async fn commit_in_order(context: &Context, commands: impl IntoIterator<Item = RecoveryCommand>) -> ApiResult {
+    for command in commands {
+        commit_commands(context, vec![Command::Recover(command)]).await?;
+    }
+    Ok(Json(()).into_response())
+}
+
+/// Returns the progress of a controller recovery, and the replicas that it has left unclaimed.
+#[utoipa::path(get, path = "/v1/controller-recovery", responses((status = OK, body = ControllerRecoveryStatus)))]
+async fn get_controller_recovery(State(context): SharedContext) -> ApiResult {
+    read_status(&context, |reader| Ok(reader.get_controller_recovery())).await
+}
+
+/// Makes empty controllers reconstruct the volumes from the servers' replicas.
+#[utoipa::path(
+    post,
+    path = "/v1/controller-recovery",
+    params(StartRecoveryQuery),
+    request_body(
+        content = Option<Vec<u8>>,
+        content_type = "application/octet-stream",
+        description = "Empty, or a surviving controller's state as `tervol recovery start --from-directory` reads it"
+    ),
+    responses((status = OK, body = ()))
+)]
+async fn start_controller_recovery(
+    State(context): SharedContext,
+    Query(query): Query<StartRecoveryQuery>,
+    body: Bytes,
+) -> ApiResult {
+    confirm_leadership(&context).await?;
+    let surviving_state = (!body.is_empty()).then(|| decode_state(&body)).transpose();
+    let surviving_state = surviving_state.map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })?;
+    let start_command = {
+        let (locked, now) = context.shared.lock();
+        locked.core.read_status(now)?.plan_controller_recovery(surviving_state.as_ref(), query.server_count)?
+    };
+    let mut commands = surviving_state.map(|state| state.list_import_commands()).unwrap_or_default();
+    commands.push(start_command);
+    commit_in_order(&context, commands).await
+}
+
+/// Reconstructs an unconfirmed volume from its most current replica, although that may lack saved writes.
+#[utoipa::path(post, path = "/v1/unclaimed-volumes/{volume_id}/acceptance", responses((status = OK, body = ())))]
+async fn accept_volume(State(context): SharedContext, Path(volume_id): Path<u64>) -> ApiResult {
+    let volume_id = VolumeId(volume_id);
+    let state = read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??.state;
+    if state != UnclaimedState::Unconfirmed {
+        let reason = format!("volume_id={volume_id} has state={state}, and only an unconfirmed volume can be accepted");
+        return Err(ApiError::ControllerRecoveryRefused { reason });
+    }
+    commit_in_order(&context, [RecoveryCommand::AcceptVolume { volume_id }]).await
+}
+
+/// Makes the servers delete unclaimed replicas.
+#[utoipa::path(post, path = "/v1/unclaimed-volumes/{volume_id}/discards", responses((status = OK, body = ())))]
+async fn discard_replicas(
+    State(context): SharedContext,
+    Path(volume_id): Path<u64>,
+    Json(request): Json<DiscardRequest>,
+) -> ApiResult {
+    let volume_id = VolumeId(volume_id);
+    read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??;
+    commit_in_order(&context, [RecoveryCommand::DiscardReplicas { volume_id, replica_ids: request.replica_ids }]).await
+}
+
+/// Lets a gateway attach the volumes whose fences were lost with the controllers.
+#[utoipa::path(put, path = "/v1/admitted-gateways/{gateway}", responses((status = OK, body = ())))]
+async fn admit_gateway(State(context): SharedContext, Path(gateway): Path<String>) -> ApiResult {
+    validate_grant(&gateway, "*")?;
+    let is_known = |state: &crate::ClusterState| state.iter_grants().any(|(name, _)| name == gateway);
+    if !read_state(&context, is_known).await? {
+        let reason = format!("gateway={gateway} has no grant: check the name, or run `tervol grant add` first");
+        return Err(ApiError::ControllerRecoveryRefused { reason });
+    }
+    commit_in_order(&context, [RecoveryCommand::AdmitGateway { gateway }]).await
+}

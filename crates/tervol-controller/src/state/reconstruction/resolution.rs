@@ -1,0 +1,196 @@
+//! Turns the reported replicas of one volume into a config.
+//!
+//! The former in-sync set is unknown, so no quorum of it can be formed. But a saved write is on two replicas, and a log
+//! with a higher position contains every committed record of one with a lower position. So the highest sealed log has
+//! every saved write unless both of its holders are absent. Only replicas with exactly that log become members.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use tervol_protocol::{Epoch, Learner, Member, Revision, Sharing, VolumeConfig, VolumeId};
+
+use super::ReportedReplica;
+use crate::api::EventKind;
+use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name, validate_name};
+
+/// All that is known about a volume from before the recovery.
+pub(super) struct Evidence<'a> {
+    /// The best first: a replica that can vote, with the highest position.
+    pub replicas: Vec<&'a ReportedReplica>,
+    surviving_record: Option<&'a VolumeRecord>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn find_name(&self) -> Option<&'a str> {
+        let header_name = self.replicas.first().map(|best| &best.entry.volume_name);
+        let surviving_name = self.surviving_record.map(|record| &record.config.name);
+        self.find_current_config().map(|config| &config.name).or(header_name).or(surviving_name).map(String::as_str)
+    }
+
+    fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
+        self.replicas.iter().filter_map(|replica| replica.entry.config.as_deref())
+    }
+
+    fn find_newest_config(&self) -> Option<&'a VolumeConfig> {
+        let surviving_config = self.surviving_record.map(|record| &record.config);
+        surviving_config.into_iter().chain(self.iter_reported_configs()).max_by_key(|config| config.revision)
+    }
+
+    /// Returns the newest config, if a server runs with it and no replica has seen a later epoch.
+    fn find_current_config(&self) -> Option<&'a VolumeConfig> {
+        let config = self.find_newest_config()?;
+        let is_reported = self.iter_reported_configs().any(|reported| reported.revision == config.revision);
+        (is_reported && config.epoch.get_election_count() >= self.count_elections()).then_some(config)
+    }
+
+    fn count_elections(&self) -> u64 {
+        self.replicas.iter().map(|replica| replica.entry.sealed_epoch.get_election_count()).max().unwrap_or(0)
+    }
+
+    /// Returns the best replica and those that can catch up with it, at most one per server. A replica that a forced
+    /// recovery has dropped holds other records at the same LSNs, but it has sealed no later epoch.
+    fn list_related_replicas(&self) -> Vec<&'a ReportedReplica> {
+        let Some(position) = self.replicas.first().map(|best| best.entry.last_position) else { return Vec::new() };
+        let mut related = Vec::<&ReportedReplica>::new();
+        for &replica in &self.replicas {
+            let is_related = replica.entry.sealed_epoch.get_election_count() >= position.epoch.get_election_count()
+                && replica.entry.applied <= position
+                && related.iter().all(|other| other.server_id != replica.server_id);
+            related.extend((is_related || related.is_empty()).then_some(replica));
+        }
+        related
+    }
+
+    /// Returns false if anything suggests that the best replica lacks a saved write.
+    fn is_confirmed(&self, state: &ClusterState) -> bool {
+        let Some(best) = self.replicas.first() else { return false };
+        let voter_count = self.list_related_replicas().iter().filter(|replica| replica.entry.can_vote).count();
+        let config = self.find_newest_config().filter(|config| config.epoch >= best.entry.last_position.epoch);
+        let members = config.into_iter().flat_map(|config| &config.members);
+        let absent_member_count =
+            members.filter(|member| state.is_inventory_required(member.location.server_id)).count();
+        voter_count >= 2
+            && absent_member_count < 2
+            && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
+    }
+
+    /// Returns the config whose holder may go on writing. Had its attachment ended, the primary or all other replicas but
+    /// one would have a newer config, and had another begun, the log would have its generation.
+    fn find_attached_config(&self) -> Option<&'a VolumeConfig> {
+        let config = self.find_current_config()?;
+        let has_config = |replica: &&&ReportedReplica| replica.entry.config.as_deref() == Some(config);
+        let witness_ids: Vec<_> =
+            self.replicas.iter().filter(has_config).map(|replica| replica.entry.replica_id).collect();
+        let is_witnessed =
+            witness_ids.len() >= 2 || config.primary.is_some_and(|primary| witness_ids.contains(&primary.replica_id));
+        let is_latest = config.attachment?.generation >= self.replicas.first()?.entry.attachment_generation;
+        (is_witnessed && is_latest).then_some(config)
+    }
+
+    /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
+    fn build_config(&self, state: &ClusterState) -> Option<VolumeConfig> {
+        let best = &self.replicas.first()?.entry;
+        let name = self.find_name()?.to_owned();
+        let mut config = VolumeConfig::new(state.get_cluster_id(), best.volume_id, name, best.size_bytes, Vec::new());
+        config.is_new = false;
+        config.epoch = Epoch(self.count_elections() + 1).with_generation(state.revision.get_generation());
+        for ReportedReplica { server_id, entry } in self.list_related_replicas() {
+            let location = state.locate_replica(*server_id, entry.replica_id);
+            let is_equal = entry.can_vote && entry.last_position == best.last_position;
+            if config.members.is_empty() || is_equal && config.members.len() < config.get_max_member_count() {
+                config.members.push(Member { location, has_vote: entry.can_vote });
+            } else {
+                config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
+            }
+        }
+        if let Some(previous) = self.find_newest_config() {
+            config.limits = previous.limits;
+            config.is_multi_writer = previous.is_multi_writer;
+            config.has_rebuild_priority = previous.has_rebuild_priority;
+            config.origin = previous.origin;
+            config.ancestor_ids = previous.ancestor_ids.clone();
+            config.sharing = if best.has_image { previous.sharing } else { previous.sharing.max(Sharing::NoImage) };
+        }
+        if let Some(previous) = self.find_attached_config().filter(|_| self.is_confirmed(state)) {
+            config.attachment = previous.attachment;
+            config.takeover = previous.takeover;
+            config.writer = previous.writer;
+        }
+        Some(config)
+    }
+}
+
+impl ClusterState {
+    pub(super) fn collect_evidence(&self, volume_id: VolumeId) -> Evidence<'_> {
+        let mut replicas = Vec::from_iter(self.reconstruction.unclaimed_replicas.get(&volume_id).into_iter().flatten());
+        replicas.sort_by_key(|replica| Reverse((replica.entry.can_vote, replica.entry.last_position)));
+        Evidence { replicas, surviving_record: self.reconstruction.surviving_volumes.get(&volume_id) }
+    }
+}
+
+impl Transaction<'_> {
+    /// Of two volumes with one name, the later one keeps it.
+    pub(super) fn reconstruct_confirmed_volumes(&mut self, volume_ids: BTreeSet<VolumeId>) {
+        let mut source_ids = BTreeSet::new();
+        let mut volume_ids = Vec::from_iter(volume_ids);
+        volume_ids.sort_by_key(|volume_id| Reverse(volume_id.get_revision()));
+        for volume_id in volume_ids {
+            if self.state.is_volume_unresolved(volume_id)
+                && self.state.collect_evidence(volume_id).is_confirmed(self.state)
+            {
+                self.reconstruct_volume(volume_id);
+                source_ids.extend(self.state.volumes[&volume_id].config.origin.map(|origin| origin.volume_id));
+            }
+        }
+        source_ids.into_iter().for_each(|source_id| self.release_orphaned_images(source_id));
+    }
+
+    pub(super) fn reconstruct_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+        let evidence = self.state.collect_evidence(volume_id);
+        let position = evidence.replicas.first()?.entry.last_position;
+        let was_attached = evidence.replicas.iter().any(|replica| replica.entry.attachment_generation.0 > 0);
+        let is_confirmed = evidence.is_confirmed(self.state);
+        let config = evidence.build_config(self.state)?;
+        let mut record = VolumeRecord::new(config, 0, Revision(self.allocate_id()));
+        let replica_ids: Vec<_> = record.config.iter_locations().map(|location| location.replica_id).collect();
+
+        let reconstruction = &mut self.state.reconstruction;
+        reconstruction.remove_replicas(volume_id, &replica_ids);
+        reconstruction.resolved_positions.insert(volume_id, position);
+        if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
+            record.creation_token = surviving.creation_token;
+            record.is_protected = surviving.is_protected;
+            record.registry.snapshots = surviving.registry.snapshots;
+        }
+        for retention in record.registry.snapshots.iter_mut().filter_map(|snapshot| snapshot.retention.as_mut()) {
+            *retention = self.start_retention();
+        }
+        if was_attached {
+            record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
+        }
+        self.start_synchronization(&mut record);
+        let name = self.assign_recovered_name(&mut record);
+        let detail = format!(
+            "volume_id={volume_id} continues after epoch={} lsn={} is_confirmed={is_confirmed}",
+            position.epoch, position.lsn
+        );
+        self.log_event(EventKind::ControllerRecovery, Some(&name), None, detail);
+        self.publish_volume(record)
+    }
+
+    /// Returns the name that users know.
+    fn assign_recovered_name(&mut self, record: &mut VolumeRecord) -> String {
+        let volume_id = record.config.volume_id;
+        let mut name = record.config.name.clone();
+        if let Some(former_name) = parse_deleted_name(&name).filter(|name| validate_name(name).is_ok()) {
+            record.mark_deleted(former_name, self.recover_retention(&name), Vec::new());
+            return former_name.to_owned();
+        }
+        while validate_name(&name).is_err() || self.state.volume_ids_by_name.contains_key(&name) {
+            name = format!("recovered-{}", self.allocate_id());
+        }
+        self.state.volume_ids_by_name.insert(name.clone(), volume_id);
+        record.config.name = name.clone();
+        name
+    }
+}

@@ -1,0 +1,116 @@
+//! The reports of gateways and servers: the parts of a latency, repairs and releases.
+
+use tervol_controller::Command;
+use tervol_controller::api::{EventKind, TopQuery};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+const NAME: &str = "h1";
+
+/// Returns a fixture whose volume is attached to the gateway `NAME`.
+fn start_fixture() -> (Fixture, NodeId, [ServerId; 3]) {
+    let (mut fixture, servers) = Fixture::with_volume(3);
+    let gateway_id = GatewayId::from_name(NAME);
+    fixture.commit(Command::AddGrant { gateway_id, gateway: NAME.into(), pattern: "*".into() });
+    fixture.attach(NodeId::Gateway(gateway_id), 1, true).unwrap().unwrap();
+    (fixture, NodeId::Gateway(gateway_id), servers)
+}
+
+fn send_telemetry(fixture: &mut Fixture, server_id: ServerId, telemetry: Telemetry) {
+    let heartbeat = Heartbeat { telemetry: Some(telemetry.into()), ..fixture.build_heartbeat(server_id) };
+    fixture.send(server_id, ControlRequest::Heartbeat(heartbeat));
+}
+
+#[test]
+fn split_latency_with_the_second_fastest_disk() {
+    let (mut fixture, gateway, servers) = start_fixture();
+    let volume_id = fixture.get_config().volume_id;
+    let build_total = |sample_count, mean: u64| DelayTotal { sample_count, microseconds: sample_count * mean };
+    let primary = ReplicaDelays {
+        queueing: build_total(400, 50),
+        disk_write: build_total(300, 400),
+        disk_read: build_total(100, 200),
+    };
+    let build_backup = |mean| ReplicaDelays { disk_write: build_total(300, mean), ..ReplicaDelays::default() };
+    for (server_id, delays) in servers.into_iter().zip([primary, build_backup(90_000), build_backup(1000)]) {
+        send_telemetry(
+            &mut fixture,
+            server_id,
+            Telemetry { replica_delays: vec![(volume_id, delays)], ..Telemetry::default() },
+        );
+    }
+    let activity = GuestActivity {
+        read_count: 100,
+        write_count: 300,
+        latency: build_total(400, 3000),
+        round_trips: build_total(400, 1000),
+        ..GuestActivity::default()
+    };
+    let report = GatewayReport {
+        duration: GATEWAY_REPORT_INTERVAL,
+        volumes: vec![(volume_id, activity)],
+        ..GatewayReport::default()
+    };
+    let other_report = ControlRequest::GatewayReport(GatewayReport { name: "h2".into(), ..report.clone() });
+    fixture.deliver(NodeId::Gateway(GatewayId::from_name("h2")), other_report);
+    assert_eq!(fixture.get_status().io, None);
+
+    fixture.deliver(gateway, ControlRequest::GatewayReport(GatewayReport { name: NAME.into(), ..report }));
+    assert_eq!(fixture.get_status().io.unwrap().latency.unwrap().list_microseconds(), [3000, 2050, 150, 800]);
+    let top = fixture.core.read_status(fixture.now).unwrap().get_top(&TopQuery::default()).unwrap();
+    let rates: Vec<_> = top.servers.iter().map(|server| [server.rates.read_iops, server.rates.write_iops]).collect();
+    assert_eq!(rates, [[50, 150], [0, 150], [0, 150]]);
+    fixture.run_for(GATEWAY_REPORT_INTERVAL * 2);
+    assert_eq!(fixture.get_status().io, None);
+}
+
+#[test]
+fn log_each_repair_report_once_across_leaders() {
+    let (mut fixture, _, [_, backup, _]) = start_fixture();
+    for (report_id, expected_count) in [(7, 1), (7, 1), (8, 2)] {
+        let report = RepairReport { volume_id: fixture.get_config().volume_id, report_id, repair_count: 3 };
+        send_telemetry(&mut fixture, backup, Telemetry { repairs: vec![report; 2], ..Telemetry::default() });
+        assert_eq!(fixture.count_events(EventKind::BlocksRepaired), expected_count);
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT);
+    }
+}
+
+#[test]
+fn withhold_attachment_list_while_two_processes_report() {
+    let (mut fixture, gateway, _) = start_fixture();
+    for (boot_ids, is_list_expected) in [([1, 2], false), ([2, 2], true)] {
+        for boot_id in boot_ids.repeat(4).into_iter().map(BootId) {
+            let report =
+                GatewayReport { name: NAME.into(), boot_id, needs_attachment_list: true, ..GatewayReport::default() };
+            fixture.deliver(gateway, ControlRequest::GatewayReport(report));
+            fixture.run_for(GATEWAY_REPORT_INTERVAL);
+        }
+        let has_list = fixture.sent.iter().any(|(_, command)| matches!(command, ControlCommand::AttachmentList { .. }));
+        assert_eq!(has_list, is_list_expected);
+    }
+}
+
+#[test]
+fn fence_every_client_that_could_return_after_a_release() {
+    let original = GatewayInstance::default();
+    let name = String::from("db");
+    for (instance, has_writer_exited, is_released, expected_error) in [
+        (original, true, true, None),
+        (original, false, true, Some(AttachError::Fenced { name: name.clone() })),
+        (GatewayInstance { kernel_boot_id: 1, ..original }, true, true, Some(AttachError::OtherInstance { name })),
+        (GatewayInstance { installation_id: 1, ..original }, true, false, None),
+    ] {
+        let (mut fixture, gateway, _) = start_fixture();
+        let config = fixture.get_config();
+        let current = config.attachment.unwrap().generation;
+        for (generation, is_free) in [(AttachmentGeneration(current.0 - 1), false), (current, is_released)] {
+            let release = Release { volume_id: config.volume_id, generation, instance, has_writer_exited };
+            fixture.deliver(gateway, ControlRequest::Release(release));
+            fixture.run_until_idle();
+            assert_eq!(fixture.get_config().attachment.is_none(), is_free, "{release:?}");
+        }
+        assert_eq!(fixture.attach(gateway, 2, false).unwrap().err(), expected_error);
+    }
+}

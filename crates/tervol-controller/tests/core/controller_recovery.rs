@@ -1,0 +1,156 @@
+//! The reconstruction of a volume from inventories.
+
+use tervol_controller::api::{RetentionSettings, UnclaimedState};
+use tervol_controller::{AdminRequest, Command, RecoveryCommand};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+const GENERATION: u64 = 2;
+
+/// A complete replica whose whole log is applied.
+fn build_entry(epoch: u64, lsn: u64) -> InventoryEntry {
+    let sealed_epoch = Epoch(epoch).with_generation(GENERATION - 1);
+    let header = ReplicaHeader { volume_id: VolumeId(1), volume_name: "db".into(), sealed_epoch, ..Default::default() };
+    let position = Position { epoch: Epoch(epoch), lsn: Lsn(lsn) };
+    let state = VolumeState { size_bytes: VOLUME_BYTES, ..VolumeState::default() };
+    InventoryEntry::new(ReplicaId(0), &header, &Coverage::new_complete(), position..=position, &state)
+}
+
+/// Gives each entry a server and a replica ID from 10 on. All commands are applied before the leader sends anything.
+fn recover_from_entries(entries: &[InventoryEntry]) -> Fixture {
+    let mut fixture = Fixture::new(entries.len());
+    fixture.is_seal_automatic = false;
+    fixture.sent.clear();
+    let start =
+        RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: entries.len() };
+    let mut commands = vec![Command::Recover(start)];
+    for (((&server_id, server), entry), id) in fixture.servers.iter().zip(entries).zip(10..) {
+        let boot_id = BootId(2);
+        commands.push(Command::Register {
+            registration: Registration { boot_id, boot_generation: 2, ..server.registration.clone() }.into(),
+            previous_boot_id: Some(server.registration.boot_id),
+            previous_wal_positions: Default::default(),
+            tracks_absent_disks: true,
+        });
+        let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
+        let inventory = Inventory { boot_id, generation: GENERATION, replicas };
+        commands.push(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+    }
+    commands.iter().for_each(|command| fixture.core.apply(fixture.now, command));
+    fixture.run_until_idle();
+    fixture
+}
+
+fn list_unclaimed_states(fixture: &Fixture) -> Vec<UnclaimedState> {
+    fixture.core.get_state().list_unclaimed_volumes().iter().map(|volume| volume.state).collect()
+}
+
+#[test]
+fn send_no_assignments_from_before_the_reconstruction() {
+    let fixture = recover_from_entries(&[5, 5, 5].map(|lsn| build_entry(1, lsn)));
+    assert_eq!(fixture.get_config().members.len(), 3);
+    let is_empty_list =
+        |command: &_| matches!(command, ControlCommand::Assignments { configs, .. } if configs.is_empty());
+    assert!(!fixture.sent.iter().any(|(_, command)| is_empty_list(command)));
+}
+
+#[test]
+fn admit_only_equal_logs_and_leave_out_dropped_lineage() {
+    let fixture = recover_from_entries(&[build_entry(3, 60), build_entry(3, 61), build_entry(2, 100)]);
+    let config = fixture.get_config();
+    let replica_ids: Vec<_> = config.iter_locations().map(|location| location.replica_id.0).collect();
+    assert_eq!((replica_ids, config.members.len()), (vec![11, 10], 1));
+    assert_eq!(config.epoch, Epoch(4).with_generation(GENERATION));
+    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Obsolete]);
+}
+
+/// Its restoration may have been lost with the controllers.
+#[test]
+fn keep_recovered_deletion_after_the_retention_period() {
+    let entry = InventoryEntry { volume_name: "db~9".into(), ..build_entry(1, 5) };
+    let mut fixture = recover_from_entries(&[entry.clone(), entry.clone(), entry]);
+    fixture.execute(AdminRequest::SetRetention(RetentionSettings { period_seconds: 0 })).unwrap();
+    fixture.run_for(TIMEOUT * 30);
+    let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
+    assert_eq!(Vec::from_iter(items.iter().map(|item| item.remaining_seconds)), [None]);
+    fixture.execute(AdminRequest::RestoreVolume { retention_id: items[0].retention_id, name: "db".into() }).unwrap();
+    assert_eq!(fixture.get_config().volume_id, VolumeId(1));
+}
+
+/// `volume restore` chooses the last item of a name.
+#[test]
+fn keep_the_order_of_deletions() {
+    let build_deleted_entry = |id: u64| InventoryEntry {
+        volume_id: VolumeId(id),
+        volume_name: format!("db~{}", id + 1),
+        ..build_entry(1, 5)
+    };
+    let fixture = recover_from_entries(&[1, 1, 3, 3].map(build_deleted_entry));
+    let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
+    assert_eq!(Vec::from_iter(items.iter().map(|item| item.volume_id.0)), [1, 3]);
+}
+
+#[test]
+fn give_recovered_snapshot_a_53_bit_content_id() {
+    let mut fixture = recover_from_entries(&[5, 5, 5].map(|lsn| build_entry(1, lsn)));
+    fixture.commit(Command::SetClock { unix_milliseconds: (1 << 41) - 1 });
+    let VolumeConfig { volume_id, epoch, snapshot_operation, .. } = fixture.get_config();
+    let operation_id = snapshot_operation.unwrap().id;
+    let snapshots = vec![SavedSnapshot { id: SnapshotId(3), lsn: Lsn(2), size_bytes: VOLUME_BYTES }];
+    fixture.commit(Command::FinishSnapshotOperation(SnapshotReport { volume_id, epoch, operation_id, snapshots }));
+    assert!(fixture.core.get_state().find_volume("db").unwrap().registry.snapshots[0].content_id < 1 << 53);
+}
+
+#[test]
+fn advise_no_restart_of_refused_servers() {
+    let (mut fixture, server_ids) = Fixture::with_volume(3);
+    server_ids.into_iter().for_each(|server_id| fixture.kill_server(server_id));
+    fixture.run_for(TIMEOUT * 5);
+    let get_advice = |fixture: &Fixture| {
+        let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+        status.describe_advice(&status.degraded_volumes).unwrap()
+    };
+    assert!(get_advice(&fixture).contains("Restart"));
+
+    for server_id in server_ids {
+        let holdings = Holdings { revision: Revision::from_generation(GENERATION), ..Holdings::default() };
+        let heartbeat = Heartbeat { holdings, ..fixture.build_heartbeat(server_id) };
+        fixture.send(server_id, ControlRequest::Heartbeat(heartbeat));
+    }
+    let advice = get_advice(&fixture);
+    assert!(advice.contains("newer state") && !advice.contains("Restart"), "{advice}");
+}
+
+#[test]
+#[ignore = "a measurement: run with --release -- --ignored --nocapture"]
+fn measure_reconstruction_at_fleet_size() {
+    let (server_count, volume_count) = (2400, 40_000);
+    let mut fixture = Fixture::new(server_count);
+    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    fixture.commit(Command::Recover(start));
+    let mut longest_duration = std::time::Duration::ZERO;
+    for (index, &server_id) in fixture.servers.keys().enumerate() {
+        let build_replica = |id: u64| InventoryEntry {
+            replica_id: ReplicaId(id),
+            volume_id: VolumeId(id / 3),
+            volume_name: format!("volume-{}", id / 3),
+            ..build_entry(1, 5)
+        };
+        let replicas = (index as u64..3 * volume_count).step_by(server_count).map(build_replica).collect();
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        let start_time = std::time::Instant::now();
+        fixture.core.apply(fixture.now, &Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+        longest_duration = longest_duration.max(start_time.elapsed());
+    }
+    assert_eq!(fixture.core.get_state().get_volumes().len() as u64, volume_count);
+    println!("the longest command took {longest_duration:?}");
+}
+
+#[test]
+fn wait_if_incomplete_replica_shows_later_commit() {
+    let learner = InventoryEntry { can_vote: false, ..build_entry(1, 9) };
+    let fixture = recover_from_entries(&[build_entry(1, 5), build_entry(1, 5), learner]);
+    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);
+    assert!(fixture.core.get_state().get_volumes().is_empty());
+}

@@ -1,0 +1,149 @@
+//! Reversible deletion and rollback, and the automatic purges.
+
+use tervol_controller::api::{ApiError, RetainedStatus, RetentionSettings, SnapshotRequest};
+use tervol_controller::{AdminReply, AdminRequest, Command, SnapshotCommandKind as Kind};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+use crate::space::{evict_dead_server, fill_three_servers, set_usable_percent};
+
+fn delete_volume(fixture: &mut Fixture, name: &str) {
+    fixture.execute(AdminRequest::DeleteVolume { name: name.into(), query: Default::default() }).unwrap();
+}
+
+fn list_items(fixture: &Fixture) -> Vec<RetainedStatus> {
+    fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default())
+}
+
+fn list_retained_names(fixture: &Fixture) -> Vec<String> {
+    list_items(fixture).into_iter().map(|item| item.volume).collect()
+}
+
+/// Reports the operation in the config as saved, and returns it.
+fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
+    let record = fixture.core.get_state().find_volume("db").unwrap();
+    let operation = record.config.snapshot_operation?;
+    let mut ids: Vec<_> = record.registry.snapshots.iter().map(|snapshot| snapshot.id).collect();
+    match operation.action {
+        SnapshotAction::Create(id) => ids.push(id),
+        SnapshotAction::Delete(deleted_id) => ids.retain(|id| *id != deleted_id),
+        _ => {}
+    }
+    let report = SnapshotReport {
+        volume_id: record.config.volume_id,
+        epoch: record.config.epoch,
+        operation_id: operation.id,
+        snapshots: ids.into_iter().map(|id| SavedSnapshot { id, lsn: Lsn(id.0), size_bytes: VOLUME_BYTES }).collect(),
+    };
+    fixture.send(fixture.find_primary().unwrap(), ControlRequest::SnapshotReport(report));
+    Some(operation.action)
+}
+
+fn submit_change(fixture: &mut Fixture, kind: Kind, name: &str) {
+    let request = SnapshotRequest { name: name.into(), content_id: None, idempotency_token: None };
+    fixture.submit(AdminRequest::ChangeSnapshots { name: "db".into(), kind, request }).unwrap();
+}
+
+fn change_snapshots(fixture: &mut Fixture, kind: Kind, name: &str) -> Result<AdminReply, ApiError> {
+    submit_change(fixture, kind, name);
+    while finish_operation(fixture).is_some() {}
+    fixture.core.poll_admin_reply().unwrap().1
+}
+
+#[test]
+fn purge_after_the_period_but_not_after_a_clock_jump() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    fixture.execute(AdminRequest::SetRetention(RetentionSettings { period_seconds: 300 })).unwrap();
+    delete_volume(&mut fixture, "db");
+    fixture.commit(Command::SetClock { unix_milliseconds: 1 << 50 });
+    fixture.now = fixture.now + TIMEOUT * 100_000;
+    fixture.run_for(TIMEOUT * 150);
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT * 145);
+    assert_eq!(list_retained_names(&fixture), ["db"]);
+
+    fixture.sent.clear();
+    fixture.run_for(TIMEOUT * 15);
+    assert!(fixture.core.get_state().get_volumes().is_empty());
+    let deletions = fixture.sent.iter().filter(|(_, command)| matches!(command, ControlCommand::VolumeDeleted { .. }));
+    assert_eq!(deletions.count(), 3);
+}
+
+#[test]
+fn ignore_duplicate_deletion_and_purge_after_restoration() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    delete_volume(&mut fixture, "db");
+    let deletion = fixture.log.iter().find(|command| matches!(command, Command::RetainVolume { .. })).unwrap().clone();
+    let retention_id = list_items(&fixture)[0].retention_id;
+    fixture.execute(AdminRequest::RestoreVolume { retention_id, name: "db".into() }).unwrap();
+    let expected = fixture.get_config();
+    fixture.commit(deletion);
+    fixture.commit(Command::Purge { retention_id, cause: tervol_controller::PurgeCause::Expired });
+    assert_eq!(fixture.get_config(), expected);
+}
+
+#[test]
+fn purge_only_the_oldest_items_of_a_filling_server() {
+    let (mut fixture, [filling, ..]) = fill_three_servers(&[10, 10, 10, 50]);
+    ["volume-2", "volume-0", "volume-1"].into_iter().for_each(|name| delete_volume(&mut fixture, name));
+    fixture.run_for(TIMEOUT * 10);
+    let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+    assert_eq!((status.volume_count, status.space.retained_item_count, status.space.retained_bytes), (1, 3, 90 << 30));
+
+    set_usable_percent(&mut fixture, filling, 81);
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(list_retained_names(&fixture), ["volume-1"]);
+}
+
+#[test]
+fn purge_what_blocks_a_rebuild() {
+    let (mut fixture, server_ids) = fill_three_servers(&[60]);
+    fixture.create_volume("db").unwrap();
+    let config = fixture.get_config();
+    let has_replica = |server_id: &ServerId| config.iter_locations().any(|location| location.server_id == *server_id);
+    let (dead, spare) = (server_ids.into_iter().find(|id| !has_replica(id)).unwrap(), server_ids[3]);
+    assert_ne!(dead, spare);
+    fixture.data_bytes.insert(config.volume_id, 20 << 30);
+    set_usable_percent(&mut fixture, spare, 80);
+    delete_volume(&mut fixture, "db");
+    evict_dead_server(&mut fixture, dead);
+    assert_eq!(list_retained_names(&fixture), ["db"]);
+
+    fixture.run_for(REPLACEMENT_DELAY + TIMEOUT * 5);
+    assert!(list_items(&fixture).is_empty());
+    assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 1);
+}
+
+#[test]
+fn delay_attachment_through_both_operations_of_a_rollback() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    submit_change(&mut fixture, Kind::ReversibleRollback, "first");
+    assert_eq!(fixture.attach(GATEWAY, 1, false), None);
+    assert!(matches!(finish_operation(&mut fixture), Some(SnapshotAction::Create(_))));
+    assert_eq!(fixture.attach(GATEWAY, 1, false), None);
+    assert!(matches!(finish_operation(&mut fixture), Some(SnapshotAction::Rollback(_))));
+    assert!(fixture.attach(GATEWAY, 1, false).unwrap().is_ok());
+}
+
+#[test]
+fn make_room_at_the_snapshot_limit() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    for index in 1..MAX_SNAPSHOT_COUNT {
+        change_snapshots(&mut fixture, Kind::Create, &index.to_string()).unwrap();
+    }
+    change_snapshots(&mut fixture, Kind::ReversibleRollback, "1").unwrap();
+    let first_id = list_items(&fixture)[0].retention_id;
+    change_snapshots(&mut fixture, Kind::ReversibleRollback, "2").unwrap();
+    assert!(matches!(&list_items(&fixture)[..], [item] if item.retention_id > first_id));
+
+    change_snapshots(&mut fixture, Kind::Create, "last").unwrap();
+    assert!(list_items(&fixture).is_empty());
+    let refusal = change_snapshots(&mut fixture, Kind::ReversibleRollback, "1");
+    assert!(matches!(refusal, Err(ApiError::RollbackNotReversible { .. })), "{refusal:?}");
+    change_snapshots(&mut fixture, Kind::Rollback, "1").unwrap();
+}

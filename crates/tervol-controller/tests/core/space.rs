@@ -1,0 +1,202 @@
+//! Reservations, filling servers, over-commit and automatic balancing.
+
+use tervol_controller::api::{ApiError, EventKind, Health, ServerMode, ServerStatus, SpaceLevel, SpaceLimits};
+use tervol_controller::{AdminRequest, VolumeUpdate};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+use crate::operations::{complete_work, complete_work_with_members, get_details, set_mode};
+
+const PERCENT_BYTES: u64 = 1 << 30;
+
+fn start_cluster(server_count: usize) -> Fixture {
+    Fixture::with_servers((0..server_count).map(|index| Registration {
+        capacity_bytes: 100 * PERCENT_BYTES,
+        free_bytes: 100 * PERCENT_BYTES,
+        ..build_registration(index, format!("host-{index}"), format!("rack-{index}"))
+    }))
+}
+
+/// Fills the first three of four servers with volumes of the given percentages of a disk.
+pub fn fill_three_servers(percentages: &[u64]) -> (Fixture, [ServerId; 4]) {
+    let mut fixture = start_cluster(4);
+    let server_ids: [_; 4] = Vec::from_iter(fixture.servers.keys().copied()).try_into().unwrap();
+    set_mode(&mut fixture, server_ids[3], ServerMode::Cordoned).unwrap();
+    for (index, percentage) in percentages.iter().enumerate() {
+        let name = format!("volume-{index}");
+        fixture.execute(build_creation(&name, 100 * PERCENT_BYTES)).unwrap();
+        let volume_id = fixture.core.get_state().find_volume(&name).unwrap().config.volume_id;
+        fixture.data_bytes.insert(volume_id, percentage * PERCENT_BYTES);
+    }
+    set_mode(&mut fixture, server_ids[3], ServerMode::Active).unwrap();
+    fixture.run_for(TIMEOUT);
+    (fixture, server_ids)
+}
+
+pub fn set_usable_percent(fixture: &mut Fixture, server_id: ServerId, percentage: u64) {
+    fixture.get_server(server_id).registration.free_bytes = percentage * PERCENT_BYTES;
+    fixture.run_for(TIMEOUT * 2);
+}
+
+pub fn evict_dead_server(fixture: &mut Fixture, dead_id: ServerId) {
+    fixture.kill_server(dead_id);
+    fixture.run_for(TIMEOUT * 6);
+    for volume_id in fixture.core.get_state().get_servers()[&dead_id].load.volumes.clone() {
+        let config = fixture.core.get_state().get_volumes()[&volume_id].config.clone();
+        let VolumeConfig { epoch, config_version, .. } = config;
+        let survivors = config.iter_locations().filter(|location| location.server_id != dead_id);
+        let members = survivors.map(|location| location.replica_id).collect();
+        let proposal =
+            MembershipProposal { evictions: Vec::new(), volume_id, epoch, config_version, members, proof: None };
+        fixture.send(config.find_primary_location().unwrap().server_id, ControlRequest::ProposeMembers(proposal));
+    }
+}
+
+fn complete_work_for(fixture: &mut Fixture, timeout_count: u32) {
+    for _ in 0..timeout_count {
+        let has_eviction = fixture.count_events(EventKind::Eviction) > 0;
+        complete_work_with_members(fixture, REPLICA_COUNT - usize::from(has_eviction));
+        fixture.run_for(TIMEOUT);
+    }
+}
+
+fn list_servers(fixture: &Fixture) -> Vec<ServerStatus> {
+    fixture.core.read_status(fixture.now).unwrap().list_all_servers()
+}
+
+#[test]
+fn reserve_only_the_rebuilds_that_fit_across_leaders() {
+    let (mut fixture, [dead, .., spare]) = fill_three_servers(&[20, 20, 20, 20, 1]);
+    set_usable_percent(&mut fixture, spare, 50);
+    evict_dead_server(&mut fixture, dead);
+    for _ in 0..2 {
+        fixture.run_for(REPLACEMENT_DELAY + TIMEOUT);
+        let status = fixture.core.read_status(fixture.now).unwrap().get_cluster_status();
+        assert_eq!((status.rebuild_count, status.repair.blocked_volume_count), (3, 2));
+        assert_eq!(status.space.reserved_bytes, 41 * PERCENT_BYTES);
+        let error = get_details(&fixture, dead).placement_error.unwrap();
+        assert!(error.contains("20.0 GiB of data") && error.contains("1 have too little free space"), "{error}");
+        fixture.replace_leader();
+    }
+    complete_work_for(&mut fixture, 70);
+    assert_eq!((fixture.count_events(EventKind::LearnerPlaced), fixture.count_events(EventKind::Promotion)), (3, 3));
+    set_usable_percent(&mut fixture, spare, 100);
+    complete_work_for(&mut fixture, 2);
+    assert_eq!(fixture.core.read_status(fixture.now).unwrap().get_cluster_status().health, Health::Healthy);
+}
+
+#[test]
+fn abandon_only_the_copy_that_no_longer_fits() {
+    let (mut fixture, [dead, .., spare]) = fill_three_servers(&[20, 20]);
+    evict_dead_server(&mut fixture, dead);
+    fixture.run_for(REPLACEMENT_DELAY);
+    for (usable_percent, expected_count) in [(100, 2), (43, 2), (41, 1), (43, 1), (45, 2)] {
+        set_usable_percent(&mut fixture, spare, usable_percent);
+        let status = get_details(&fixture, spare).status;
+        assert_eq!(
+            (status.replica_count as u64, status.reserved_bytes),
+            (expected_count, expected_count * 20 * PERCENT_BYTES)
+        );
+    }
+    assert_eq!(fixture.count_events(EventKind::LearnerRemoved), 1);
+}
+
+#[test]
+fn keep_partial_copy_while_one_member_is_left() {
+    let (mut fixture, server_ids @ [dead, .., spare]) = fill_three_servers(&[20]);
+    evict_dead_server(&mut fixture, dead);
+    fixture.run_for(REPLACEMENT_DELAY);
+    let backup = server_ids[1..3].iter().find(|id| get_details(&fixture, **id).status.primary_count == 0).unwrap();
+    fixture.kill_server(*backup);
+    set_usable_percent(&mut fixture, spare, 10);
+    assert_eq!(
+        (fixture.count_events(EventKind::SessionEnded), fixture.count_events(EventKind::LearnerRemoved)),
+        (1, 0)
+    );
+}
+
+#[test]
+fn move_replicas_only_once_a_server_is_filling() {
+    let (mut fixture, [filling, ..]) = fill_three_servers(&[5, 30, 10, 5]);
+    complete_work_for(&mut fixture, 200);
+    assert_eq!(
+        (fixture.count_events(EventKind::MoveStarted), fixture.count_events(EventKind::ElectionStarted)),
+        (0, 0)
+    );
+    set_usable_percent(&mut fixture, filling, 57);
+    assert_eq!(get_details(&fixture, filling).status.space_level, SpaceLevel::Filling);
+    complete_work_for(&mut fixture, 200);
+    assert_eq!(get_details(&fixture, filling).status.usage.live_bytes, 20 * PERCENT_BYTES);
+    assert_eq!(
+        (fixture.count_events(EventKind::MoveStarted), fixture.count_events(EventKind::SpaceLevelChanged)),
+        (1, 2)
+    );
+}
+
+#[test]
+fn even_out_replicas_and_primaries_after_a_replaced_server_returns() {
+    let mut fixture = start_cluster(12);
+    (0..200).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    let dead = *fixture.servers.keys().next().unwrap();
+    evict_dead_server(&mut fixture, dead);
+    complete_work_for(&mut fixture, 200);
+    assert_eq!(get_details(&fixture, dead).status.replica_count, 0);
+    fixture.restart_server(dead, |_| {});
+    complete_work_for(&mut fixture, 5);
+    fixture.replace_leader();
+    complete_work_for(&mut fixture, 200);
+    for server in list_servers(&fixture) {
+        assert!((45..=55).contains(&server.replica_count) && (15..=18).contains(&server.primary_count), "{server:?}");
+    }
+    assert!(fixture.count_events(EventKind::MoveStarted) <= 50);
+}
+
+#[test]
+fn limit_overcommit_of_creation_and_resize_but_not_of_repair() {
+    let (mut fixture, [dead, .., spare]) = fill_three_servers(&[1, 1]);
+    let set_limit = |fixture: &mut Fixture, percent| {
+        fixture.execute(AdminRequest::SetSpaceLimits(SpaceLimits { max_provisioned_percent: Some(percent) }))
+    };
+    assert!(matches!(set_limit(&mut fixture, 0), Err(ApiError::InvalidLimit { .. })));
+    set_limit(&mut fixture, 250).unwrap();
+    fixture.execute(build_creation("fits", 50 * PERCENT_BYTES)).unwrap();
+    let update = VolumeUpdate::Resize { size_bytes: 51 * PERCENT_BYTES };
+    for request in
+        [build_creation("exceeds", PERCENT_BYTES), AdminRequest::UpdateVolume { name: "fits".into(), update }]
+    {
+        let error = fixture.execute(request).unwrap_err().to_string();
+        assert!(error.contains("would exceed max_provisioned_percent"), "{error}");
+    }
+    set_limit(&mut fixture, 1).unwrap();
+    evict_dead_server(&mut fixture, dead);
+    fixture.run_for(REPLACEMENT_DELAY);
+    assert_eq!(get_details(&fixture, spare).status.replica_count, 3);
+}
+
+#[test]
+fn rebalance_faster_than_servers_report_their_space() {
+    let (mut fixture, _) = fill_three_servers(&[9; 8]);
+    for _ in 0..20 {
+        fixture.execute(AdminRequest::Rebalance).unwrap();
+        complete_work(&mut fixture);
+    }
+    fixture.run_for(TIMEOUT);
+    for server in list_servers(&fixture) {
+        assert_eq!(server.usage.live_bytes, 54 * PERCENT_BYTES);
+    }
+}
+
+#[test]
+fn rebalance_data_among_servers_with_equal_replica_counts() {
+    let mut fixture = start_cluster(6);
+    (0..20).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));
+    let (&heavy_id, server) = fixture.core.get_state().get_servers().first_key_value().unwrap();
+    fixture.data_bytes = server.load.volumes.iter().map(|volume_id| (*volume_id, 8 * PERCENT_BYTES)).collect();
+    fixture.run_for(TIMEOUT);
+    assert!(list_servers(&fixture).iter().all(|server| server.replica_count == 10));
+    for _ in 0..20 {
+        fixture.execute(AdminRequest::Rebalance).unwrap();
+        complete_work_for(&mut fixture, 1);
+    }
+    assert!(get_details(&fixture, heavy_id).status.usage.live_bytes <= 64 * PERCENT_BYTES);
+}

@@ -1,0 +1,68 @@
+//! Admits one writer per volume among the clients that share this gateway's attachment.
+
+use tervol_protocol::{NbdPeer, Timestamp, VolumeConfig, Writer};
+
+use super::GatewayCore;
+use crate::attachment::AttachedVolume;
+use crate::{ClientId, ControlError};
+
+impl GatewayCore {
+    /// Returns whether the attached client may write until it is released. `peer` is `None` if it only wants to read.
+    pub(crate) fn admit_client(&mut self, client_id: ClientId, peer: Option<NbdPeer>) -> Result<bool, ControlError> {
+        // The requests of a client whose attachment has ended fail anyway.
+        let Some(volume) = self.find_client_volume(client_id) else { return Ok(peer.is_some()) };
+        let lock_token = volume.lock_token;
+        if let Some(writer) = volume.write_access.iter_absent_writers().find(|writer| writer.lock_token != lock_token) {
+            return Err(ControlError::AbsentWriter { name: volume.config.name.clone(), peer: writer.peer });
+        }
+        let Some(peer) = peer else { return Ok(false) };
+        let conflicting_writer = volume.write_access.find_conflicting_writer(Writer { peer, lock_token });
+        if let Some(writer) = conflicting_writer.filter(|_| !volume.config.is_multi_writer) {
+            tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");
+            return Ok(false);
+        }
+        self.add_writer(client_id, peer);
+        Ok(true)
+    }
+
+    pub(crate) fn add_writer(&mut self, client_id: ClientId, peer: NbdPeer) {
+        let Some(volume) = self.find_client_volume(client_id) else { return };
+        volume.write_access.add_client(client_id, Writer { peer, lock_token: volume.lock_token });
+        self.deadline = Timestamp::default();
+    }
+
+    /// A writer that is only cut off reconnects later and resends its writes. So it keeps the attachment and its right to
+    /// write until it does, or until the gateway is fenced.
+    pub(crate) fn mark_client_unreachable(&mut self, client_id: ClientId) {
+        let Some(volume) = self.find_client_volume(client_id) else { return };
+        let Some(Writer { peer, .. }) = volume.write_access.mark_client_absent(client_id) else { return };
+        tracing::warn!(volume = volume.config.name, %peer, "the writer is unreachable; if it is gone, run `volume detach --force`");
+    }
+
+    /// Returns the writers of the client's volume that have yet to reconnect.
+    pub(crate) fn list_absent_writers(&mut self, client_id: ClientId) -> Vec<Writer> {
+        self.find_client_volume(client_id).iter().flat_map(|volume| volume.write_access.iter_absent_writers()).collect()
+    }
+
+    /// `writer` must be unable to reconnect.
+    pub(crate) fn remove_absent_writer(&mut self, client_id: ClientId, writer: Writer) {
+        let Some(volume) = self.find_client_volume(client_id) else { return };
+        volume.write_access.remove_absent_writer(writer);
+    }
+
+    /// Returns the writer that a new attachment with `config` takes over from the one that it replaces.
+    pub(super) fn find_inherited_writer(&self, config: &VolumeConfig) -> Option<Writer> {
+        config.attachment.filter(|holder| holder.gateway_id == self.gateway_id)?;
+        let record = config.writer?;
+        let is_absent = match self.volumes.get(&config.volume_id) {
+            Some(volume) => volume.write_access.has_absent_writers(),
+            // A writer of this process has closed its connections, but the new attachment has preceded the detach.
+            None => record.boot_id != self.boot_id,
+        };
+        is_absent.then_some(record.writer)
+    }
+
+    fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {
+        self.volumes.get_mut(self.clients.get(&client_id)?.as_ref().ok()?)
+    }
+}

@@ -1,0 +1,41 @@
+//! The gateway's only connection to the controller, which all shards use.
+
+use std::sync::Arc;
+
+use tervol_protocol::{ControlCommand, Lane, Message, NodeId};
+use tervol_transport::{Network, NetworkEvent};
+use tokio::sync::mpsc;
+
+use super::reporter::AttachmentList;
+use super::shards::Shards;
+
+/// Exceeds one message for each volume and listing. The shards repeat a message that is lost.
+pub(super) const CONTROL_QUEUE_CAPACITY: usize = 8192;
+
+pub(super) async fn relay_messages(
+    mut network: Network,
+    mut requests: mpsc::Receiver<Message>,
+    attachment_lists: mpsc::Sender<AttachmentList>,
+    shards: Arc<Shards>,
+) {
+    let mut events = Vec::new();
+    loop {
+        tokio::select! {
+            Some(message) = requests.recv() => network.send(NodeId::Controller, Lane::Control, message),
+            () = network.receive_events(&mut events) => {
+                for shard in shards.get_all() {
+                    shard.update_state(|state| {
+                        events.iter().for_each(|event| event.clone().deliver_to(&mut state.core, shard.get_time()));
+                    });
+                }
+                events.drain(..).filter_map(find_attachment_list).for_each(|list| _ = attachment_lists.try_send(list));
+            }
+        }
+    }
+}
+
+fn find_attachment_list(event: NetworkEvent) -> Option<AttachmentList> {
+    let NetworkEvent::Message { message: Message::ControlCommand(command), .. } = event else { return None };
+    let ControlCommand::AttachmentList { boot_id, attachments } = *command else { return None };
+    Some((boot_id, attachments))
+}

@@ -1,0 +1,57 @@
+//! Decides when to release the attachments that an earlier process of this gateway has left.
+
+use std::time::Duration;
+
+use tervol_protocol::{GatewayInstance, NbdPeer, RecordedAttachment, Release};
+
+use super::socket_peer::has_process_exited;
+
+/// How long a client that the gateway cannot identify has to reconnect.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// `unused_duration` is how long a client could have reconnected. Blocks on `/proc`.
+pub(super) fn plan_release(
+    attachment: &RecordedAttachment,
+    instance: GatewayInstance,
+    unused_duration: Duration,
+) -> Option<Release> {
+    let RecordedAttachment { volume_id, generation, writer, is_multi_writer } = *attachment;
+    // A running process and a client over TLS keep their claim.
+    if writer.is_some_and(|peer| !has_process_exited(peer)) {
+        return None;
+    }
+    // A `start_id` of 0 means that `/proc` hides the process, which then only seems to have exited.
+    let has_writer_exited = !is_multi_writer && matches!(writer, Some(NbdPeer::Process { start_id: 1.., .. }));
+    let release = Release { volume_id, generation, instance, has_writer_exited };
+    (has_writer_exited || unused_duration >= RECONNECT_TIMEOUT).then_some(release)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn release_without_a_fence_only_if_no_writer_can_return() {
+        let (socket, _other_end) = tokio::net::UnixStream::pair().unwrap();
+        let running = crate::runtime::socket_peer::identify_process(socket.peer_cred().unwrap());
+        let exited = NbdPeer::Process { pid: i32::MAX, start_id: 1 };
+        for (writer, is_multi_writer, expected) in [
+            (Some(running), false, [None, None]),
+            (Some(NbdPeer::Host([127, 0, 0, 1].into())), false, [None, None]),
+            (Some(exited), false, [Some(true), Some(true)]),
+            (Some(exited), true, [None, Some(false)]),
+            (Some(NbdPeer::Process { pid: i32::MAX, start_id: 0 }), false, [None, Some(false)]),
+            (None, false, [None, Some(false)]),
+        ] {
+            let attachment = RecordedAttachment {
+                volume_id: Default::default(),
+                generation: Default::default(),
+                writer,
+                is_multi_writer,
+            };
+            let releases = [Duration::ZERO, RECONNECT_TIMEOUT]
+                .map(|duration| plan_release(&attachment, Default::default(), duration));
+            assert_eq!(releases.map(|release| Some(release?.has_writer_exited)), expected, "{attachment:?}");
+        }
+    }
+}

@@ -1,5 +1,0 @@
-//! What an operator sees of a real cluster: the command line, metrics, logs and the web page.
-
-mod browser;
-mod metrics;
-mod page;

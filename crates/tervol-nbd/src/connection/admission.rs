@@ -1,0 +1,63 @@
+//! Decides when a connection's next request has the memory to start.
+//!
+//! The requests that a dead client left in its socket must not start much later. So a connection with unanswered
+//! requests tries again only after it has sent a reply. One without any waits, and then starts only that request.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use crate::ExportMemory;
+use crate::memory::{Reservation, needs_reservation};
+use crate::request::Header;
+
+pub(super) struct Admission {
+    memory: Arc<ExportMemory>,
+    state: State,
+}
+
+enum State {
+    Open,
+    AwaitingSend,
+    AwaitingMemory(Pin<Box<dyn Future<Output = Reservation> + Send + Sync>>),
+}
+
+impl Admission {
+    pub fn new(memory: Arc<ExportMemory>) -> Self {
+        Self { memory, state: State::Open }
+    }
+
+    pub fn record_send(&mut self) {
+        if let State::AwaitingSend = self.state {
+            self.state = State::Open;
+        }
+    }
+
+    /// `is_idle` means that the connection has no unanswered request.
+    pub fn poll_admission(
+        &mut self,
+        context: &mut Context<'_>,
+        header: Header,
+        is_idle: bool,
+    ) -> Poll<Option<Reservation>> {
+        let byte_count = header.get_memory_bytes() as u32;
+        if let State::Open = self.state {
+            if !needs_reservation(byte_count, is_idle) {
+                return Poll::Ready(None);
+            }
+            if let Some(reservation) = self.memory.try_reserve_bytes(byte_count) {
+                return Poll::Ready(Some(reservation));
+            }
+            self.state = match is_idle {
+                true => {
+                    State::AwaitingMemory(Box::pin(self.memory.clone().reserve_bytes(byte_count, header.is_write())))
+                }
+                false => State::AwaitingSend,
+            };
+        }
+        let State::AwaitingMemory(future) = &mut self.state else { return Poll::Pending };
+        let reservation = ready!(future.as_mut().poll(context));
+        self.state = State::AwaitingSend;
+        Poll::Ready(Some(reservation))
+    }
+}

@@ -1,0 +1,208 @@
+//! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+
+use bytes::Bytes;
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore};
+
+/// Limit on the length of one read or write.
+pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
+
+/// An export's limit in each tier. The lower tiers let a light export proceed while heavy ones wait for the last.
+const EXPORT_TIER_BYTES: [usize; 3] = [128 << 10, 2 << 20, 2 * MAX_PAYLOAD_BYTES as usize];
+const POOL_TIER_EIGHTHS: [usize; 3] = [1, 1, 6];
+/// A connection's only request needs no reservation up to this size, so no other client can block it.
+const UNRESERVED_BYTES: u32 = 16 << 10;
+
+/// `is_idle` means that the connection has no unanswered request.
+pub fn needs_reservation(byte_count: u32, is_idle: bool) -> bool {
+    byte_count > if is_idle { UNRESERVED_BYTES } else { 0 }
+}
+
+pub struct MemoryPool {
+    tiers: [Arc<Budget>; 3],
+    exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
+    wait_count: Arc<AtomicU64>,
+}
+
+impl MemoryPool {
+    pub fn new(limit_bytes: usize) -> Self {
+        let tier_bytes = POOL_TIER_EIGHTHS.map(|eighths| (limit_bytes / 8 * eighths).min(Semaphore::MAX_PERMITS));
+        assert!(
+            tier_bytes[2] >= MAX_PAYLOAD_BYTES as usize,
+            "limit_bytes={limit_bytes} does not fit the largest request"
+        );
+        Self { tiers: tier_bytes.map(Budget::new), exports: Mutex::default(), wait_count: Arc::default() }
+    }
+
+    /// Returns the memory that all connections to the exports with this `key` share.
+    pub fn get_export_memory(&self, key: u64) -> Arc<ExportMemory> {
+        let mut exports = self.exports.lock().expect("no holder of the lock panics");
+        if let Some(memory) = exports.get(&key).and_then(Weak::upgrade) {
+            return memory;
+        }
+        let create_tier =
+            |index: usize| Tier { export: Budget::new(EXPORT_TIER_BYTES[index]), pool: self.tiers[index].clone() };
+        let memory = Arc::new(ExportMemory {
+            tiers: std::array::from_fn(create_tier),
+            waiting_writes: Arc::default(),
+            wait_count: self.wait_count.clone(),
+        });
+        exports.retain(|_, memory| memory.strong_count() > 0);
+        exports.insert(key, Arc::downgrade(&memory));
+        memory
+    }
+
+    /// Returns how often a request has found no memory.
+    pub fn get_wait_count(&self) -> u64 {
+        self.wait_count.load(Ordering::Relaxed)
+    }
+}
+
+pub struct ExportMemory {
+    tiers: [Tier; 3],
+    /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
+    waiting_writes: Arc<RwLock<()>>,
+    wait_count: Arc<AtomicU64>,
+}
+
+/// Dropping it returns the memory.
+pub struct Reservation {
+    permits: [Permit; 2],
+    waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
+}
+
+struct ReservedData {
+    data: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Reservation {
+    /// The data of a write keeps its reservation, because the write may outlive the connection.
+    pub fn attach_to_data(reservation: Option<Self>, data: Bytes) -> Bytes {
+        match reservation {
+            Some(reservation) => Bytes::from_owner(ReservedData { data, _reservation: reservation }),
+            None => data,
+        }
+    }
+
+    /// If the write had to wait for this reservation, new connections wait until the result is dropped.
+    pub(crate) fn take_waiting_write_guard(&mut self) -> Option<OwnedRwLockReadGuard<()>> {
+        self.waiting_write_guard.take()
+    }
+
+    /// Returns whether a request waits for this memory, or a new connection for this write.
+    pub fn has_waiters(&self) -> bool {
+        // The lock is fair, so it refuses a reader while a writer waits.
+        let is_lock_awaited = |guard| OwnedRwLockReadGuard::rwlock(guard).try_read().is_err();
+        self.permits.iter().any(|permit| permit.budget.waiter_count.load(Ordering::Relaxed) > 0)
+            || self.waiting_write_guard.as_ref().is_some_and(is_lock_awaited)
+    }
+}
+
+impl ExportMemory {
+    /// Never overtakes a request that waits for the same tier.
+    pub fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
+        let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count));
+        if reservation.is_none() {
+            self.wait_count.fetch_add(1, Ordering::Relaxed);
+        }
+        reservation
+    }
+
+    pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool) -> Reservation {
+        let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
+        let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
+        let reservation = tokio::select! {
+            biased;
+            reservation = self.tiers[0].reserve_bytes(byte_count), if fits_tier(0) => reservation,
+            reservation = self.tiers[1].reserve_bytes(byte_count), if fits_tier(1) => reservation,
+            reservation = self.tiers[2].reserve_bytes(byte_count) => reservation,
+        };
+        Reservation { waiting_write_guard, ..reservation }
+    }
+
+    /// A new connection waits for this, so that a waiting write of a dead client cannot overwrite its successor's data.
+    pub async fn wait_for_earlier_writes(&self) {
+        drop(self.waiting_writes.write().await);
+    }
+}
+
+struct Tier {
+    export: Arc<Budget>,
+    pool: Arc<Budget>,
+}
+
+impl Tier {
+    fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
+        let permits = [self.export.try_acquire_bytes(byte_count)?, self.pool.try_acquire_bytes(byte_count)?];
+        Some(Reservation { permits, waiting_write_guard: None })
+    }
+
+    async fn reserve_bytes(&self, byte_count: u32) -> Reservation {
+        let permits = [self.export.acquire_bytes(byte_count).await, self.pool.acquire_bytes(byte_count).await];
+        Reservation { permits, waiting_write_guard: None }
+    }
+}
+
+/// A semaphore of bytes that counts its waiters.
+struct Budget {
+    semaphore: Semaphore,
+    waiter_count: AtomicUsize,
+}
+
+struct Permit {
+    budget: Arc<Budget>,
+    byte_count: u32,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.budget.semaphore.add_permits(self.byte_count as usize);
+    }
+}
+
+impl Budget {
+    fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { semaphore: Semaphore::new(limit_bytes), waiter_count: AtomicUsize::new(0) })
+    }
+
+    fn try_acquire_bytes(self: &Arc<Self>, byte_count: u32) -> Option<Permit> {
+        self.semaphore.try_acquire_many(byte_count).ok()?.forget();
+        Some(Permit { budget: self.clone(), byte_count })
+    }
+
+    async fn acquire_bytes(self: &Arc<Self>, byte_count: u32) -> Permit {
+        self.waiter_count.fetch_add(1, Ordering::Relaxed);
+        scopeguard::defer! { self.waiter_count.fetch_sub(1, Ordering::Relaxed); }
+        self.semaphore.acquire_many(byte_count).await.expect("the semaphore is never closed").forget();
+        Permit { budget: self.clone(), byte_count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_memory_for_a_light_export_while_heavy_ones_fill_the_pool() {
+        let pool = MemoryPool::new(128 << 20);
+        let reserve = |key, byte_count| pool.get_export_memory(key).try_reserve_bytes(byte_count);
+        let mut reservations: Vec<_> = (0..10).filter_map(|key| reserve(key, MAX_PAYLOAD_BYTES)).collect();
+        assert_eq!(reservations.len(), 3);
+        assert!(reserve(10, 1 << 20).is_some());
+        let small_reservations: Vec<_> = (0..10).filter_map(|key| reserve(key, 2 << 20)).collect();
+        assert_eq!(small_reservations.len(), 8);
+        assert!(reserve(10, 4096).is_some());
+        reservations.pop();
+        assert!(reserve(10, MAX_PAYLOAD_BYTES).is_some());
+    }
+}

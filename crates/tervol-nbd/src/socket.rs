@@ -1,0 +1,166 @@
+//! The Unix socket of one client.
+//!
+//! Linux signals such a socket as writable whenever the client consumes a reply. Tokio's stream is always registered
+//! for that event, which wakes the gateway once more per request. This one is, only while replies are backlogged.
+
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::unix::UCred;
+
+/// A backlog ends after this many writes in a row that did not block, so a stream of large replies registers once.
+const BACKLOG_WRITE_COUNT: u32 = 64;
+
+pub(crate) struct ClientSocket {
+    stream: Arc<UnixStream>,
+    peer_credentials: UCred,
+    /// `None` after a failed registration.
+    registration: Option<AsyncFd<Arc<UnixStream>>>,
+    /// The writes until the backlog ends. `registration` includes writability unless this is zero.
+    backlog_write_count: u32,
+}
+
+impl ClientSocket {
+    pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
+        let peer_credentials = stream.peer_cred()?;
+        let stream = Arc::new(stream.into_std()?);
+        let mut socket = Self { stream, peer_credentials, registration: None, backlog_write_count: 0 };
+        socket.register_interest(Interest::READABLE)?;
+        Ok(socket)
+    }
+
+    pub fn get_peer_credentials(&self) -> UCred {
+        self.peer_credentials
+    }
+
+    /// Drops the registered wakers. The new registration reports the socket's current readiness.
+    fn register_interest(&mut self, interest: Interest) -> io::Result<()> {
+        // A descriptor can be in an epoll set only once.
+        self.registration = None;
+        // SAFETY: a `UnixStream` owns its descriptor and never replaces it.
+        self.registration = Some(unsafe { AsyncFd::register_with_interest(self.stream.clone(), interest) }?);
+        Ok(())
+    }
+
+    fn get_registration(&self) -> io::Result<&AsyncFd<Arc<UnixStream>>> {
+        Ok(self.registration.as_ref().ok_or(ErrorKind::NotConnected)?)
+    }
+
+    fn poll_backlogged_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let written_bytes = loop {
+            let mut guard = ready!(self.get_registration()?.poll_write_ready(context))?;
+            if let Ok(result) = guard.try_io(|_| (&*self.stream).write_vectored(slices)) {
+                break result?;
+            }
+        };
+        self.backlog_write_count -= 1;
+        if self.backlog_write_count == 0 {
+            self.register_interest(Interest::READABLE)?;
+            // The task may also wait for input.
+            context.waker().wake_by_ref();
+        }
+        Poll::Ready(Ok(written_bytes))
+    }
+}
+
+impl AsFd for ClientSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
+    }
+}
+
+impl AsyncRead for ClientSocket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            let mut guard = ready!(self.get_registration()?.poll_read_ready(context))?;
+            // SAFETY: `read` only initializes bytes.
+            let unfilled = unsafe { buffer.unfilled_mut() };
+            let Ok(result) = guard.try_io(|stream| Ok(rustix::io::read(stream, unfilled)?.0.len())) else { continue };
+            let read_bytes = result?;
+            // A short read has drained the socket, so no second system call need confirm that.
+            if (1..buffer.remaining()).contains(&read_bytes) {
+                guard.clear_ready();
+            }
+            // SAFETY: `read` has initialized `read_bytes` of the unfilled part.
+            unsafe { buffer.assume_init(read_bytes) };
+            buffer.advance(read_bytes);
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+/// Must be polled by the task that reads.
+impl AsyncWrite for ClientSocket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if self.backlog_write_count == 0 {
+            match (&*self.stream).write_vectored(slices) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+            self.register_interest(Interest::READABLE | Interest::WRITABLE)?;
+            self.backlog_write_count = BACKLOG_WRITE_COUNT;
+            context.waker().wake_by_ref();
+        }
+        let result = self.poll_backlogged_write(context, slices);
+        if result.is_pending() {
+            self.backlog_write_count = BACKLOG_WRITE_COUNT;
+        }
+        result
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.stream.shutdown(std::net::Shutdown::Write))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn await_writability_only_during_a_backlog() {
+        let (stream, mut client) = tokio::net::UnixStream::pair().unwrap();
+        let mut socket = ClientSocket::new(stream).unwrap();
+        let expected = Vec::from_iter((0..8_000_000_u32).map(|index| (index % 251) as u8));
+        for _ in 0..2 {
+            let mut received = vec![0; expected.len()];
+            // Input that precedes a new registration must stay readable.
+            client.write_u8(7).await.unwrap();
+            tokio::try_join!(socket.write_all(&expected), client.read_exact(&mut received)).unwrap();
+            assert!(received == expected);
+            assert_ne!(socket.backlog_write_count, 0);
+            for index in 0..BACKLOG_WRITE_COUNT {
+                socket.write_u32(index).await.unwrap();
+                assert_eq!(client.read_u32().await.unwrap(), index);
+            }
+            assert_eq!(socket.backlog_write_count, 0);
+            assert_eq!(socket.read_u8().await.unwrap(), 7);
+        }
+        drop(client);
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+}

@@ -1,0 +1,111 @@
+//! What a server tells controllers that have lost their state.
+//!
+//! Each recovery of the controllers starts a *generation*, which is the upper bits of every later revision and epoch. So no
+//! value recurs, whatever the lost controllers had allocated. A cluster runs in even generations. The odd one before
+//! each only seals the replicas while their inventory is taken.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentGeneration, BootId, ClusterId, Coverage, Epoch, Position, ReplicaHeader, ReplicaId, Revision,
+    VolumeConfig, VolumeId, VolumeState,
+};
+
+const GENERATION_SHIFT: u32 = 36;
+/// Keeps revisions within 48 bits, which leaves room for the other fields of a volume ID.
+pub const MAX_GENERATION: u64 = (1 << (48 - GENERATION_SHIFT)) - 2;
+
+impl Revision {
+    /// Returns the first revision of `generation`.
+    pub fn from_generation(generation: u64) -> Self {
+        Self(generation << GENERATION_SHIFT)
+    }
+
+    pub fn get_generation(self) -> u64 {
+        self.0 >> GENERATION_SHIFT
+    }
+
+    /// Returns the first even generation after that of this revision.
+    pub fn compute_next_generation(self) -> u64 {
+        (self.get_generation() + 1).next_multiple_of(2)
+    }
+}
+
+impl Epoch {
+    pub fn get_generation(self) -> u64 {
+        self.0 >> GENERATION_SHIFT
+    }
+
+    /// This part of the epoch continues across generations.
+    pub fn get_election_count(self) -> u64 {
+        self.0 % (1 << GENERATION_SHIFT)
+    }
+
+    pub fn with_generation(self, generation: u64) -> Self {
+        Self(generation << GENERATION_SHIFT | self.get_election_count())
+    }
+}
+
+/// The part of a heartbeat that shows whether the controllers know all that the server does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// `None` if the server has no replica.
+    pub cluster_id: Option<ClusterId>,
+    /// The highest one of which the server has evidence.
+    pub revision: Revision,
+    pub max_replica_id: ReplicaId,
+    /// The length of `unclaimed_ids` in the last `Assignments`.
+    pub unclaimed_replica_count: usize,
+}
+
+/// All replicas of a server from before `generation`. They are durably sealed, so their logs no longer change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub boot_id: BootId,
+    pub generation: u64,
+    pub replicas: Vec<InventoryEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventoryEntry {
+    pub replica_id: ReplicaId,
+    pub volume_id: VolumeId,
+    pub volume_name: String,
+    pub sealed_epoch: Epoch,
+    /// The replica is complete and not suspect.
+    pub can_vote: bool,
+    /// This record is committed.
+    pub applied: Position,
+    pub last_position: Position,
+    /// This and the next two fields are as of `last_position`.
+    pub size_bytes: u64,
+    pub attachment_generation: AttachmentGeneration,
+    pub has_image: bool,
+    /// A server keeps configs only in memory, so this is `None` after a restart.
+    pub config: Option<Box<VolumeConfig>>,
+}
+
+impl InventoryEntry {
+    /// `positions` runs from the applied record to the last one, and `state` is that after the last one.
+    pub fn new(
+        replica_id: ReplicaId,
+        header: &ReplicaHeader,
+        coverage: &Coverage,
+        positions: std::ops::RangeInclusive<Position>,
+        state: &VolumeState,
+    ) -> Self {
+        Self {
+            replica_id,
+            volume_id: header.volume_id,
+            volume_name: header.volume_name.clone(),
+            sealed_epoch: header.sealed_epoch,
+            can_vote: coverage.is_complete && !header.is_suspect,
+            applied: *positions.start(),
+            last_position: *positions.end(),
+            size_bytes: state.size_bytes,
+            attachment_generation: state.attachment_generation,
+            has_image: state.catalog.find_image().is_some(),
+            config: None,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Checks the bounds of a message between servers.
+
+use std::ops::Range;
+
+use crate::validation::{END_BLOCK, MAX_TRANSFER_BLOCK_COUNT, has_whole_blocks, is_range_within};
+use crate::{
+    BLOCKS_PER_REGION, BaseProgress, BlockVersions, END_REGION, FollowerMessage, Message, PrimaryMessage, REGION_BYTES,
+    RepairMessage, Watermark,
+};
+
+/// A block has at most one version per layer, and a catalog has fewer than two layers per snapshot and head.
+const MAX_RUN_COUNT: usize = BLOCKS_PER_REGION as usize * 2 * (crate::MAX_SNAPSHOT_COUNT + 1);
+/// No session transfers this much, and small multiples of it do not overflow.
+const MAX_BYTE_COUNT: u64 = 1 << 56;
+
+fn is_within_one_region(blocks: &Range<u64>) -> bool {
+    is_range_within(blocks, END_BLOCK) && blocks.end <= (blocks.start / BLOCKS_PER_REGION + 1) * BLOCKS_PER_REGION
+}
+
+impl BlockVersions {
+    /// A base chunk and a repair each cover at most one region.
+    fn is_well_formed(&self) -> bool {
+        let start = self.runs.iter().map(|run| run.first_block).min().unwrap_or(0);
+        let end = self.runs.iter().map(|run| run.first_block.saturating_add(run.block_count.into())).max().unwrap_or(0);
+        self.runs.len() <= MAX_RUN_COUNT
+            && self.runs.iter().all(|run| run.block_count > 0)
+            && is_within_one_region(&(start..end))
+    }
+}
+
+impl BaseProgress {
+    /// The counts continue when a lane restarts, so they may exceed the size of the volume.
+    fn is_well_formed(self) -> bool {
+        self.copied_region <= END_REGION
+            && self.sent_region_count < MAX_BYTE_COUNT / REGION_BYTES
+            && self.written_bytes.max(self.window_bytes) < MAX_BYTE_COUNT
+    }
+}
+
+impl Message {
+    /// Checks a message between servers. A guest request is checked by the primary, which answers with an error.
+    pub fn is_well_formed(&self) -> bool {
+        let is_in_bounds = |watermark: &Watermark| watermark.end_region <= END_REGION && watermark.lsn.is_well_formed();
+        match self {
+            Message::Primary(fenced) => match &fenced.body {
+                PrimaryMessage::Append(append) => append.records.iter().all(|record| record.is_well_formed()),
+                PrimaryMessage::StartRebuild(start) => {
+                    start.base.lsn.is_well_formed()
+                        && start.state.catalog.is_well_formed()
+                        && start.recopy_regions.iter().all(|regions| is_range_within(regions, END_REGION))
+                }
+                PrimaryMessage::ServeBase(assignment) => {
+                    assignment.image.watermarks.iter().all(is_in_bounds)
+                        && assignment.image.region_count <= END_REGION
+                        && assignment.progress.is_well_formed()
+                        && assignment.limits.log_lane_bytes < MAX_BYTE_COUNT
+                }
+                PrimaryMessage::HedgedRead(read) => {
+                    is_range_within(&read.blocks, END_BLOCK)
+                        && (1..=MAX_TRANSFER_BLOCK_COUNT).contains(&(read.blocks.end - read.blocks.start))
+                }
+                PrimaryMessage::BaseChunk { versions, .. } => versions.is_well_formed(),
+                _ => true,
+            },
+            Message::Follower(fenced) => match &fenced.body {
+                FollowerMessage::BaseProgress { progress, .. } => progress.is_none_or(BaseProgress::is_well_formed),
+                FollowerMessage::HedgedBlocks { payload, .. } => has_whole_blocks(payload),
+                FollowerMessage::RebuildStarted { watermarks, .. } => watermarks.iter().all(is_in_bounds),
+                _ => true,
+            },
+            Message::Repair(RepairMessage::Request { blocks, .. }) => is_within_one_region(blocks),
+            Message::Repair(RepairMessage::Reply { versions, .. }) => versions.is_well_formed(),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Identifies a gateway's machine and the client that may write, so that both outlast a gateway's process.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::BootId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayInstance {
+    /// Equal for all boots of one installation, and for a clone of its machine.
+    pub installation_id: u64,
+    /// Differs after a reboot of the machine, and on a clone of it.
+    pub kernel_boot_id: u64,
+}
+
+/// The other end of an NBD connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display)]
+pub enum NbdPeer {
+    /// `start_id` tells apart two uses of one `pid`, also across reboots.
+    #[display("process {pid}")]
+    Process { pid: i32, start_id: u64 },
+    /// A client over TLS. Its lock token is derived from the name in its credentials.
+    #[display("TLS client at {_0}")]
+    Host(IpAddr),
+    /// A process outside the gateway's PID namespace.
+    #[display("unknown process")]
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Writer {
+    pub peer: NbdPeer,
+    pub lock_token: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriterRecord {
+    pub writer: Writer,
+    /// The gateway's process that reported `writer`.
+    pub boot_id: BootId,
+}

@@ -1,0 +1,132 @@
+//! The effects of a replica, which its server performs.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use tervol_protocol::{
+    AllocationRun, BlockVersions, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, LayerId, Lsn, Message, NodeId,
+    Payload, Position, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, Timestamp, VolumeId,
+    VolumeState,
+};
+
+/// The effects of one replica. No method blocks.
+pub trait ReplicaIo {
+    fn send_message(&mut self, destination: NodeId, lane: Lane, message: Message);
+
+    /// Drops this volume's unsent messages to `destination`.
+    fn discard_messages(&mut self, destination: NodeId);
+
+    /// Each write is later confirmed, in order, by one call of [`crate::Replica::handle_write_completion`].
+    fn write_log(&mut self, write: LogWrite);
+
+    /// Later jobs see the records through `lsn`; earlier jobs do not.
+    fn apply_through(&mut self, lsn: Lsn);
+
+    /// Drops the unapplied log and continues at `base`. Durable after the next [`Job::Checkpoint`].
+    fn reset_replica(&mut self, base: Position, state: VolumeState, coverage: Coverage);
+
+    /// Gives an empty replica the content of a snapshot that another local replica holds, and returns its LSN. Durable
+    /// after the next [`Job::Checkpoint`].
+    fn inherit_snapshot(&mut self, snapshot_id: SnapshotId) -> Option<Lsn>;
+
+    /// Durable after the next [`Job::Checkpoint`].
+    fn set_coverage(&mut self, coverage: Coverage);
+
+    /// The result returns, with `tag`, through [`crate::Replica::handle_job_result`].
+    fn start_job(&mut self, tag: JobTag, job: Job);
+
+    /// A guest request has waited for `delay` before it was logged or read.
+    fn record_queueing_delay(&mut self, delay: std::time::Duration);
+
+    fn find_allocated_region(&self, first_region: u64) -> Option<u64>;
+    /// Returns the first of `regions` that may have a block stamped after `watermark`, and the number of allocated regions
+    /// before it.
+    fn find_changed_region(&self, regions: Range<u64>, watermark: Lsn) -> (Option<u64>, u64);
+
+    fn count_allocated_regions(&self) -> u64;
+
+    /// Increases whenever a digest job completes a read or a computation.
+    fn count_digest_steps(&self) -> u64;
+}
+
+pub enum LogWrite {
+    Append(Arc<Record>),
+    Truncate { last_lsn: Lsn },
+    Header(ReplicaHeader),
+}
+
+pub enum Job {
+    ReadBlocks(Range<u64>),
+    ReadAllocation(Range<u64>),
+    ReadSnapshot {
+        snapshot_id: SnapshotId,
+        query: SnapshotQuery,
+        blocks: Range<u64>,
+    },
+    /// Reads a prefix of `blocks` with about one region of data, however many snapshots there are.
+    ReadVersions {
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+    },
+    ComputeDigest(DigestScope),
+    /// Does not read the given results of `ReadVersions` again.
+    ComputeSourceDigest(DigestScope, Vec<BlockVersions>),
+    MergeVersions(BlockVersions),
+    /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable.
+    RestoreVersions(BlockVersions),
+    Checkpoint,
+}
+
+pub enum SnapshotQuery {
+    Blocks,
+    Allocation,
+    Changes { base_id: SnapshotId },
+}
+
+pub enum JobOutput {
+    Blocks(Payload),
+    Allocation(Vec<AllocationRun>),
+    Versions {
+        versions: BlockVersions,
+        end_block: u64,
+    },
+    Digest(Digest),
+    Done,
+    /// The job needed a block in this range that fails its checksum.
+    Damaged(Range<u64>),
+    UnknownSnapshot,
+}
+
+/// Says why a job was started. A result whose epoch or session has ended is discarded.
+#[derive(Clone, Debug)]
+pub enum JobTag {
+    GuestRead { epoch: Epoch, read_id: u64, start_time: Timestamp },
+    HedgedRead { epoch: Epoch, read_id: u64, applied_lsn: Lsn, byte_count: u64, start_time: Timestamp },
+    PartialWriteRead { epoch: Epoch, block: u64, read_id: u64 },
+    BaseRead { session: Session, first_block: u64 },
+    BaseWrite { session: Session, sender: ServerId, sequences: Range<u64> },
+    PrimaryDigest { epoch: Epoch, lsn: Lsn },
+    FollowerDigest { session: Session, lsn: Lsn },
+    LearnerCheckpoint { session: Session, is_complete: bool },
+    RepairRead { requester: ServerId, blocks: Range<u64>, current_lsn: Option<Lsn> },
+    RepairWrite { complete_blocks: Option<Range<u64>> },
+    RepairReadBack,
+    Inspection { inspection_id: u64, read: InspectionRead },
+    RepairCheckpoint,
+    SnapshotRead { gateway_id: GatewayId, volume_id: VolumeId, tag: ReaderTag, byte_count: u64 },
+}
+
+/// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.
+#[derive(Clone, Debug)]
+pub enum InspectionRead {
+    /// All versions of blocks within one region.
+    Region(Range<u64>),
+    Block(u64),
+    Snapshot(SnapshotId, Range<u64>),
+    /// Versions in a layer with several children. They stay live, and so stop every rebuild, even if no snapshot reads them.
+    BranchPoint {
+        layer_id: LayerId,
+        stamps: RangeInclusive<Lsn>,
+        blocks: Range<u64>,
+    },
+}

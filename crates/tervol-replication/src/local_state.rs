@@ -1,0 +1,50 @@
+//! The state of a replica that both roles use.
+
+use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, VolumeConfig};
+
+use crate::log::Log;
+use crate::{Context, Job, JobTag};
+
+/// The state that outlives a change of role.
+pub(crate) struct LocalState {
+    pub replica_id: ReplicaId,
+    pub header: ReplicaHeader,
+    pub coverage: Coverage,
+    pub config: VolumeConfig,
+    pub log: Log,
+    /// The last epoch in which this boot was the primary.
+    pub led_epoch: Option<Epoch>,
+    /// False from a restart until the replica is known to hold everything committed.
+    pub is_confirmed: bool,
+}
+
+impl LocalState {
+    pub fn can_vote(&self) -> bool {
+        self.coverage.is_complete && !self.header.is_suspect
+    }
+
+    /// Returns whether the blocks on disk are exactly those of the applied LSN.
+    pub fn is_readable(&self) -> bool {
+        self.can_vote() && !self.log.is_recovering()
+    }
+
+    pub fn mark_suspect(&mut self, context: &mut Context) {
+        if !self.header.is_suspect {
+            self.header.is_suspect = true;
+            self.log.write_header(context, &self.header);
+        }
+    }
+
+    /// Restores the vote of the survivor of a forced recovery, because the operator has accepted whatever it lacks.
+    /// The caller then seals the config's epoch, which writes the header.
+    pub fn accept_recovery(&mut self, context: &mut Context) {
+        let is_voter = self.config.find_member(self.replica_id).is_some_and(|member| member.has_vote);
+        let Some(recovery) = self.config.recovery.as_ref().filter(|_| is_voter) else { return };
+        self.header.is_suspect &= self.header.sealed_epoch >= recovery.epoch;
+        if !self.coverage.is_complete && self.log.get_position(self.log.get_last_lsn()) == recovery.position {
+            self.coverage = Coverage { session: self.coverage.session, ..Coverage::new_complete() };
+            context.io.set_coverage(self.coverage.clone());
+            context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
+        }
+    }
+}

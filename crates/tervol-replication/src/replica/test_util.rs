@@ -1,0 +1,38 @@
+//! What only tests and the simulator need.
+
+use tervol_protocol::{Coverage, Lsn, Position, ReplicaHeader, ReplicaId, VolumeReport};
+
+use super::Replica;
+use crate::ServerState;
+
+/// A view of a replica.
+#[derive(Clone, Debug)]
+pub struct ReplicaSnapshot {
+    pub replica_id: ReplicaId,
+    pub header: ReplicaHeader,
+    pub coverage: Coverage,
+    pub applied_lsn: Lsn,
+    pub commit_lsn: Lsn,
+    pub durable_lsn: Lsn,
+    pub last_position: Position,
+    pub retained_bytes: u64,
+    /// Set if the replica is a primary.
+    pub primary_report: Option<VolumeReport>,
+}
+
+impl Replica {
+    pub fn get_snapshot(&self, server: &ServerState) -> ReplicaSnapshot {
+        let log = &self.local.log;
+        ReplicaSnapshot {
+            replica_id: self.local.replica_id,
+            header: self.local.header.clone(),
+            coverage: self.local.coverage.clone(),
+            applied_lsn: log.get_applied_lsn(),
+            commit_lsn: log.get_commit_lsn(),
+            durable_lsn: log.get_durable_lsn(),
+            last_position: log.get_position(log.get_last_lsn()),
+            retained_bytes: log.get_retained_bytes(),
+            primary_report: self.get_primary_report(server),
+        }
+    }
+}

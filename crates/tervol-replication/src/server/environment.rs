@@ -1,0 +1,55 @@
+//! The clock, the configuration and the disk state of a server.
+
+use std::time::Duration;
+
+use tervol_protocol::{BootId, RebuildSettings, Timestamp};
+
+use crate::Timeouts;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicationLimits {
+    /// Bound on the log that one volume keeps in memory.
+    pub volume_retention_bytes: u64,
+    /// Bound on the log that all replicas of a server keep in memory, together with the queued guest requests.
+    pub server_retention_bytes: u64,
+    /// Bound on a primary's unapplied records, and on what it has in flight to one backup.
+    pub window_bytes: u64,
+    /// Bound on the hedged reads that do not help, as a share of the bytes that a guest reads. Zero disables hedging.
+    pub hedged_read_percent: u64,
+}
+
+impl Default for ReplicationLimits {
+    fn default() -> Self {
+        Self {
+            volume_retention_bytes: 192 << 20,
+            server_retention_bytes: 512 << 20,
+            window_bytes: 16 << 20,
+            hedged_read_percent: 2,
+        }
+    }
+}
+
+/// A [`ServerState`](super::ServerState) dereferences to this immutably, so only its methods can change a field.
+pub struct ServerEnvironment {
+    pub now: Timestamp,
+    pub boot_id: BootId,
+    pub timeouts: Timeouts,
+    pub limits: ReplicationLimits,
+    pub settings: RebuildSettings,
+    pub is_disk_full: bool,
+    /// The end of this process's last pause or disk stall. Earlier silence does not count against a peer.
+    pub responsive_since: Timestamp,
+}
+
+impl ServerEnvironment {
+    /// The time since `start`, without the part before this process last became responsive.
+    pub(crate) fn get_elapsed(&self, start: Timestamp) -> Duration {
+        self.now - start.max(self.responsive_since)
+    }
+
+    /// Returns true once per heartbeat interval. Intervals are aligned, so that volumes share system calls.
+    pub(crate) fn poll_heartbeat(&self, last_interval: &mut Option<u64>) -> bool {
+        let interval = (self.now.0.as_micros() / self.timeouts.heartbeat_interval.as_micros().max(1)) as u64;
+        last_interval.replace(interval) != Some(interval)
+    }
+}

@@ -1,0 +1,146 @@
+//! What the replicas of a shard share.
+
+mod activity;
+mod environment;
+pub(crate) mod lane_counter;
+pub(crate) mod link_shaper;
+mod memory;
+pub(crate) mod operator_limit;
+pub(crate) mod queue_prober;
+mod shards;
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use tervol_protocol::{
+    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, ServerId, Timestamp,
+};
+
+use self::activity::Activity;
+use self::link_shaper::{BulkMessage, Direction, LinkShaper};
+use self::memory::MemoryAccount;
+use self::operator_limit::OperatorLimit;
+use crate::{Counters, Timeouts};
+
+pub use self::environment::{ReplicationLimits, ServerEnvironment};
+pub(crate) use self::memory::MemoryUsage;
+pub use self::shards::ReplicationLoad;
+
+/// State that all replicas of a shard share.
+pub struct ServerState {
+    environment: ServerEnvironment,
+    pub counters: Counters,
+    pub peers: PeerMonitor,
+    activity: Activity,
+    pub(crate) memory: MemoryAccount,
+    pub(crate) operator_limit: OperatorLimit,
+    pub(crate) link_shaper: LinkShaper,
+}
+
+impl Deref for ServerState {
+    type Target = ServerEnvironment;
+
+    fn deref(&self) -> &ServerEnvironment {
+        &self.environment
+    }
+}
+
+impl ServerState {
+    pub fn new(boot_id: BootId, failure_timeout: Duration, limits: ReplicationLimits) -> Self {
+        let timeouts = Timeouts::new(failure_timeout);
+        let environment = ServerEnvironment {
+            now: Timestamp::default(),
+            boot_id,
+            timeouts,
+            limits,
+            settings: RebuildSettings::default(),
+            is_disk_full: false,
+            responsive_since: Timestamp::default(),
+        };
+        Self {
+            environment,
+            counters: Counters::default(),
+            peers: PeerMonitor::new(failure_timeout, timeouts.tick_interval, tervol_protocol::PING_INTERVAL),
+            activity: Activity::default(),
+            memory: MemoryAccount::default(),
+            operator_limit: OperatorLimit::new(),
+            link_shaper: LinkShaper::new(&Default::default(), 0),
+        }
+    }
+
+    /// Sets the clock. A gap of more than `Timeouts::own_pause` counts as a pause of this process.
+    pub fn set_time(&mut self, now: Timestamp) {
+        if now - self.now > self.timeouts.own_pause {
+            self.environment.responsive_since = now;
+        }
+        self.environment.now = now;
+    }
+
+    /// This server could not work until now, so it must not suspect its peers of silence.
+    pub fn record_own_stall(&mut self) {
+        self.environment.responsive_since = self.now;
+        self.peers.cancel_waits();
+    }
+
+    pub fn set_rebuild_settings(&mut self, settings: RebuildSettings) {
+        self.environment.settings = settings;
+    }
+
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.environment.is_disk_full = is_disk_full;
+    }
+
+    /// Returns the size of the logs of this shard.
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.memory.get_shard_usage().retained_bytes
+    }
+
+    /// Followers share half of the retention budget. Primaries get what the followers leave.
+    pub(crate) fn get_receive_window_bytes(&self) -> u64 {
+        self.limits.server_retention_bytes / 2 / self.memory.get_total().busy_follower_count.max(1)
+    }
+
+    /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
+    /// Returns the reply if `message` is a probe.
+    pub fn record_received_message(&mut self, source: NodeId, message: &Message) -> Option<NetworkOutput> {
+        self.link_shaper.handle_message(self.now, source, message)
+    }
+
+    pub fn record_sent_message(&mut self, message: &Message) {
+        self.link_shaper.record_message(Direction::Egress, message);
+    }
+
+    pub(crate) fn push_bulk_message(&mut self, direction: Direction, bulk: BulkMessage) {
+        if bulk.is_urgent {
+            self.activity.record_urgent_chunk(self.now);
+        }
+        self.link_shaper.push_message(self.now, direction, bulk);
+    }
+
+    /// Passes the chunks and receipts that may leave to `send`, and returns when the next one may.
+    pub fn send_bulk_messages(&mut self, send: impl FnMut(NetworkOutput)) -> Option<Timestamp> {
+        self.link_shaper.send_due_messages(self.now, self.is_link_paced(), send)
+    }
+
+    pub(crate) fn is_link_paced(&self) -> bool {
+        self.settings.is_pacing_enabled && self.has_guest_traffic()
+    }
+
+    /// The store cannot tell a learner's log lane from a guest.
+    pub fn is_disk_paced(&self) -> bool {
+        let has_guest = self.activity.may_have_guest_on_disk(self.now);
+        self.settings.is_pacing_enabled && has_guest && !self.activity.has_urgent_rebuild(self.now)
+    }
+
+    pub(crate) fn record_guest_traffic(&mut self) {
+        self.activity.record_guest_traffic(self.now);
+    }
+
+    pub(crate) fn has_guest_traffic(&self) -> bool {
+        self.activity.has_guest_traffic(self.now)
+    }
+
+    pub(crate) fn is_peer_silent(&self, peer: ServerId) -> bool {
+        self.peers.get_state(NodeId::Server(peer)) == PeerState::Silent
+    }
+}

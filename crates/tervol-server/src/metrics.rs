@@ -1,0 +1,120 @@
+//! The Prometheus metrics of a server.
+
+use tervol_metrics::{MetricSet, add_fields};
+use tervol_replication::Counters;
+
+use crate::replicas::ReplicaSet;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauges {
+    shards: usize,
+    replicas: usize,
+    primaries: usize,
+    capacity_bytes: u64,
+    free_bytes: u64,
+    usage: tervol_protocol::SpaceUsage,
+    is_disk_full: bool,
+    disk_stall_seconds: f64,
+    wal_backlog_bytes: u64,
+    retained_log_bytes: u64,
+}
+
+impl Gauges {
+    pub(crate) fn add_shard(&mut self, shard: Self) {
+        self.usage += shard.usage;
+        *self = Self {
+            shards: self.shards + shard.shards,
+            replicas: self.replicas + shard.replicas,
+            primaries: self.primaries + shard.primaries,
+            capacity_bytes: shard.capacity_bytes,
+            free_bytes: shard.free_bytes,
+            usage: self.usage,
+            is_disk_full: self.is_disk_full || shard.is_disk_full,
+            disk_stall_seconds: self.disk_stall_seconds.max(shard.disk_stall_seconds),
+            wal_backlog_bytes: self.wal_backlog_bytes + shard.wal_backlog_bytes,
+            retained_log_bytes: self.retained_log_bytes + shard.retained_log_bytes,
+        };
+    }
+}
+
+pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
+    let status = set.effects.store.get_status();
+    Gauges {
+        shards: 1,
+        replicas: set.replicas.len(),
+        primaries: set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server)).count(),
+        capacity_bytes: status.capacity_bytes,
+        free_bytes: status.free_bytes,
+        usage: set.effects.store.get_space_usage(),
+        is_disk_full: status.is_disk_full,
+        disk_stall_seconds: status.stall_duration.as_secs_f64(),
+        wal_backlog_bytes: status.backlog_bytes,
+        retained_log_bytes: set.server.get_retained_bytes(),
+    }
+}
+
+pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, gauges: Gauges) {
+    add_fields! {
+        metrics, Gauges { usage } = gauges;
+        shards: add_gauge("Shards of this server, each with its own thread"),
+        replicas: add_gauge("Replicas on this server"),
+        primaries: add_gauge("Replicas on this server that are primaries"),
+        capacity_bytes: add_gauge("Size of the file systems that hold replicas"),
+        free_bytes: add_gauge("Free space of the file systems that hold replicas"),
+        is_disk_full: add_gauge("1 while the server refuses writes for lack of space"),
+        disk_stall_seconds: add_gauge("Time for which the disk has not completed pending requests"),
+        wal_backlog_bytes: add_gauge("Size of the log writes that are not yet durable"),
+        retained_log_bytes: add_gauge("Size of the log in memory"),
+    }
+    metrics.add_space_usage(usage);
+    add_fields! {
+        metrics, Counters { guest_latency } = counters;
+        wal_latency: add_histogram("Time from the submission of a log write until it is durable"),
+        disk_read_latency: add_histogram("Duration of the guest reads that were not served from memory"),
+        guest_reads: add_counter("Reads and allocation queries that primaries received"),
+        hedged_reads: add_counter("Late reads that were also sent to a backup"),
+        hedged_read_wins: add_counter("Hedged reads that the backup answered first"),
+        guest_writes: add_counter("Writes and trims that primaries received"),
+        snapshot_reads: add_counter("Reads of snapshots"),
+        cloned_replicas: add_counter("Replicas that started from a local snapshot"),
+        partial_writes: add_counter("Writes that covered part of a block"),
+        fenced_guest_requests: add_counter("Requests refused because their attachment had ended"),
+        elections_won: add_counter("Epochs in which a replica of this server became the primary"),
+        log_truncations: add_counter("Truncations of a log tail that diverged from a new primary"),
+        log_retransmissions: add_counter("Retransmissions after a follower reported a gap"),
+        rollbacks_detected: add_counter("Replicas found to lack records that they had acknowledged"),
+        malformed_messages: add_counter("Messages dropped because a field was out of bounds"),
+        stale_epoch_messages: add_counter("Messages refused because their epoch had ended"),
+        stale_session_messages_at_follower:
+            add_counter("Messages that a follower refused because their session was not current"),
+        stale_session_messages_at_primary:
+            add_counter("Messages that a primary refused because their session was not current"),
+        foreign_cluster_commands: add_counter("Commands refused because they came from another cluster"),
+        evictions_proposed: add_counter("Proposed membership changes that added no replica"),
+        eviction_causes: add_labeled_counter("kind", "Proposed evictions of a backup, by cause"),
+        single_member_sets_proposed: add_counter("Proposed in-sync sets with one member"),
+        promotions_proposed: add_counter("Proposed promotions of a rebuilt replica"),
+        rebuilds_started: add_counter("Rebuild sessions that primaries started"),
+        rebuilds_resumed: add_counter("Rebuild sessions in which a learner continued an earlier copy"),
+        rebuilds_interrupted: add_counter("Rebuild sessions that primaries ended before the promotion"),
+        rebuilds_stalled: add_counter("Rebuild sessions ended for lack of progress, without a known cause"),
+        failovers_during_copy: add_counter("Failovers while a learner was copying"),
+        failovers_during_proof: add_counter("Failovers while a learner was in its final proof"),
+        failovers_during_promotion: add_counter("Failovers while a learner awaited its promotion"),
+        retention_overflows: add_counter("Followers detached because the retained log reached its limit"),
+        peak_retained_log_bytes: add_gauge("Largest size of the log in memory since the start"),
+        paced_writes: add_counter("Times that a write had to wait for a lagging follower"),
+        throttle_samples: add_labeled_counter("kind", "One per throttled volume and heartbeat interval, by cause"),
+        omitted_records: add_counter("Overwritten writes that a log lane sent without their data"),
+        base_lane_takeovers: add_counter("Base lanes that a primary took over from a backup"),
+        base_lane_moves: add_counter("Base lanes that moved to a member whose server sent fewer"),
+        base_lane_bytes_sent: add_counter("Bytes sent on base lanes"),
+        base_lane_bytes_received: add_counter("Bytes received on base lanes"),
+        log_lane_bytes_received: add_counter("Bytes received on log lanes"),
+        digest_mismatches: add_counter("Rebuild sessions in which the learner's digest differed"),
+        damaged_reads: add_counter("Reads that found an unreadable block or a checksum mismatch"),
+        repairs: add_counter("Completed writes of blocks from a peer over damaged ones"),
+        scrubbed_regions: add_counter("Regions of 1 MiB that the scrub has read"),
+    }
+    metrics.add_guest_latency(guest_latency, "from the arrival at the primary to the reply");
+}

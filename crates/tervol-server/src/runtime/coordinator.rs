@@ -1,0 +1,174 @@
+//! Starts a thread for each shard, and drives the [`Coordinator`] on the calling thread.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tervol_metrics::{MetricsEndpoint, Scrape};
+use tervol_protocol::{Node, Timestamp};
+use tervol_storage::{DataDirectory, StoreError};
+use tervol_transport::Network;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{RuntimeError, ShardEvent, ShardRequest, ShardThread};
+use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedResources};
+
+/// The kernel releases a killed predecessor's lock only after its disk requests have completed.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Between the coordinator and the shards. It holds a message for every replica of a large server.
+const QUEUE_CAPACITY: usize = 1 << 16;
+/// The WALs of all further shards may take this part of the free space.
+const FREE_SPACE_DIVISOR: u64 = 50;
+
+/// The running threads, and what a further one needs.
+struct ShardThreads {
+    options: ServerOptions,
+    directory: DataDirectory,
+    resources: SharedResources,
+    origin: Instant,
+    configure_network: Arc<dyn Fn(&mut Network) + Send + Sync>,
+    request_senders: Vec<mpsc::Sender<ShardRequest>>,
+    event_sender: mpsc::Sender<(usize, ShardEvent)>,
+    events: mpsc::Receiver<(usize, ShardEvent)>,
+    contents: Vec<ShardContent>,
+}
+
+impl ShardThreads {
+    /// Adds shards until there are `shard_count`, and waits until they have opened their stores.
+    async fn open_shards(&mut self, network: &mut Network, shard_count: usize) -> Result<(), RuntimeError> {
+        let new_shards = self.contents.len()..shard_count;
+        for shard in new_shards.clone() {
+            let (request_sender, requests) = mpsc::channel(QUEUE_CAPACITY);
+            self.request_senders.push(request_sender);
+            self.contents.push(ShardContent::default());
+            let thread = ShardThread {
+                shard,
+                options: self.options.clone(),
+                directory: self.directory.clone(),
+                resources: self.resources.clone(),
+                origin: self.origin,
+                acceptor: network.add_shard(),
+                configure_network: self.configure_network.clone(),
+                requests,
+                event_sender: self.event_sender.clone(),
+            };
+            thread.spawn().map_err(|source| RuntimeError::Thread { shard, source })?;
+        }
+        for _ in new_shards {
+            match self.receive_event().await? {
+                (shard, ShardEvent::Opened(content)) => self.contents[shard] = content,
+                _ => unreachable!("a shard sends no message before its start"),
+            }
+        }
+        Ok(())
+    }
+
+    async fn receive_event(&mut self) -> Result<(usize, ShardEvent), RuntimeError> {
+        match self.events.recv().await.expect("`event_sender` keeps the channel open") {
+            (_, ShardEvent::Failed(error)) => Err(error),
+            event => Ok(event),
+        }
+    }
+
+    /// Returns the configured count, or less if the further WALs would fill the disk.
+    fn limit_shard_count(&self) -> Result<usize, RuntimeError> {
+        let free_bytes = self.directory.get_free_bytes()?;
+        let shard_count = self.options.shards.count;
+        let addable_count = free_bytes / FREE_SPACE_DIVISOR / self.options.get_shard_wal_bytes(1);
+        let max_count = self.contents.len().max(1 + addable_count as usize);
+        if max_count < shard_count {
+            tracing::warn!(free_bytes, shard_count, max_count, "the disk lacks the space for the WALs of more shards");
+        }
+        Ok(shard_count.min(max_count))
+    }
+}
+
+/// Runs until a fatal error. There is no orderly shutdown, because everything acknowledged is already durable.
+///
+/// `network` keeps the listener and the controllers. `configure_network` is called with the network of each shard.
+pub async fn run_server(
+    options: ServerOptions,
+    data_directory: &Path,
+    mut network: Network,
+    configure_network: impl Fn(&mut Network) + Send + Sync + 'static,
+    metrics: MetricsEndpoint,
+) -> Result<Infallible, RuntimeError> {
+    let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
+    let mut shards = ShardThreads {
+        options,
+        directory: lock_directory(data_directory).await?,
+        resources: SharedResources::default(),
+        origin: Instant::now(),
+        configure_network: Arc::new(configure_network),
+        request_senders: Vec::new(),
+        event_sender,
+        events,
+        contents: Vec::new(),
+    };
+    // A directory that cannot be opened gets no new files.
+    shards.open_shards(&mut network, shards.directory.count_shards()?).await?;
+    shards.open_shards(&mut network, shards.limit_shard_count()?).await?;
+    let mut coordinator =
+        Coordinator::new(&shards.options, &shards.contents).map_err(|error| RuntimeError::Fatal(error.to_string()))?;
+    network.set_shard_owners(coordinator.get_key_owners());
+    // An answered scrape signals readiness, so scrapes wait until recovery has succeeded.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(serve_scrapes(metrics, shards.request_senders.clone()));
+
+    let mut network_events = Vec::new();
+    loop {
+        let deadline = shards.origin + coordinator.advance(Timestamp(shards.origin.elapsed())).0;
+        while let Some((shard, input)) = coordinator.poll_shard_input() {
+            // A shard that has ended reports its error as an event.
+            let _ = shards.request_senders[shard].send(ShardRequest::Input(input)).await;
+        }
+        network.send_outputs(&mut coordinator);
+        tokio::select! {
+            () = network.receive_events(&mut network_events) => {
+                let now = Timestamp(shards.origin.elapsed());
+                network_events.drain(..).for_each(|event| event.deliver_to(&mut coordinator, now));
+            }
+            event = shards.receive_event() => {
+                if let (shard, ShardEvent::ToController(message)) = event? {
+                    coordinator.handle_shard_message(shard, message);
+                }
+            }
+            () = sleep_until(deadline) => {}
+        }
+    }
+}
+
+async fn serve_scrapes(mut metrics: MetricsEndpoint, shards: Vec<mpsc::Sender<ShardRequest>>) {
+    loop {
+        answer_scrape(metrics.receive_scrape().await, &shards).await;
+    }
+}
+
+/// Returns `None` if a shard has ended.
+async fn answer_scrape(scrape: Scrape, shards: &[mpsc::Sender<ShardRequest>]) -> Option<()> {
+    let mut counters = Counters::default();
+    let mut gauges = Gauges::default();
+    for shard in shards {
+        let (sender, receiver) = oneshot::channel();
+        shard.send(ShardRequest::Metrics(sender)).await.ok()?;
+        let (shard_counters, shard_gauges) = receiver.await.ok()?;
+        counters.add_shard(&shard_counters);
+        gauges.add_shard(shard_gauges);
+    }
+    scrape.send_metrics(|metrics| crate::metrics::add_server_metrics(metrics, counters, gauges));
+    Some(())
+}
+
+async fn lock_directory(path: &Path) -> Result<DataDirectory, StoreError> {
+    let start = Instant::now();
+    loop {
+        match DataDirectory::lock(path, true) {
+            Err(StoreError::DirectoryLocked { .. }) if start.elapsed() < LOCK_TIMEOUT => sleep(LOCK_RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What the shards of a server have in common: one disk, one link and one memory limit.
+//!
+//! Each shard publishes its load once per iteration, and applies the server's limits to the sum.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tervol_protocol::MAX_SHARD_COUNT;
+use tervol_replication::{LinkLimits, ReplicationLoad};
+use tervol_storage::{DiskLimits, StoreLoad};
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ShardLoad {
+    pub is_disk_stalled: bool,
+    /// The shards with a replica. They divide the scrub's rate.
+    pub occupied_shard_count: u64,
+    /// Sent and received since the start.
+    pub base_lane_bytes: u64,
+    pub replication: ReplicationLoad,
+    pub store: StoreLoad,
+}
+
+impl ShardLoad {
+    fn add_load(self, other: Self) -> Self {
+        Self {
+            is_disk_stalled: self.is_disk_stalled || other.is_disk_stalled,
+            occupied_shard_count: self.occupied_shard_count + other.occupied_shard_count,
+            base_lane_bytes: self.base_lane_bytes + other.base_lane_bytes,
+            replication: self.replication.add_load(other.replication),
+            store: self.store.add_load(other.store),
+        }
+    }
+}
+
+/// Two shards never write to one cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct PublishedLoad(Mutex<ShardLoad>);
+
+/// Every shard of a process gets a clone of one value.
+#[derive(Clone, Default)]
+pub struct SharedResources {
+    loads: Arc<[PublishedLoad; MAX_SHARD_COUNT]>,
+    pub(crate) disk_limits: DiskLimits,
+    pub(crate) link_limits: LinkLimits,
+}
+
+impl SharedResources {
+    fn lock_load(&self, shard: usize) -> MutexGuard<'_, ShardLoad> {
+        self.loads[shard].0.lock().expect("no thread panics while it copies a load")
+    }
+
+    pub(crate) fn publish_load(&self, shard: usize, load: ShardLoad) {
+        *self.lock_load(shard) = load;
+    }
+
+    /// Returns the total of the first `shard_count` shards without `own_shard`.
+    pub(crate) fn sum_other_loads(&self, own_shard: usize, shard_count: usize) -> ShardLoad {
+        let loads = (0..shard_count).filter(|shard| *shard != own_shard).map(|shard| *self.lock_load(shard));
+        loads.fold(ShardLoad::default(), ShardLoad::add_load)
+    }
+}

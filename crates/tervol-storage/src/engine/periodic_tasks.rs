@@ -1,0 +1,76 @@
+//! The periodic tasks of a store.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::Engine;
+use crate::context::StoreContext;
+use crate::runtime::TICK_INTERVAL;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// At 1 GB/s, the files grow by an eighth of the default budget between two measurements.
+const BUSY_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// Other programs may use the file system too.
+const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
+    let runtime = &engine.context.runtime;
+    runtime.spawn_task(run_space_monitor(engine.clone()));
+    runtime.spawn_task(run_maintenance(engine.clone()));
+    runtime.spawn_task(engine.pruner.clone().run_clone_maintenance());
+    runtime.spawn_task(run_map_monitor(engine.clone()));
+}
+
+async fn run_space_monitor(engine: Rc<Engine>) {
+    let StoreContext { runtime, space, .. } = &engine.context;
+    loop {
+        let start_time = runtime.get_time();
+        let get_interval = || match space.get_budget().has_changes() {
+            true => BUSY_MEASUREMENT_INTERVAL,
+            false => IDLE_MEASUREMENT_INTERVAL,
+        };
+        runtime.wait_until(|| runtime.get_time() - start_time >= get_interval()).await;
+        if let Err(error) = engine.space_meter.measure_space().await {
+            tracing::warn!(%error, "cannot measure the disk space");
+            runtime.sleep(IDLE_MEASUREMENT_INTERVAL).await;
+        }
+        if space.get_budget().has_batch() {
+            start_reclamation(&engine);
+        }
+    }
+}
+
+async fn run_maintenance(engine: Rc<Engine>) {
+    let StoreContext { runtime, replicas, .. } = &engine.context;
+    loop {
+        runtime.sleep(MAINTENANCE_INTERVAL).await;
+        engine.map_limiter.update_summary_bytes();
+        engine.map_limiter.update_memory_share();
+        for replica in replicas.list_all() {
+            if replica.is_gone() && !replica.has_clones() {
+                engine.lifecycle.delete_replica(replica);
+            } else {
+                replica.modify_state(|state| state.map.allocator.decay_demand());
+            }
+        }
+        start_reclamation(&engine);
+        engine.space_meter.start_census();
+    }
+}
+
+async fn run_map_monitor(engine: Rc<Engine>) {
+    loop {
+        engine.context.runtime.sleep(TICK_INTERVAL).await;
+        engine.map_limiter.enforce_limits();
+    }
+}
+
+/// Starts the merges, checkpoints, compactions and punches that are due.
+fn start_reclamation(engine: &Engine) {
+    engine.table_merger.start_table_merges();
+    engine.compactor.start_compaction();
+    for replica in engine.context.replicas.list_all() {
+        engine.checkpointer.start_due_checkpoint(&replica);
+        engine.reclaimer.start_hole_punching(&replica);
+    }
+}

@@ -1,0 +1,48 @@
+//! The open files of a store, and the removals in progress.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tervol_protocol::ReplicaId;
+
+use crate::file_name::FileName;
+
+#[derive(Default)]
+pub(crate) struct OpenFiles {
+    files: RefCell<BTreeSet<FileName>>,
+    /// The number of unfinished removals of all files with a replica ID.
+    removal_counts: RefCell<BTreeMap<ReplicaId, usize>>,
+}
+
+impl OpenFiles {
+    pub fn contains_file(&self, file: FileName) -> bool {
+        self.files.borrow().contains(&file)
+    }
+
+    pub fn list_files(&self) -> Vec<FileName> {
+        self.files.borrow().iter().copied().collect()
+    }
+
+    pub fn insert_file(&self, file: FileName) {
+        self.files.borrow_mut().insert(file);
+    }
+
+    pub fn remove_file(&self, file: FileName) {
+        self.files.borrow_mut().remove(&file);
+    }
+
+    /// The files of a deleted replica have the same names as those of a new one with the same ID.
+    pub fn is_removing_files(&self, replica_id: ReplicaId) -> bool {
+        self.removal_counts.borrow().contains_key(&replica_id)
+    }
+
+    pub fn start_removal(&self, replica_id: ReplicaId) {
+        *self.removal_counts.borrow_mut().entry(replica_id).or_default() += 1;
+    }
+
+    pub fn finish_removal(&self, replica_id: ReplicaId) {
+        let mut removal_counts = self.removal_counts.borrow_mut();
+        removal_counts.entry(replica_id).and_modify(|count| *count -= 1);
+        removal_counts.retain(|_, count| *count > 0);
+    }
+}

@@ -1,0 +1,117 @@
+//! Keeps the block maps of all replicas within their memory: by eviction, by rewrites of index files, and by delaying or
+//! refusing writes.
+
+use std::rc::Rc;
+
+use crate::checkpoint::Checkpointer;
+use crate::context::StoreContext;
+use crate::index::GroupCache;
+use crate::map::MapBudget;
+use crate::memory::{MemoryBudget, MemoryKind};
+use crate::options::{CHANGE_BYTES, StoreOptions};
+use crate::replica::{ReplicaRegistry, ReplicaState};
+use crate::space::SpaceAccount;
+use crate::table::PageCache;
+use crate::wal::Wal;
+use crate::write::LogWriter;
+
+/// All index logs together may grow by this many times `index_rewrite_bytes`.
+const TOTAL_LOG_FACTOR: u64 = 4;
+
+pub(crate) struct MapLimiter {
+    options: Rc<StoreOptions>,
+    space: Rc<SpaceAccount>,
+    wal: Rc<Wal>,
+    memory: Rc<MemoryBudget>,
+    page_cache: Rc<PageCache>,
+    map_budget: Rc<MapBudget>,
+    replicas: Rc<ReplicaRegistry>,
+    groups: Rc<GroupCache>,
+    log: Rc<LogWriter>,
+    checkpointer: Rc<Checkpointer>,
+}
+
+impl MapLimiter {
+    pub fn new(
+        context: &StoreContext,
+        groups: Rc<GroupCache>,
+        log: Rc<LogWriter>,
+        checkpointer: Rc<Checkpointer>,
+    ) -> Rc<Self> {
+        let StoreContext { options, space, wal, memory, page_cache, map_budget, replicas, .. } = context.clone();
+        Rc::new(Self { options, space, wal, memory, page_cache, map_budget, replicas, groups, log, checkpointer })
+    }
+
+    /// Returns an estimate of the memory of all block maps.
+    pub fn get_map_bytes(&self) -> usize {
+        let change_bytes = CHANGE_BYTES as usize / 2;
+        self.map_budget.get_summary_bytes()
+            + self.replicas.sum_states(|ReplicaState { map, .. }| {
+                let change_count = map.get_tail_change_count() + map.count_unlogged_changes();
+                map.get_totals().resident_bytes + map.allocator.get_available_slot_bytes() + change_count * change_bytes
+            })
+    }
+
+    /// Measures the replicas that have changed, which is too slow to do for every change.
+    pub fn update_summary_bytes(&self) {
+        let replicas = self.replicas.list_all();
+        let sizes = replicas.iter().map(|replica| replica.modify_state(ReplicaState::measure_summary_bytes));
+        self.map_budget.set_summary_bytes(sizes.sum());
+    }
+
+    /// Tells the other stores what this one uses, and returns memory that they have claimed, even if this one is idle.
+    pub fn update_memory_share(&self) {
+        self.page_cache.set_capacity(self.memory.get_limit(MemoryKind::CacheBytes));
+        let resident_bytes = self.replicas.sum_states(|ReplicaState { map, .. }| {
+            map.get_totals().resident_bytes + map.allocator.get_available_slot_bytes()
+        });
+        self.memory.set_usage(|kind| match kind {
+            MemoryKind::WalBytes => (self.wal.get_status().head - self.wal.get_status().tail) as usize,
+            MemoryKind::CacheBytes => self.page_cache.get_used_bytes(),
+            MemoryKind::MapBytes => self.map_budget.get_summary_bytes() + resident_bytes,
+            MemoryKind::ChangeCount => self.replicas.sum_states(|state| state.map.get_tail_change_count()),
+            MemoryKind::DeltaCost => self.replicas.get_total_delta_cost(),
+        });
+        if self.memory.is_over_limit(MemoryKind::MapBytes) || self.memory.is_over_limit(MemoryKind::ChangeCount) {
+            self.map_budget.request_check();
+        }
+    }
+
+    pub fn enforce_limits(&self) {
+        if !self.map_budget.is_check_due() {
+            return;
+        }
+        self.map_budget.start_check();
+        self.groups.evict_groups();
+        let change_limit = self.memory.get_limit(MemoryKind::ChangeCount);
+        self.start_index_rewrites(change_limit, |state| state.map.get_tail_change_count());
+        // A start reads the logs, in which even a checkpoint with one change takes a page.
+        let log_limit_bytes = self.options.index_rewrite_bytes.saturating_mul(TOTAL_LOG_FACTOR) as usize;
+        self.start_index_rewrites(log_limit_bytes, |state| {
+            state.index_extent.checkpoint_offset.saturating_sub(state.index_extent.base_length) as usize
+        });
+
+        // A merge ends even if lost pages keep it from freeing anything. On a full disk only trims are accepted, and
+        // the merges and rewrites wait for them.
+        let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost).saturating_add(change_limit).saturating_mul(2);
+        let has_delta_excess = self.replicas.get_total_delta_cost() > delta_limit && self.replicas.is_any_merging();
+        let excess_count =
+            self.replicas.sum_states(|state| state.map.get_tail_change_count()).saturating_sub(change_limit);
+        let is_exhausted = (has_delta_excess || excess_count > change_limit) && !self.space.is_disk_full();
+        let was_exhausted = self.map_budget.is_exhausted();
+        self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);
+        if was_exhausted && !is_exhausted {
+            self.log.submit_wal_batches();
+        }
+    }
+
+    /// Rewrites the index files with the largest sizes, until those of the others sum to at most `limit`.
+    fn start_index_rewrites(&self, limit: usize, get_size: fn(&ReplicaState) -> usize) {
+        let get_size = |state: &ReplicaState| if state.is_rewrite_requested { 0 } else { get_size(state) };
+        while self.replicas.sum_states(get_size) > limit && !self.space.is_disk_full() {
+            let replicas = self.replicas.list_all();
+            let Some(replica) = replicas.iter().max_by_key(|replica| replica.read_state(get_size)) else { return };
+            drop(self.checkpointer.request_index_rewrite(replica));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Checks the metadata that a running store never reads, and rewrites it from memory while that is still possible.
+
+use std::rc::Rc;
+
+use crate::checkpoint::Checkpointer;
+use crate::context::StoreContext;
+use crate::frame::FrameLocation;
+use crate::index::{GroupCache, IndexReader};
+use crate::io::{Io, IoClass};
+use crate::manifest::{Manifest, ManifestWriter};
+use crate::map::{END_GROUP, GroupIndex};
+use crate::replica::{DiskReplica, ReplicaRegistry};
+
+/// Returns the first resident group from `first_index` on that has a frame. Any other group is checked when it is loaded.
+fn find_resident_frame(replica: &DiskReplica, first_index: GroupIndex) -> Option<(GroupIndex, FrameLocation)> {
+    replica.read_state(|state| {
+        let mut groups = state.map.iter_groups(first_index..END_GROUP).filter(|(_, group)| group.content.is_some());
+        groups.find_map(|(index, group)| Some((index, group.history.frame?)))
+    })
+}
+
+pub(crate) struct MetadataScrubber {
+    replicas: Rc<ReplicaRegistry>,
+    io: Rc<Io>,
+    index_reader: Rc<IndexReader>,
+    groups: Rc<GroupCache>,
+    manifest: Rc<ManifestWriter>,
+    checkpointer: Rc<Checkpointer>,
+}
+
+impl MetadataScrubber {
+    pub fn new(
+        context: &StoreContext,
+        index_reader: Rc<IndexReader>,
+        groups: Rc<GroupCache>,
+        manifest: Rc<ManifestWriter>,
+        checkpointer: Rc<Checkpointer>,
+    ) -> Rc<Self> {
+        let StoreContext { replicas, io, .. } = context.clone();
+        Rc::new(Self { replicas, io, index_reader, groups, manifest, checkpointer })
+    }
+
+    /// Covers the manifest, and the index files of `replica` and of its chain of sources.
+    pub async fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) {
+        if !Manifest::verify_copies(self.io.get_disk()).await {
+            self.manifest.commit_manifest().await;
+        }
+        let mut next_replica = Some(replica);
+        while let Some(replica) = next_replica {
+            if !self.verify_index(&replica).await {
+                self.checkpointer.request_index_rewrite(&replica).await;
+            }
+            next_replica = self.replicas.find_source(&replica).map(|(source, _)| source);
+        }
+    }
+
+    /// Returns whether the index file is intact. Restores the damaged frames of resident groups.
+    async fn verify_index(&self, replica: &Rc<DiskReplica>) -> bool {
+        // The pin delays the removal of this generation.
+        let _pin = replica.pin_files();
+        let file = self.index_reader.get_index_file(replica);
+        let extent = replica.get_index_extent();
+        let is_current =
+            || !replica.is_deleted() && self.index_reader.get_index_file(replica).generation == file.generation;
+        let mut is_intact = true;
+        if let Err(cause) = self.index_reader.scan_index_log(replica.id, extent, |_, _| ()).await
+            && is_current()
+        {
+            tracing::error!(file = %file.get_name(), %cause, "damaged index log; it is rewritten from memory");
+            is_intact = false;
+        }
+        let mut next_index = 0;
+        while is_current()
+            && let Some((index, frame)) = find_resident_frame(replica, next_index)
+        {
+            if let Err(cause) =
+                self.index_reader.read_frame_body(file, file.get_group_key(index, frame), frame, IoClass::Bulk).await
+                && is_current()
+                && replica.is_resident(index)
+            {
+                self.groups.replace_frame(replica, index, cause);
+                is_intact = false;
+            }
+            next_index = index + 1;
+        }
+        is_intact
+    }
+}

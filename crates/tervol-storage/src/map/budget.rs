@@ -1,0 +1,106 @@
+//! The memory that the block maps of all replicas share.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::memory::{MemoryBudget, MemoryKind};
+use crate::runtime::Signal;
+
+/// Below this size the summaries are accepted whatever `map_bytes` is.
+const MIN_SUMMARY_LIMIT_BYTES: usize = 16 << 20;
+/// The part of `map_bytes` for the available slots.
+const SLOT_SHARE_DIVISOR: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct MapBudget {
+    /// Of all stores of the server.
+    map_bytes: usize,
+    memory: Rc<MemoryBudget>,
+    /// A replica has changed since the limits were checked.
+    is_check_due: Cell<bool>,
+    /// The changes are halfway from the start of rewrites to their limit.
+    is_rewrite_late: Cell<bool>,
+    summary_bytes: Cell<usize>,
+    other_summary_bytes: Cell<usize>,
+    /// Nothing may be added until rewrites or table merges have caught up.
+    is_exhausted: Cell<bool>,
+    signal: Signal,
+}
+
+impl MapBudget {
+    pub fn new(map_bytes: usize, memory: Rc<MemoryBudget>) -> Self {
+        Self { map_bytes, memory, ..Self::default() }
+    }
+
+    pub fn get_group_cache_bytes(&self) -> usize {
+        let map_bytes = self.memory.get_limit(MemoryKind::MapBytes);
+        (map_bytes - map_bytes / SLOT_SHARE_DIVISOR).saturating_sub(self.summary_bytes.get())
+    }
+
+    /// Returns the memory for the available slots of each of `replica_count` replicas.
+    pub fn get_slot_cache_bytes(&self, replica_count: usize) -> usize {
+        self.memory.get_limit(MemoryKind::MapBytes) / SLOT_SHARE_DIVISOR / replica_count.max(1)
+    }
+
+    fn get_summary_limit_bytes(&self) -> usize {
+        MIN_SUMMARY_LIMIT_BYTES.max(self.map_bytes / 2)
+    }
+
+    pub fn get_summary_bytes(&self) -> usize {
+        self.summary_bytes.get()
+    }
+
+    pub fn set_other_summary_bytes(&self, summary_bytes: usize) {
+        self.other_summary_bytes.set(summary_bytes);
+    }
+
+    pub fn set_summary_bytes(&self, summary_bytes: usize) {
+        let was_full = self.is_full();
+        self.summary_bytes.set(summary_bytes);
+        if self.is_full() && !was_full {
+            let limit_bytes = self.get_summary_limit_bytes();
+            tracing::warn!(
+                summary_bytes,
+                limit_bytes,
+                "the block maps need a higher memory_limit; writes are refused as on a full disk"
+            );
+        }
+    }
+
+    /// Returns whether what cannot be evicted exceeds its limit. The server then refuses writes, as with a full disk.
+    pub fn is_full(&self) -> bool {
+        self.summary_bytes.get() + self.other_summary_bytes.get() > self.get_summary_limit_bytes()
+    }
+
+    pub fn request_check(&self) {
+        self.is_check_due.set(true);
+    }
+
+    pub fn is_check_due(&self) -> bool {
+        self.is_check_due.get() || self.is_exhausted()
+    }
+
+    pub fn start_check(&self) {
+        self.is_check_due.set(false);
+    }
+
+    pub fn is_rewrite_late(&self) -> bool {
+        self.is_rewrite_late.get()
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.get()
+    }
+
+    pub fn finish_check(&self, is_rewrite_late: bool, is_exhausted: bool) {
+        self.is_rewrite_late.set(is_rewrite_late);
+        self.is_exhausted.set(is_exhausted);
+        if !is_exhausted {
+            self.signal.notify_all();
+        }
+    }
+
+    pub async fn wait_until_available(&self) {
+        self.signal.wait_until(|| !self.is_exhausted()).await;
+    }
+}

@@ -1,0 +1,7 @@
+//! The two merges: of deltas into table pages, and of versions from peers into a replica.
+
+mod table;
+mod versions;
+
+pub(crate) use self::table::TableMerger;
+pub(crate) use self::versions::VersionMerger;

@@ -1,0 +1,266 @@
+//! Merges block versions from peers, for rebuilds and repairs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use tervol_protocol::mutation::Mutation;
+use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, VersionRun, mutation};
+
+use crate::context::StoreContext;
+use crate::error::ReadError;
+use crate::geometry::{
+    Address, END_BLOCK, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_index_in_region, get_region,
+};
+use crate::index::GroupCache;
+use crate::io::{Io, IoClass};
+use crate::map::{MapBudget, RegionEntry, get_group};
+use crate::read::{BlockReader, CachePolicy, View};
+use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
+use crate::table::{LiveVersions, RegionContent, Tombstone};
+
+/// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
+const MIN_HOME_BLOCK_COUNT: usize = 4;
+
+struct IncomingVersion {
+    index: usize,
+    stamp: Lsn,
+    /// The checksum and the data; `None` for a tombstone.
+    content: Option<(u32, Bytes)>,
+}
+
+/// A replica when a merge was requested. The incoming versions are complete only as of then.
+struct MergeStart {
+    applied_lsn: Lsn,
+    loss_count: u64,
+}
+
+impl MergeStart {
+    fn capture(state: &ReplicaState) -> Self {
+        Self { applied_lsn: state.metadata.applied.lsn, loss_count: state.map.get_loss_count() }
+    }
+
+    /// Returns whether a write that was applied while the merge waited for its reads may be in a lost page or frame.
+    /// A restoration mark would then hide it. In a rebuild, the proof finds that.
+    fn may_have_lost_later_write(&self, state: &ReplicaState, region: Region) -> bool {
+        let has_later_page = |entry: RegionEntry| entry.page_count > 0 && { entry.page_stamp } > self.applied_lsn;
+        state.metadata.coverage.is_complete
+            && state.metadata.applied.lsn > self.applied_lsn
+            && (state.map.get_loss_count() > self.loss_count || state.map.find_entry(region).is_none_or(has_later_page))
+    }
+}
+
+pub(crate) struct VersionMerger {
+    map_budget: Rc<MapBudget>,
+    replicas: Rc<ReplicaRegistry>,
+    io: Rc<Io>,
+    groups: Rc<GroupCache>,
+    reader: Rc<BlockReader>,
+}
+
+impl VersionMerger {
+    pub fn new(context: &StoreContext, groups: Rc<GroupCache>, reader: Rc<BlockReader>) -> Rc<Self> {
+        let StoreContext { map_budget, replicas, io, .. } = context.clone();
+        Rc::new(Self { map_budget, replicas, io, groups, reader })
+    }
+
+    /// Starts the merge at once. The future resolves when the accepted blocks are written.
+    pub fn start_merge(
+        self: &Rc<Self>,
+        replica: Rc<DiskReplica>,
+        versions: BlockVersions,
+        replaces_lost: bool,
+    ) -> Result<oneshot::Receiver<()>, ReadError> {
+        validate_versions(&versions)?;
+        let (sender, receiver) = oneshot::channel();
+        let sequence = replica.register_merge();
+        let start = replica.read_state(MergeStart::capture);
+        let merger = self.clone();
+        self.replicas.spawn_replica_task(&replica.clone(), async move {
+            let addresses = merger.insert_versions(&replica, &versions, &start, replaces_lost).await;
+            replica.finish_merge(sequence);
+            merger.io.write_back_blocks(&replica, addresses, IoClass::Bulk, drop).await;
+            merger.map_budget.wait_until_available().await;
+            if !replica.is_gone() {
+                let _ = sender.send(());
+            }
+        });
+        Ok(receiver)
+    }
+
+    /// Returns the addresses that got dirty blocks.
+    async fn insert_versions(
+        &self,
+        replica: &Rc<DiskReplica>,
+        versions: &BlockVersions,
+        start: &MergeStart,
+        replaces_lost: bool,
+    ) -> Vec<Address> {
+        let mut addresses = Vec::new();
+        for (region, versions) in group_by_region(versions) {
+            let _pin = self.groups.load_group(replica, get_group(region), true).await;
+            let content = self.load_current_region(replica, region).await;
+            if !replica.is_gone() {
+                addresses.extend(self.replicas.change_replica(replica, |state| {
+                    let replaces_lost = replaces_lost && !start.may_have_lost_later_write(state, region);
+                    state.merge_region(region, content, versions, replaces_lost)
+                }));
+            }
+        }
+        addresses
+    }
+
+    /// Returns the content as of the return, not the call, so that the merge rule can be tested without a suspension. The
+    /// group of `region` must be pinned.
+    async fn load_current_region(&self, replica: &Rc<DiskReplica>, region: Region) -> RegionContent {
+        let is_pinned = replica.read_state(|state| state.group_locks.is_pinned(get_group(region)));
+        assert!(is_pinned || replica.is_deleted(), "the group of region={region} is not pinned");
+        loop {
+            let view = View::capture(&self.reader, replica, get_blocks(region), false);
+            let mut content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            if content.is_any_page_lost() {
+                // A transient error must not cost the region's proof.
+                content = view.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+            }
+            let (entry, deltas) = replica.read_state(|state| {
+                let (entry, deltas) = state.map.find_region(region).unwrap_or_default();
+                (entry, deltas.cloned())
+            });
+            let (old_entry, _) = view.own.get_region(region);
+            if entry.get_pages() == old_entry.get_pages() || replica.is_deleted() {
+                content.own.deltas = deltas;
+                return content;
+            }
+        }
+    }
+}
+
+impl ReplicaState {
+    /// Returns the addresses that got dirty blocks.
+    fn merge_region(
+        &mut self,
+        region: Region,
+        content: RegionContent,
+        mut versions: Vec<IncomingVersion>,
+        replaces_lost: bool,
+    ) -> Vec<Address> {
+        let catalog = self.metadata.volume_state.catalog.clone();
+        // With 250 snapshots a region can hold 64,000 versions, of which one chunk concerns a few hundred.
+        let indexes = versions.iter().map(|version| version.index);
+        let index_range = indexes.clone().min().unwrap_or(0)..indexes.max().map_or(0, |index| index + 1);
+        let stored = content.list_live_versions(&catalog, &index_range);
+        // While it shares the deltas, an insertion would copy them all.
+        drop(content);
+
+        if replaces_lost {
+            let lost_indexes: BTreeSet<_> =
+                versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]).collect();
+            if !lost_indexes.is_empty() {
+                let covers_clones = self.register_restoration();
+                self.insert_tombstones(region, Lsn(0), covers_clones, lost_indexes);
+            }
+        } else {
+            versions.retain(|version| !stored.is_lost[version.index]);
+        }
+        let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
+        // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.
+        versions.sort_by_key(|version| version.stamp);
+        for version in versions {
+            if let Some(layer) = catalog.find_layer(version.stamp) {
+                layers.entry(layer).or_default().insert(version.index, version);
+            }
+        }
+        let addresses = layers
+            .into_iter()
+            .flat_map(|(layer, versions)| self.merge_layer(region, &stored, layer, versions.into_values()))
+            .collect();
+        let deltas = self.map.find_region(region).and_then(|(_, deltas)| deltas);
+        if deltas.is_some_and(|deltas| deltas.data_versions.len() >= REGION_BLOCK_COUNT) {
+            self.map.mark_filled(region);
+        }
+        addresses
+    }
+
+    fn merge_layer(
+        &mut self,
+        region: Region,
+        stored: &LiveVersions,
+        layer: LayerId,
+        versions: impl Iterator<Item = IncomingVersion>,
+    ) -> Vec<Address> {
+        let ignores_stamps = mutation::is_enabled(Mutation::SkipMergeRule);
+        let mut data_versions = Vec::new();
+        let mut tombstones = BTreeMap::<Lsn, BTreeSet<usize>>::new();
+        for IncomingVersion { index, stamp, content } in versions {
+            let old_version = stored.find_version(layer, index);
+            let old_stamp = old_version.map_or(Lsn(0), |old| old.stamp);
+            // The merge rule. Equality counts, because the stored data may be damaged.
+            if stamp < old_stamp && !ignores_stamps {
+                continue;
+            }
+            let stamp = stamp.max(old_stamp);
+            let old_copy = old_version.filter(|old| old.stamp == stamp && old.has_data() && old.depth == 0);
+            match content {
+                Some((checksum, data)) => {
+                    let version = NewVersion { index, stamp, checksum, is_logged: false };
+                    data_versions.push((version, old_copy.map(|old| old.address), data));
+                }
+                // A restoration mark needs all versions of its block in the deltas, even those that are stored.
+                None if stamp > old_stamp || stored.is_lost[index] || old_version.is_some_and(|old| old.depth > 0) => {
+                    tombstones.entry(stamp).or_default().insert(index);
+                }
+                None => {}
+            }
+        }
+        tombstones.into_iter().for_each(|(stamp, indexes)| self.insert_tombstones(region, stamp, false, indexes));
+
+        let can_overwrite = self.can_overwrite_blocks(&get_blocks(region));
+        let new_versions: Vec<_> = data_versions.iter().filter(|(_, address, _)| address.is_none()).collect();
+        if let [(first, ..), .., (last, ..)] = new_versions[..]
+            && can_overwrite
+            && new_versions.len() >= MIN_HOME_BLOCK_COUNT.max((last.index - first.index) / 2)
+        {
+            self.create_home(region, first.stamp, new_versions.len());
+        }
+        let insert_version = |(version, old_address, data): (NewVersion, Option<u64>, Bytes)| {
+            let address = old_address.unwrap_or_else(|| self.choose_address(region, &version, can_overwrite));
+            self.insert_data(region, version, address, Some(data));
+            address
+        };
+        data_versions.into_iter().map(insert_version).collect()
+    }
+
+    fn insert_tombstones(&mut self, region: Region, stamp: Lsn, is_logged: bool, indexes: BTreeSet<usize>) {
+        for run in coalesce_pages(indexes.into_iter().map(|index| index as u64), 0, usize::MAX) {
+            self.insert_tombstone(region, Tombstone::new(run.start as usize..run.end as usize, stamp, is_logged));
+        }
+    }
+}
+
+fn get_run_blocks(run: &VersionRun) -> std::ops::Range<u64> {
+    run.first_block..run.first_block.saturating_add(run.block_count.into())
+}
+
+fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<Region, Vec<IncomingVersion>> {
+    let mut contents = (0..payload.checksums.len()).map(|index| (payload.checksums[index], payload.get_block(index)));
+    let mut regions = BTreeMap::<Region, Vec<IncomingVersion>>::new();
+    for run in runs {
+        for block in get_run_blocks(run) {
+            let content = run.has_data.then(|| contents.next()).flatten();
+            let version = IncomingVersion { index: get_index_in_region(block), stamp: run.stamp, content };
+            regions.entry(get_region(block)).or_default().push(version);
+        }
+    }
+    regions
+}
+
+fn validate_versions(versions: &BlockVersions) -> Result<(), ReadError> {
+    let data_block_count: u64 =
+        versions.runs.iter().map(|run| u64::from(run.has_data) * u64::from(run.block_count)).sum();
+    let is_valid = versions.runs.iter().all(|run| get_run_blocks(run).end <= END_BLOCK)
+        && versions.payload.data.len() as u64 == data_block_count * BLOCK_SIZE as u64
+        && versions.payload.is_valid();
+    let first_block = versions.runs.first().map_or(0, |run| run.first_block.min(END_BLOCK - 1));
+    if is_valid { Ok(()) } else { Err(ReadError::Damaged { blocks: first_block..first_block + 1 }) }
+}

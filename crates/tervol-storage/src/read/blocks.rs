@@ -1,0 +1,243 @@
+//! Reads of data, allocation, changes and block versions from a view.
+
+use std::ops::{Range, RangeInclusive};
+
+use tervol_protocol::{
+    AllocationRun, BlockVersions, HEAD_LAYER, Lsn, Payload, StampSet, VersionRun, compute_block_checksums,
+};
+
+use super::view::{CachePolicy, LoadedBlocks, View};
+use crate::error::ReadError;
+use crate::geometry::{
+    Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region, get_blocks, get_indexes, get_region, get_regions,
+    intersect_region,
+};
+use crate::io::IoClass;
+use crate::space::CompactionPlan;
+use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions};
+
+/// Fails with the span of `damaged_blocks` in the first region that has any.
+pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
+    let mut blocks: Vec<_> = damaged_blocks.into_iter().collect();
+    blocks.sort_unstable();
+    let Some(&first_block) = blocks.first() else { return Ok(()) };
+    let count = blocks.partition_point(|block| get_region(*block) == get_region(first_block));
+    Err(ReadError::Damaged { blocks: first_block..blocks[count - 1] + 1 })
+}
+
+pub(crate) fn check_lost_blocks(region: Region, live: &LiveVersions) -> Result<(), ReadError> {
+    check_damage(get_blocks(region).zip(live.is_lost).filter(|(_, is_lost)| *is_lost).map(|(block, _)| block))
+}
+
+fn check_lost_entries(blocks: Range<u64>, entries: &[BlockEntry]) -> Result<(), ReadError> {
+    check_damage(blocks.zip(entries).filter(|(_, entry)| entry.kind == BlockKind::Lost).map(|(block, _)| block))
+}
+
+impl LoadedBlocks {
+    /// Verifies the data of `entries`, for which it was loaded. `get_block` maps a position to its block.
+    pub fn verify(self, entries: &[BlockEntry], get_block: impl Fn(usize) -> u64) -> Result<Payload, ReadError> {
+        let checksums: Vec<_> = compute_block_checksums(&self.data).collect();
+        let is_damaged = |position: &usize| match entries[*position].kind {
+            BlockKind::Zero => false,
+            BlockKind::Data => entries[*position].checksum != checksums[*position],
+            BlockKind::Lost => true,
+        };
+        check_damage((0..entries.len()).filter(is_damaged).chain(self.unreadable_positions).map(get_block))?;
+        Ok(Payload { data: self.data, checksums })
+    }
+
+    pub fn verify_region(self, region: Region, entries: &[BlockEntry]) -> Result<Payload, ReadError> {
+        self.verify(entries, |position| get_blocks(region).start + u64::from(entries[position].index))
+    }
+}
+
+impl View {
+    /// Returns `None` if that needs a table page that is not cached. `blocks` lie in one region.
+    fn find_cached_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Option<Vec<BlockEntry>> {
+        let content = self.find_cached_region(get_region(blocks.start));
+        let entries = content.find_visible_versions(stamps, &get_indexes(blocks));
+        // A mark stands in for a page that is lost, not for one that is only missing from the cache.
+        (!content.own.has_unmerged_marks() && entries.iter().all(|entry| entry.kind != BlockKind::Lost))
+            .then_some(entries)
+    }
+
+    pub async fn load_visible_versions(&self, stamps: &StampSet, blocks: &Range<u64>) -> Vec<BlockEntry> {
+        if let Some(entries) = self.find_cached_versions(stamps, blocks) {
+            return entries;
+        }
+        let content = self.load_region(get_region(blocks.start), IoClass::Guest, CachePolicy::Use).await;
+        content.find_visible_versions(stamps, &get_indexes(blocks))
+    }
+
+    /// Loads a table page and, so that a cache miss adds no latency, at the same time the data in the region's home.
+    async fn load_uncached_blocks(&self, stamps: &StampSet, blocks: &Range<u64>) -> (Vec<BlockEntry>, LoadedBlocks) {
+        let region = get_region(blocks.start);
+        self.own.load_groups(&self.reader, &[region]).await;
+        let home = Some(self.own.get_region(region).0).filter(|entry| stamps.contains(entry.home_stamp));
+        let guess_entries =
+            |home: Extent| get_indexes(blocks).map(move |index| BlockEntry::new_data(home.get_address(index)));
+        let guesses: Vec<_> = home.and_then(|entry| entry.get_home()).into_iter().flat_map(guess_entries).collect();
+        let (entries, guessed_blocks) =
+            futures::join!(self.load_visible_versions(stamps, blocks), self.load_blocks(&guesses, IoClass::Guest));
+        let get_location = |entry: &BlockEntry| (entry.kind, entry.depth, entry.address);
+        if entries.iter().map(get_location).eq(guesses.iter().map(get_location)) {
+            return (entries, guessed_blocks);
+        }
+        let loaded_blocks = self.load_blocks(&entries, IoClass::Guest).await;
+        (entries, loaded_blocks)
+    }
+
+    pub async fn read_blocks(&self, stamps: &StampSet, blocks: Range<u64>) -> Result<Payload, ReadError> {
+        let get_block = |position| blocks.start + position as u64;
+        let mut entries = Vec::new();
+        if get_regions(&blocks).len() != 1 {
+            for region in get_regions(&blocks) {
+                entries.extend(Box::pin(self.load_visible_versions(stamps, &intersect_region(&blocks, region))).await);
+            }
+        } else if let Some(cached_entries) = self.find_cached_versions(stamps, &blocks) {
+            entries = cached_entries;
+        } else {
+            // Boxed, so that the future of a cached read stays small.
+            let (entries, loaded_blocks) = Box::pin(self.load_uncached_blocks(stamps, &blocks)).await;
+            return loaded_blocks.verify(&entries, get_block);
+        }
+        self.load_blocks(&entries, IoClass::Guest).await.verify(&entries, get_block)
+    }
+
+    /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All
+    /// other `blocks` are known to be unflagged.
+    pub async fn read_runs(
+        &self,
+        (base_stamps, stamps): (Option<&StampSet>, &StampSet),
+        regions: &[Region],
+        blocks: Range<u64>,
+    ) -> Result<Vec<AllocationRun>, ReadError> {
+        let mut runs: Vec<AllocationRun> = Vec::new();
+        let mut push_run = |block_count, has_data| match runs.last_mut() {
+            _ if block_count == 0 => {}
+            Some(run) if run.has_data == has_data => run.block_count += block_count,
+            _ => runs.push(AllocationRun { block_count, has_data }),
+        };
+        let mut next_block = blocks.start;
+        for (&region, content) in
+            regions.iter().zip(self.load_regions(regions, IoClass::Guest, CachePolicy::Peek).await)
+        {
+            let range = intersect_region(&blocks, region);
+            let find_versions = |stamps| {
+                let entries = content.find_visible_versions(stamps, &get_indexes(&range));
+                check_lost_entries(range.clone(), &entries).map(|()| entries)
+            };
+            let entries = find_versions(stamps)?;
+            let base_entries = base_stamps.map(find_versions).transpose()?;
+            push_run(range.start - next_block, false);
+            for (position, entry) in entries.iter().enumerate() {
+                push_run(1, base_entries.as_ref().map_or(entry.has_data(), |base| base[position].stamp != entry.stamp));
+            }
+            next_block = range.end;
+        }
+        push_run(blocks.end.saturating_sub(next_block), false);
+        Ok(runs)
+    }
+
+    /// The scrub passes every region here, so it finds those whose compaction a restart has cancelled.
+    fn detect_fragmentation(&self, region: Region, versions: &[BlockEntry]) {
+        let own_versions = versions.iter().filter(|version| version.depth == 0).copied().collect();
+        if CompactionPlan::compute(own_versions, Some(&self.catalog), self.reader.options.min_fragment_count).is_some()
+        {
+            self.own.get_replica().modify_state(|state| state.compaction.mark_fragmented(region));
+        }
+    }
+
+    /// Reads a prefix of the part of `blocks` that lies in its first region, and returns the end of the prefix.
+    pub async fn read_versions(
+        &self,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+        max_data_block_count: usize,
+    ) -> Result<(BlockVersions, u64), ReadError> {
+        let Some(region) = get_regions(&blocks).next() else { return Ok((BlockVersions::default(), blocks.end)) };
+        let first_block = get_blocks(region).start;
+        let mut indexes = get_indexes(&intersect_region(&blocks, region));
+        let content = self.load_region(region, IoClass::Bulk, CachePolicy::Refresh).await;
+        // A base lane also asks for unchanged regions if their group is not resident. Their damage must not end it.
+        let watermark = Lsn(stamps.start().0.saturating_sub(1));
+        let (entry, deltas) = self.own.get_region(region);
+        if self.can_skip_old_regions(watermark) && !entry.has_stamp_after(deltas, watermark) {
+            return Ok((BlockVersions::default(), first_block + indexes.end as u64));
+        }
+        let is_sent = |version: &BlockEntry| version.has_data() && stamps.contains(&version.stamp);
+        // With 250 snapshots, one block may fill the prefix, and listing all 64,000 versions each time would be quadratic.
+        let layer_count = 1 + self.catalog.iter_snapshots().count();
+        let end_index = indexes.end;
+        let mut index_count = (max_data_block_count / layer_count).min(REGION_BLOCK_COUNT) + 1;
+        let live = loop {
+            indexes.end = end_index.min(indexes.start + index_count);
+            let live = content.list_live_versions(&self.catalog, &indexes);
+            if indexes.end == end_index
+                || live.versions.iter().filter(|(_, version)| is_sent(version)).count() > max_data_block_count
+            {
+                break live;
+            }
+            index_count *= 4;
+        };
+        check_lost_blocks(region, &live)?;
+
+        let mut data_counts = [0; REGION_BLOCK_COUNT];
+        let mut is_written = [false; REGION_BLOCK_COUNT];
+        for (_, version) in &live.versions {
+            data_counts[usize::from(version.index)] += usize::from(is_sent(version));
+            is_written[usize::from(version.index)] = true;
+        }
+        let mut data_count = 0;
+        let fits = |index: &usize| {
+            data_count += data_counts[*index];
+            data_count <= max_data_block_count
+        };
+        indexes.end = indexes.start + indexes.clone().take_while(fits).count().max(1);
+
+        let mut layered_versions = live.versions;
+        let unwritten_indexes = indexes.clone().filter(|index| !is_written[*index]);
+        layered_versions.extend(unwritten_indexes.map(|index| (HEAD_LAYER, BlockEntry::new_unwritten(index))));
+        layered_versions.sort_by_key(|(layer, version)| (*layer, version.index));
+        let mut versions: Vec<_> = layered_versions.into_iter().map(|(_, version)| version).collect();
+        versions.retain(|version| stamps.contains(&version.stamp) && indexes.contains(&version.index.into()));
+        let is_same_run = |left: &BlockEntry, right: &BlockEntry| {
+            (left.index.checked_add(1), left.stamp, left.kind) == (Some(right.index), right.stamp, right.kind)
+        };
+        let create_run = |run: &[BlockEntry]| VersionRun {
+            first_block: first_block + u64::from(run[0].index),
+            block_count: run.len() as u32,
+            stamp: run[0].stamp,
+            has_data: run[0].has_data(),
+        };
+        let runs = versions.chunk_by(is_same_run).map(create_run).collect();
+        versions.retain(BlockEntry::has_data);
+        self.detect_fragmentation(region, &versions);
+        let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
+        let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
+        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(region, &versions);
+        // Copying and checking a whole region would hold up the guests' requests.
+        let payload = if is_large { self.reader.io.compute(verify_blocks).await } else { verify_blocks() }?;
+        Ok((BlockVersions { runs, payload }, first_block + indexes.end as u64))
+    }
+
+    /// Returns the live versions of `region` that are in the files of a source.
+    pub async fn read_inherited_versions(&self, region: Region) -> Result<BlockVersions, ReadError> {
+        let content = self.load_region(region, IoClass::Bulk, CachePolicy::Use).await;
+        let live = content.list_live_versions(&self.catalog, &ALL_INDEXES);
+        check_lost_blocks(region, &live)?;
+        let mut versions: Vec<_> =
+            live.versions.into_iter().map(|(_, version)| version).filter(|version| version.depth > 0).collect();
+        let create_run = |version: &BlockEntry| VersionRun {
+            first_block: get_blocks(region).start + u64::from(version.index),
+            block_count: 1,
+            stamp: version.stamp,
+            has_data: version.has_data(),
+        };
+        let runs = versions.iter().map(create_run).collect();
+        versions.retain(BlockEntry::has_data);
+        let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
+        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(region, &versions);
+        Ok(BlockVersions { runs, payload: self.reader.io.compute(verify_blocks).await? })
+    }
+}

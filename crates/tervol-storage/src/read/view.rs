@@ -1,0 +1,232 @@
+//! Reads a replica as it was at one moment.
+//!
+//! A view copies the directory entries and deltas of its range and registers as a reader. While it exists, no block in
+//! its range is overwritten in place and no address is reused, so writers never wait for it.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
+use tervol_protocol::{BLOCK_SIZE, Lsn, SnapshotCatalog};
+
+use super::BlockReader;
+use super::file_view::FileView;
+use crate::disk::PAGE_SIZE;
+use crate::error::ReadError;
+use crate::file_name::FileName;
+use crate::geometry::{Address, REGION_BLOCK_COUNT, Region, coalesce_pages, get_blocks, get_regions, locate_address};
+use crate::io::IoClass;
+use crate::map::{GroupIndex, get_group, intersect_group};
+use crate::replica::{DiskReplica, MAX_STEP_GROUP_COUNT};
+use crate::table::{BlockEntry, ClonedSnapshot, RegionContent};
+
+/// Reading this many unneeded pages is cheaper than another request.
+const MAX_READ_GAP: u64 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CachePolicy {
+    /// Reads from the cache and fills it.
+    Use,
+    /// Reads from the cache but does not fill it, so that a scan evicts nothing.
+    Peek,
+    /// Reads the disk, so that a scrub or a proof sees damage, and evicts a page that it finds damaged.
+    Refresh,
+}
+
+/// The results of coalesced reads.
+#[derive(Default)]
+pub(crate) struct PageBuffers(Vec<(Range<u64>, Option<Bytes>)>);
+
+impl PageBuffers {
+    /// `pages` is ascending.
+    pub async fn read(
+        reader: &BlockReader,
+        pages: Vec<u64>,
+        class: IoClass,
+        locate_page: impl Fn(u64) -> (FileName, u64),
+    ) -> Self {
+        let max_length =
+            if class == IoClass::Guest { REGION_BLOCK_COUNT } else { reader.throttle.get_background_page_count() };
+        let read_range = |range: Range<u64>| {
+            let (file, offset) = locate_page(range.start);
+            let length = (range.end - range.start) as usize * PAGE_SIZE;
+            async move { (range, reader.io.read_file(class, file, offset, length).await) }
+        };
+        Self(join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(read_range)).await)
+    }
+
+    pub fn find_page(&self, page: u64) -> Option<&[u8]> {
+        let (range, buffer) = self.0.get(self.0.partition_point(|(range, _)| range.end <= page))?;
+        Some(&buffer.as_ref()?[page.checked_sub(range.start)? as usize * PAGE_SIZE..][..PAGE_SIZE])
+    }
+}
+
+/// The unverified data of some block versions.
+pub(crate) struct LoadedBlocks {
+    /// Zeros for a version without data.
+    pub data: Bytes,
+    /// The positions of the versions that could not be read.
+    pub unreadable_positions: Vec<usize>,
+}
+
+pub(crate) struct View {
+    pub(super) reader: Rc<BlockReader>,
+    pub own: FileView,
+    /// The chain of clone sources.
+    sources: Vec<(FileView, ClonedSnapshot)>,
+    pub catalog: Arc<SnapshotCatalog>,
+    regions: Range<Region>,
+}
+
+impl View {
+    pub fn capture(reader: &Rc<BlockReader>, replica: &Rc<DiskReplica>, blocks: Range<u64>, reads_data: bool) -> Self {
+        let chain = std::iter::successors(reader.replicas.find_source(replica), |(source, _)| {
+            reader.replicas.find_source(source)
+        });
+        // A source never overwrites what its clones read.
+        let capture_source = |(source, stamps): (Rc<DiskReplica>, Arc<_>)| {
+            let is_covered = source.read_state(|state| state.is_snapshot_covered(&stamps));
+            (FileView::capture(&source, &blocks, false), ClonedSnapshot { stamps, is_covered })
+        };
+        let sources = chain.map(capture_source).collect();
+        let catalog = replica.get_catalog();
+        let own = FileView::capture(replica, &blocks, reads_data);
+        Self { reader: reader.clone(), own, sources, catalog, regions: get_regions(&blocks) }
+    }
+
+    fn get_files(&self, depth: u32) -> &FileView {
+        (depth as usize).checked_sub(1).map_or(&self.own, |index| &self.sources[index].0)
+    }
+
+    /// Returns the allocated regions of the next groups of a scan over the view, without the groups that `is_skipped`.
+    /// Also returns where the scan continues.
+    pub fn list_regions(&self, mut is_skipped: impl FnMut(GroupIndex) -> bool) -> (Vec<Region>, Region) {
+        self.own.get_replica().read_state(|state| {
+            let allocated_regions = state.map.get_allocated_regions();
+            let mut remaining_regions = self.regions.clone();
+            let mut regions = Vec::new();
+            let mut group_count = 0;
+            while group_count < MAX_STEP_GROUP_COUNT
+                && !remaining_regions.is_empty()
+                && let Some(index) = allocated_regions.range(remaining_regions.clone()).next().map(get_group)
+            {
+                let group_regions = intersect_group(&remaining_regions, index);
+                remaining_regions.start = group_regions.end;
+                if !is_skipped(index) {
+                    regions.extend(allocated_regions.range(group_regions));
+                    group_count += 1;
+                }
+            }
+            (regions, remaining_regions.start)
+        })
+    }
+
+    /// Returns a stamp that no inherited version exceeds, or `None` if the replica is no clone.
+    pub fn find_inherited_stamp(&self) -> Option<Lsn> {
+        self.sources.first().map(|(_, snapshot)| snapshot.stamps.get_last_stamp())
+    }
+
+    /// Returns whether the replica's own block map shows all regions that have changed after `watermark`.
+    pub fn can_skip_old_regions(&self, watermark: Lsn) -> bool {
+        watermark > Lsn(0) && self.find_inherited_stamp() <= Some(watermark)
+    }
+
+    /// Shrinks the view, so that a scan holds less and less memory.
+    pub fn release_before(&mut self, region: Region) {
+        self.regions.start = region;
+        self.own.release_before(region);
+        self.sources.iter_mut().for_each(|(files, _)| files.release_before(region));
+        self.own.get_guard().release_before(get_blocks(region).start);
+    }
+
+    /// The files of a deleted replica disappear, which must not be reported as damage.
+    pub fn check_deletion<T>(&self, result: Result<T, ReadError>) -> Result<T, ReadError> {
+        if self.own.get_replica().is_gone() { Err(ReadError::Deleted) } else { result }
+    }
+
+    /// Reads nothing: a page that is not cached counts as lost.
+    pub fn find_cached_region(&self, region: Region) -> RegionContent {
+        let find_region = |files: &FileView| files.find_region(&self.reader, region, CachePolicy::Use);
+        let sources = self.sources.iter().map(|(files, snapshot)| (find_region(files), snapshot.clone())).collect();
+        RegionContent { own: find_region(&self.own), sources }
+    }
+
+    pub async fn load_regions(&self, regions: &[Region], class: IoClass, policy: CachePolicy) -> Vec<RegionContent> {
+        let load_files = |depth| self.get_files(depth).load_regions(&self.reader, regions, class, policy);
+        let mut contents = join_all((0..=self.sources.len() as u32).map(load_files)).await.into_iter();
+        let create_content = |own| RegionContent { own, sources: Vec::new() };
+        let mut regions: Vec<_> = contents.next().into_iter().flatten().map(create_content).collect();
+        for (source_regions, (_, snapshot)) in contents.zip(&self.sources) {
+            for (region, source_region) in regions.iter_mut().zip(source_regions) {
+                region.sources.push((source_region, snapshot.clone()));
+            }
+        }
+        regions
+    }
+
+    pub async fn load_region(&self, region: Region, class: IoClass, policy: CachePolicy) -> RegionContent {
+        self.load_regions(&[region], class, policy).await.pop().expect("each region has a content")
+    }
+
+    pub fn find_dirty_data(&self, entry: &BlockEntry) -> Option<Bytes> {
+        let replica = self.get_files(entry.depth).get_replica();
+        replica.read_state(|state| state.dirty_blocks.find_data(entry.address).cloned())
+    }
+
+    pub fn locate_data(&self, depth: u32, address: Address) -> (FileName, u64) {
+        let (segment, offset) = locate_address(address);
+        (FileName::Data { replica_id: self.get_files(depth).get_replica().id, segment }, offset)
+    }
+
+    pub async fn load_blocks(&self, entries: &[BlockEntry], class: IoClass) -> LoadedBlocks {
+        self.load_scattered_blocks(entries, class).await.gather_blocks(entries)
+    }
+
+    /// Leaves the copying to the caller, so that bulk work can do it outside the event loop.
+    pub async fn load_scattered_blocks(&self, entries: &[BlockEntry], class: IoClass) -> ScatteredBlocks {
+        let dirty_blocks: Vec<_> =
+            entries.iter().map(|entry| entry.has_data().then(|| self.find_dirty_data(entry)).flatten()).collect();
+        let stored_entries =
+            entries.iter().zip(&dirty_blocks).filter(|(entry, dirty)| entry.has_data() && dirty.is_none());
+        let mut keys: Vec<_> = stored_entries.map(|(entry, _)| get_page_key(entry)).collect();
+        let is_in_order = keys.len() == entries.len() && keys.is_sorted_by(|left, right| left + 1 == *right);
+        keys.sort_unstable();
+        let locate_key = |key: u64| self.locate_data((key >> 40) as u32, key % (1 << 40));
+        let buffers = PageBuffers::read(&self.reader, keys, class, locate_key).await;
+        ScatteredBlocks { buffers, dirty_blocks, is_in_order }
+    }
+}
+
+/// One key space for all files. No read crosses a segment boundary, so none spans two replicas.
+fn get_page_key(entry: &BlockEntry) -> u64 {
+    u64::from(entry.depth) << 40 | entry.address
+}
+
+/// The data of some block versions, as it was read.
+pub(crate) struct ScatteredBlocks {
+    buffers: PageBuffers,
+    dirty_blocks: Vec<Option<Bytes>>,
+    /// All versions are on disk, and consecutive there.
+    is_in_order: bool,
+}
+
+impl ScatteredBlocks {
+    /// `entries` are those for which the data was loaded.
+    pub fn gather_blocks(self, entries: &[BlockEntry]) -> LoadedBlocks {
+        let Self { mut buffers, dirty_blocks, is_in_order } = self;
+        if let ([(_, Some(data))], true) = (&mut buffers.0[..], is_in_order) {
+            return LoadedBlocks { data: std::mem::take(data), unreadable_positions: Vec::new() };
+        }
+        let mut data = BytesMut::with_capacity(entries.len() * BLOCK_SIZE);
+        let mut unreadable_positions = Vec::new();
+        for (position, (entry, dirty_data)) in entries.iter().zip(&dirty_blocks).enumerate() {
+            let block =
+                dirty_data.as_deref().or_else(|| buffers.find_page(get_page_key(entry))).filter(|_| entry.has_data());
+            data.extend_from_slice(block.unwrap_or(&[0; BLOCK_SIZE]));
+            unreadable_positions.extend((entry.has_data() && block.is_none()).then_some(position));
+        }
+        LoadedBlocks { data: data.freeze(), unreadable_positions }
+    }
+}

@@ -1,0 +1,101 @@
+//! Formats a directory, and rebuilds the in-memory state from the manifest, the index logs and the WAL.
+
+mod replay;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tervol_protocol::{BootId, DiskId};
+
+use self::replay::{Damage, recover_replicas};
+use crate::context::StoreContext;
+use crate::disk::{DiskOperation, DiskQueue, PAGE_BYTES, PAGE_SIZE};
+use crate::engine::Engine;
+use crate::error::StoreError;
+use crate::file_name::FileName;
+use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
+use crate::options::StoreOptions;
+use crate::runtime::{Runtime, TaskReceiver};
+
+/// A recovered store that has not changed the directory yet.
+pub(crate) struct LoadedStore {
+    pub engine: Rc<Engine>,
+    pub task_receiver: TaskReceiver,
+    pub damage: Vec<Damage>,
+    /// The manifest copy that was loaded, which may be the only intact one.
+    current_copy: usize,
+}
+
+/// Formats the directory if it holds no store and no remains of one.
+pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
+    let files = open_files(disk).await?;
+    let has_content = files.iter().any(|file| file.get_replica_id().is_some())
+        || (files.contains(&FileName::Wal)
+            && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
+    if has_content || !matches!(Manifest::read(disk).await, Err(StoreError::DamagedManifest { .. })) {
+        return Ok(());
+    }
+    if !ALLOWED_WAL_BYTES.contains(&wal_bytes) || !wal_bytes.is_multiple_of(PAGE_BYTES) {
+        return Err(StoreError::InvalidWalSize { wal_bytes, allowed_bytes: ALLOWED_WAL_BYTES });
+    }
+    let frame = Manifest::new(disk_id, wal_bytes).encode_next_version();
+    let manifest_bytes = (frame.len() + SLACK_SIZE) as u64;
+    for (file, length) in [(FileName::Wal, wal_bytes), (COPIES[0], manifest_bytes), (COPIES[1], manifest_bytes)] {
+        disk.create_file(file).await?;
+        disk.fill_file(file, length).await?;
+    }
+    disk.write_durably(COPIES[0], 0, frame).await
+}
+
+async fn open_files(disk: &DiskQueue) -> Result<BTreeSet<FileName>, StoreError> {
+    let files = disk.list_files().await?;
+    for &file in &files {
+        disk.execute(DiskOperation::Open { file, should_create: false }).await?;
+    }
+    Ok(files.into_iter().collect())
+}
+
+impl LoadedStore {
+    pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
+        let files = open_files(&disk).await?;
+        let (manifest, current_copy) = Manifest::read(&disk).await?;
+        // Unlike damage within it, a missing WAL is an error: its preallocation is gone too.
+        disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
+        let (runtime, task_receiver) = Runtime::new();
+        let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
+        files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
+        let damage = recover_replicas(&engine, &manifest).await;
+        Ok(Self { engine, task_receiver, damage, current_copy })
+    }
+
+    /// Makes the recovered state and the new boot generation durable. Allocates no space.
+    pub async fn start_boot(&self, boot_id: BootId) -> Result<(), StoreError> {
+        let StoreContext { io, open_files, puncher, replicas, space, .. } = &self.engine.context;
+        let disk = io.get_disk();
+        // After a process crash, what was just read may be only in a volatile cache.
+        disk.execute(DiskOperation::Flush { file: FileName::Wal }).await?;
+        self.engine.manifest.commit_boot(boot_id, self.current_copy).await?;
+
+        for file in open_files.list_files() {
+            let Some(replica_id) = file.get_replica_id() else { continue };
+            let replica = replicas.find_by_id(replica_id);
+            if let Some(replica) = replica.as_ref().filter(|replica| !replica.is_quarantined()) {
+                puncher.punch_unallocated_end(replica, file).await;
+            }
+            match replica.map(|replica| replica.get_index_extent()) {
+                None if !open_files.is_removing_files(replica_id) => {
+                    self.engine.lifecycle.start_file_removal(replica_id, None);
+                }
+                Some(extent) if matches!(file, FileName::Index { .. }) && file != extent.get_file(replica_id) => {
+                    open_files.remove_file(file);
+                    disk.execute(DiskOperation::Remove { file }).await?;
+                }
+                // A repair that only the cache holds would pass the scrub, and be undone by the next power loss.
+                Some(_) => drop(disk.execute(DiskOperation::Flush { file }).await?),
+                _ => {}
+            }
+        }
+        replicas.list_all().iter().for_each(|replica| space.mark_changed(replica.id));
+        self.engine.space_meter.measure_space().await
+    }
+}

@@ -1,0 +1,364 @@
+//! Loads the checkpoints, replays the WAL, and isolates what is damaged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tervol_protocol::{Lsn, RecordBody, ReplicaId};
+
+use crate::disk::DiskQueue;
+use crate::engine::Engine;
+use crate::error::FormatError;
+use crate::file_name::FileName;
+use crate::geometry::get_region;
+use crate::manifest::{Manifest, ManifestContent, ManifestEntry, WalSegment};
+use crate::map::get_group;
+use crate::metadata::CloneSource;
+use crate::replica::{DiskReplica, PendingRecord, ReplicaRegistry, ReplicaState};
+use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
+
+/// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
+const MAX_REPLAY_LOAD_COUNT: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Damage {
+    #[error("damaged index log in file={file}: {cause}; the replica and its clones are quarantined")]
+    IndexLog { file: FileName, cause: FormatError },
+    #[error("damaged WAL at position={position}; all replicas are suspect until they pass a proof")]
+    Wal { position: u64 },
+    #[error("the log of replica_id={replica_id} has a gap after applied_lsn={applied_lsn}; it is quarantined")]
+    LogGap { replica_id: ReplicaId, applied_lsn: Lsn },
+    #[error("the source of the clone replica_id={replica_id} is missing or damaged; the clone is quarantined")]
+    CloneSource { replica_id: ReplicaId },
+    #[error("damaged record at lsn={lsn}; the log of replica_id={replica_id} ends before it, and is suspect")]
+    Record { replica_id: ReplicaId, lsn: Lsn },
+}
+
+/// Fills the empty `engine` with the replicas of the stored `manifest` and the WAL. Does not change the directory.
+pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Vec<Damage> {
+    let mut replay = Replay {
+        engine,
+        replicas: &engine.context.replicas,
+        wal: &engine.context.wal,
+        disk: engine.context.io.get_disk(),
+        manifest,
+        resets: BTreeMap::new(),
+        creations: BTreeMap::new(),
+        damaged_ids: BTreeSet::new(),
+        damage: Vec::new(),
+        load_count: 0,
+    };
+    replay.load_checkpoints().await;
+    replay.replay_wal().await;
+    replay.check_log_continuity();
+    replay.check_clones();
+    replay.repeat_retirements();
+    replay.load_redirected_records().await;
+    replay.quarantine_damaged_replicas();
+    replay.retire_replaced_replicas();
+    replay.publish_replicas();
+    replay.damage
+}
+
+struct Replay<'a> {
+    engine: &'a Engine,
+    replicas: &'a ReplicaRegistry,
+    wal: &'a Wal,
+    disk: &'a DiskQueue,
+    /// As it is on disk.
+    manifest: &'a Manifest,
+    /// For each replica, the last boot generation with a reset that no checkpoint covers.
+    resets: BTreeMap<ReplicaId, u64>,
+    /// For each replica that the WAL has created, the manifest entry that is equivalent to its creation.
+    creations: BTreeMap<ReplicaId, ManifestEntry>,
+    /// Replicas whose content may differ from what the last boot read, so that their clones are affected too.
+    damaged_ids: BTreeSet<ReplicaId>,
+    damage: Vec<Damage>,
+    load_count: usize,
+}
+
+impl Replay<'_> {
+    async fn load_checkpoints(&mut self) {
+        for (&replica_id, entry) in &self.manifest.replicas {
+            let ManifestContent::Checkpoint(metadata, index_extent) = &entry.content else { continue };
+            let mut state = ReplicaState::new((**metadata).clone());
+            state.index_extent = *index_extent;
+            state.covered_snapshot_lsns =
+                self.manifest.covered_snapshot_lsns.get(&replica_id).cloned().unwrap_or_default();
+            if let Err(cause) = self.engine.index_reader.read_index_log(replica_id, &mut state).await {
+                self.damage.push(Damage::IndexLog { file: index_extent.get_file(replica_id), cause });
+                self.damaged_ids.insert(replica_id);
+            }
+            let replica = self.replicas.insert_replica(replica_id, state);
+            if metadata.has_quarantine_mark() || self.damaged_ids.contains(&replica_id) {
+                replica.modify_state(|state| state.start_quarantine());
+            }
+        }
+        self.link_clones(|_| true);
+    }
+
+    /// Yields `replica` and its sources. Ends after more elements than there are replicas if the chain has a cycle.
+    fn iter_chain(&self, replica: &Rc<DiskReplica>) -> impl Iterator<Item = Rc<DiskReplica>> {
+        std::iter::once(replica.clone()).chain(self.replicas.iter_sources(replica)).take(self.replicas.count_all() + 1)
+    }
+
+    fn is_damaged(&self, replica: &Rc<DiskReplica>) -> bool {
+        !self.damaged_ids.is_empty() && self.iter_chain(replica).any(|replica| self.damaged_ids.contains(&replica.id))
+    }
+
+    fn link_clones(&self, is_selected: impl Fn(&DiskReplica) -> bool) {
+        let replicas = self.replicas.list_all();
+        replicas.iter().filter(|replica| is_selected(replica)).for_each(|replica| self.replicas.link_clone(replica));
+    }
+
+    /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
+    async fn replay_wal(&mut self) {
+        let manifest = self.manifest;
+        let tail = manifest.wal_tail;
+        let mut reader = WalReader::new(self.disk, manifest.disk_id, manifest.wal_bytes, tail);
+        let mut is_damaged = false;
+        let mut segments = Vec::new();
+        let mut position = tail;
+        for (index, segment) in manifest.wal_segments.iter().enumerate() {
+            let boot_generation = segment.boot_generation;
+            let is_last = index + 1 == manifest.wal_segments.len();
+            if segment.follows_damage {
+                self.mark_suspect(boot_generation);
+            }
+            position = segment.positions.start.max(tail);
+            while (is_last || position < segment.positions.end)
+                && let Some((batch, frame_size)) = reader.read_batch(boot_generation, position).await
+            {
+                for (ticket, (replica_id, entry)) in (batch.first_ticket.0..u64::MAX).zip(batch.entries) {
+                    self.load_written_group(replica_id, &entry).await;
+                    self.replay_entry(EntryId { boot_generation, ticket: WalTicket(ticket) }, replica_id, entry);
+                }
+                position += frame_size as u64;
+            }
+            if position > segment.positions.start || segment.follows_damage {
+                segments.push(WalSegment { positions: segment.positions.start..position, ..segment.clone() });
+            }
+            if position < segment.positions.end || is_last && reader.find_witness(boot_generation, position).await {
+                is_damaged = true;
+                break;
+            }
+        }
+
+        is_damaged |= reader.has_read_error;
+        let boot_generation = self.wal.get_status().boot_generation;
+        if is_damaged {
+            self.damage.push(Damage::Wal { position });
+            self.mark_suspect(boot_generation);
+        }
+        let head = position.max(manifest.get_last_segment().positions.end);
+        segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged });
+        self.engine.manifest.modify_manifest(|manifest| manifest.wal_segments = segments);
+        self.wal.finish_replay(head);
+    }
+
+    async fn load_written_group(&mut self, replica_id: ReplicaId, entry: &WalEntry) {
+        if let WalEntry::Append(record) = entry
+            && let RecordBody::Write { first_block, .. } = record.body
+            && self.load_count < MAX_REPLAY_LOAD_COUNT
+            && let Some(replica) = self.replicas.find_by_id(replica_id).filter(|replica| !replica.is_quarantined())
+            && let index = get_group(get_region(first_block))
+            && !replica.is_resident(index)
+        {
+            self.load_count += 1;
+            self.engine.groups.load_group(&replica, index, false).await;
+        }
+    }
+
+    fn get_last_entry(&self, replica_id: ReplicaId) -> EntryId {
+        self.manifest.replicas.get(&replica_id).map_or_else(EntryId::default, |entry| entry.last_entry)
+    }
+
+    /// Repeats what `boot_generation` did when it found damage, unless a checkpoint since then holds the result.
+    fn mark_suspect(&self, boot_generation: u64) {
+        for replica in &self.replicas.list_all() {
+            if self.get_last_entry(replica.id).boot_generation < boot_generation {
+                self.replicas.change_replica(replica, |state| state.metadata.header.is_suspect = true);
+            }
+        }
+    }
+
+    fn replay_entry(&mut self, entry_id: EntryId, replica_id: ReplicaId, entry: WalEntry) {
+        if entry_id <= self.get_last_entry(replica_id) {
+            return;
+        }
+        let Some(replica) = self.replicas.find_by_id(replica_id) else {
+            if let WalEntry::Create(metadata) = entry {
+                let content = ManifestContent::Checkpoint(metadata.clone(), Default::default());
+                self.creations.insert(replica_id, ManifestEntry { last_entry: entry_id, content });
+                let replica = self.replicas.insert_replica(replica_id, ReplicaState::new(*metadata));
+                self.replicas.change_replica(&replica, |_| ());
+                // A clone may have a checkpoint before its source has one.
+                let is_clone = |other: &DiskReplica| other.get_source().is_some_and(|source| source.id == replica_id);
+                self.link_clones(|other| other.id == replica_id || is_clone(other));
+            }
+            return;
+        };
+        if let WalEntry::Delete = entry {
+            self.resets.remove(&replica_id);
+            self.damaged_ids.remove(&replica_id);
+            return self.engine.lifecycle.remove_replica(replica, entry_id);
+        }
+        if let WalEntry::Retire = entry {
+            return self.engine.lifecycle.retire_replica(&replica);
+        }
+        let follows_reset = self.resets.get(&replica_id) == Some(&entry_id.boot_generation);
+        self.replicas.change_replica(&replica, |state| match entry {
+            WalEntry::Header(header) => state.metadata.header = *header,
+            WalEntry::Reset => drop(self.resets.insert(replica_id, entry_id.boot_generation)),
+            _ if follows_reset => {}
+            WalEntry::Append(record) => state.unapplied.push_back(PendingRecord { record, redirect: None }),
+            WalEntry::AppendRedirected(write) => state.unapplied.push_back(PendingRecord::from_recovered_write(write)),
+            WalEntry::Truncate { last_lsn } => state.truncate_log(last_lsn),
+            WalEntry::Commit { lsn } => state.replay_commit_marker(lsn),
+            WalEntry::Create(_) | WalEntry::Delete | WalEntry::Retire => {}
+        });
+    }
+
+    fn check_log_continuity(&mut self) {
+        for replica in self.replicas.list_all() {
+            let replica_id = replica.id;
+            replica.modify_state(|state| {
+                let applied_lsn = state.metadata.applied.lsn;
+                let lsns = state.unapplied.iter().map(|pending| pending.record.position.lsn.0);
+                if !applied_lsn.is_well_formed() || !lsns.eq((applied_lsn.next().0..).take(state.unapplied.len())) {
+                    self.damage.push(Damage::LogGap { replica_id, applied_lsn });
+                    self.damaged_ids.insert(replica_id);
+                    // Like those after a damaged record, they cannot be applied in order.
+                    state.unapplied.clear();
+                    if !applied_lsn.is_well_formed() {
+                        state.metadata.applied = Default::default();
+                    }
+                }
+            });
+        }
+    }
+
+    /// The checkpoint of a clone may be durable before the commit marker of its snapshot is.
+    fn check_clones(&mut self) {
+        self.link_clones(|_| true);
+        for replica in &self.replicas.list_all() {
+            let Some(stamps) = replica.get_source().map(|source| source.stamps) else {
+                continue;
+            };
+            if self.iter_chain(replica).count() > self.replicas.count_all() {
+                replica.modify_state(|state| state.metadata.source = None);
+            }
+            let lsn = stamps.get_last_stamp();
+            let source_lsn = self.replicas.find_source(replica).map(|(source, _)| {
+                if source.get_applied_lsn() < lsn {
+                    self.replicas.change_replica(&source, |state| state.apply_through(lsn));
+                    self.wal.request_commit_marker(source.id);
+                }
+                source.get_applied_lsn()
+            });
+            if source_lsn.is_some_and(|source_lsn| source_lsn >= lsn) {
+                continue;
+            }
+            self.damage.push(Damage::CloneSource { replica_id: replica.id });
+            self.damaged_ids.insert(replica.id);
+            // What the source, or a new replica with its ID, stores later must not change the content of the clone.
+            self.replicas.change_replica(replica, |state| {
+                let link = state.metadata.source.take().zip(source_lsn);
+                state.metadata.source = link.map(|(source, source_lsn)| CloneSource {
+                    stamps: Arc::new(stamps.limit_stamps(source_lsn)),
+                    ..source
+                });
+            });
+        }
+        // The records that were just applied may have allocated regions, which the clones inherit.
+        self.link_clones(|_| true);
+    }
+
+    async fn load_redirected_records(&mut self) {
+        let replicas = self.replicas.list_all();
+        for replica in replicas {
+            let mut unapplied = replica.modify_state(|state| take(&mut state.unapplied));
+            let mut damaged_lsn = None;
+            for PendingRecord { record, redirect } in &mut unapplied {
+                let Some(redirect) = redirect else { continue };
+                match redirect.write.read_record(self.disk, replica.id).await {
+                    Some(loaded_record) => *record = loaded_record,
+                    None => damaged_lsn = damaged_lsn.or(Some(record.position.lsn)),
+                }
+            }
+            replica.modify_state(|state| state.unapplied = unapplied);
+            if let Some(lsn) = damaged_lsn {
+                self.truncate_before(&replica, lsn);
+            }
+        }
+    }
+
+    /// Later boots replay the same records, so this boot's first WAL entries repeat the decision.
+    fn truncate_before(&mut self, replica: &DiskReplica, lsn: Lsn) {
+        self.damage.push(Damage::Record { replica_id: replica.id, lsn });
+        let last_lsn = Lsn(lsn.0 - 1);
+        let header = self.replicas.change_replica(replica, |state| {
+            state.truncate_log(last_lsn);
+            state.metadata.header.is_suspect = true;
+            state.metadata.header.clone()
+        });
+        self.engine.log.log_entry(replica.id, WalEntry::Header(Box::new(header)));
+        self.engine.log.log_entry(replica.id, WalEntry::Truncate { last_lsn });
+    }
+
+    fn repeat_retirements(&self) {
+        let retired_ids = self.engine.manifest.modify_manifest(|manifest| take(&mut manifest.retired_ids));
+        for replica in retired_ids.into_iter().filter_map(|replica_id| self.replicas.find_by_id(replica_id)) {
+            if replica.is_gone() {
+                self.engine.manifest.modify_manifest(|manifest| manifest.retired_ids.insert(replica.id));
+            } else {
+                self.engine.lifecycle.retire_replica(&replica);
+            }
+        }
+    }
+
+    fn publish_replicas(&self) {
+        for replica in &self.replicas.list_all() {
+            replica.modify_state(|state| state.initialize_chunks());
+            if !replica.is_gone() {
+                self.replicas.publish_replica(replica.clone());
+            }
+        }
+    }
+
+    /// The marks become durable with the start, because a rewrite of the index removes the damage that caused them.
+    fn quarantine_damaged_replicas(&mut self) {
+        for replica in &self.replicas.list_all() {
+            if !replica.is_quarantined() && !self.is_damaged(replica) {
+                continue;
+            }
+            replica.modify_state(|state| state.start_quarantine());
+            self.engine.manifest.modify_manifest(|Manifest { replicas: entries, .. }| {
+                entries.extend(self.creations.remove_entry(&replica.id));
+                if let Some(ManifestEntry { content: ManifestContent::Checkpoint(metadata, _), .. }) =
+                    entries.get_mut(&replica.id)
+                {
+                    metadata.set_quarantine_mark();
+                }
+            });
+        }
+    }
+
+    /// A crash can leave a quarantined replica beside its successor.
+    fn retire_replaced_replicas(&self) {
+        let mut replicas = self.replicas.list_all();
+        replicas.retain(|replica| !replica.is_gone());
+        replicas.sort_by_cached_key(|replica| {
+            let is_quarantined = replica.is_quarantined();
+            is_quarantined.then(|| std::cmp::Reverse(self.iter_chain(replica).count()))
+        });
+        let mut public_ids = BTreeSet::new();
+        for replica in replicas {
+            let is_newest = public_ids.insert(replica.get_public_id());
+            if !is_newest && replica.is_quarantined() {
+                self.engine.lifecycle.retire_replica(&replica);
+            }
+        }
+    }
+}

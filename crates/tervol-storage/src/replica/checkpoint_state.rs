@@ -1,0 +1,74 @@
+//! What the next checkpoint of a replica must cover.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use tervol_protocol::{ReplicaId, Timestamp};
+
+use crate::file_name::FileName;
+use crate::runtime::RunCounter;
+
+#[derive(Clone, Copy)]
+struct FirstChange {
+    wal_head: u64,
+    time: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckpointState {
+    /// The first change since the start of the last checkpoint.
+    first_change: Option<FirstChange>,
+    last_change_time: Timestamp,
+    /// The WAL position that the running checkpoint releases.
+    checkpoint_pin: Option<u64>,
+    unflushed_segments: BTreeSet<u8>,
+    has_unflushed_pages: bool,
+    pub runs: RunCounter,
+}
+
+impl CheckpointState {
+    pub(super) fn record_change(&mut self, wal_head: u64, now: Timestamp) {
+        self.first_change.get_or_insert(FirstChange { wal_head, time: now });
+        self.last_change_time = now;
+    }
+
+    pub fn find_first_change_time(&self) -> Option<Timestamp> {
+        self.first_change.map(|change| change.time)
+    }
+
+    pub fn get_last_change_time(&self) -> Timestamp {
+        self.last_change_time
+    }
+
+    /// Returns the first WAL position that recovery of this replica needs.
+    pub fn get_wal_pin(&self) -> Option<u64> {
+        self.checkpoint_pin.or(self.first_change.map(|change| change.wal_head))
+    }
+
+    /// Unless the checkpoint `covers_all_changes`, the replica still pins the WAL afterwards.
+    pub fn start_checkpoint(&mut self, covers_all_changes: bool) {
+        self.checkpoint_pin = self.first_change.map(|change| change.wal_head);
+        if covers_all_changes {
+            self.first_change = None;
+        }
+    }
+
+    pub fn finish_checkpoint(&mut self) {
+        self.checkpoint_pin = None;
+    }
+
+    pub fn record_data_write(&mut self, segment: u8) {
+        self.unflushed_segments.insert(segment);
+    }
+
+    pub fn record_table_write(&mut self) {
+        self.has_unflushed_pages = true;
+    }
+
+    pub fn take_unflushed_files(&mut self, replica_id: ReplicaId) -> Vec<FileName> {
+        let segments = take(&mut self.unflushed_segments);
+        let has_pages = take(&mut self.has_unflushed_pages);
+        let data_files = segments.into_iter().map(|segment| FileName::Data { replica_id, segment });
+        data_files.chain(has_pages.then_some(FileName::Table { replica_id })).collect()
+    }
+}

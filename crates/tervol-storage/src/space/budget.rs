@@ -1,0 +1,285 @@
+//! One budget of dead space for all replicas of a store. The reserve is common to all stores on the disk.
+//!
+//! The limit is `referenced_bytes / 32 + wal_bytes / 2`. The budget is the same, but at most `referenced_bytes / 6`.
+//!
+//! | Condition | Effect |
+//! |---|---|
+//! | `unmerged_bytes` or `freed_bytes` above a quarter of it | A table merge or a checkpoint makes that space reusable |
+//! | `dead_bytes` above three quarters | Holes are punched in busy replicas too |
+//! | `dead_bytes` above all of it | Reclamation gets more of the disk's time |
+//! | `dead_bytes` above the limit, and the files grow | WAL batches are delayed, along a curve like that of the OpenZFS write throttle |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use tervol_protocol::{ReplicaId, Timestamp};
+
+use super::Footprint;
+use crate::DiskSpace;
+
+const LIMIT_DIVISOR: u64 = 32;
+const BUDGET_DIVISOR: u64 = 6;
+/// The delay of a full WAL batch at the end of the curve. It is short enough that no peer suspects this server.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Pressure {
+    None,
+    AboveTarget,
+    OverBudget,
+    /// Writes are delayed or refused for lack of reclamation.
+    Urgent,
+}
+
+/// Of one store or of several.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SpaceLoad {
+    wal_bytes: u64,
+    /// What reclamation can return.
+    backlog_bytes: u64,
+}
+
+impl SpaceLoad {
+    pub fn add_load(self, other: Self) -> Self {
+        Self { wal_bytes: self.wal_bytes + other.wal_bytes, backlog_bytes: self.backlog_bytes + other.backlog_bytes }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SpaceBudget {
+    other_load: SpaceLoad,
+    wal_bytes: u64,
+    margin_bytes: u64,
+    disk: DiskSpace,
+    footprints: BTreeMap<ReplicaId, Footprint>,
+    /// The replicas that have changed since their files were measured.
+    changed_ids: BTreeSet<ReplicaId>,
+    totals: Footprint,
+    /// The number of footprints with `freed_bytes`.
+    freeing_replica_count: u64,
+    /// The least `allocated_bytes` since `dead_bytes` was within the limit.
+    min_allocated_bytes: u64,
+    last_dead_bytes: u64,
+    last_allocated_bytes: u64,
+    /// The last measurement found the files larger, or writes are delayed.
+    is_growing: bool,
+    /// `dead_bytes` beyond the limit, as far as the files have grown meanwhile. Thus neither a large deletion nor a
+    /// writer that adds only referenced data is delayed.
+    excess_bytes: u64,
+    next_batch_time: Option<Timestamp>,
+}
+
+impl SpaceBudget {
+    pub fn new(wal_bytes: u64, margin_bytes: u64) -> Self {
+        Self { wal_bytes, margin_bytes, ..Self::default() }
+    }
+
+    pub fn mark_changed(&mut self, replica_id: ReplicaId) {
+        self.changed_ids.insert(replica_id);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed_ids.is_empty()
+    }
+
+    pub fn take_changed_ids(&mut self) -> BTreeSet<ReplicaId> {
+        std::mem::take(&mut self.changed_ids)
+    }
+
+    pub fn get_footprint(&self, replica_id: ReplicaId) -> Footprint {
+        self.footprints.get(&replica_id).copied().unwrap_or_default()
+    }
+
+    pub fn set_footprint(&mut self, replica_id: ReplicaId, footprint: Footprint) {
+        let old_footprint = self.footprints.remove(&replica_id).unwrap_or_default();
+        self.totals = self.totals.combine_fields(old_footprint, Sub::sub).combine_fields(footprint, Add::add);
+        self.freeing_replica_count -= u64::from(old_footprint.freed_bytes > 0);
+        self.freeing_replica_count += u64::from(footprint.freed_bytes > 0);
+        if footprint != Footprint::default() {
+            self.footprints.insert(replica_id, footprint);
+        }
+    }
+
+    /// Ends a measurement, after [`Self::set_footprint`] for each changed replica.
+    pub fn finish_measurement(&mut self, disk: DiskSpace) {
+        self.disk = disk;
+        let dead_bytes = self.totals.dead_bytes;
+        let overflow_bytes = dead_bytes.saturating_sub(self.get_limit_bytes());
+        if overflow_bytes == 0 || self.totals.allocated_bytes < self.min_allocated_bytes || self.is_unmeasured() {
+            self.min_allocated_bytes = self.totals.allocated_bytes;
+        }
+        let growth_bytes = self.totals.allocated_bytes - self.min_allocated_bytes;
+        let excess_bytes = (self.excess_bytes + dead_bytes).saturating_sub(self.last_dead_bytes);
+        self.excess_bytes = excess_bytes.min(growth_bytes).min(overflow_bytes);
+        self.last_dead_bytes = dead_bytes;
+        self.is_growing = self.totals.allocated_bytes > self.last_allocated_bytes || self.get_delay_fraction() > 0.0;
+        self.last_allocated_bytes = self.totals.allocated_bytes;
+    }
+
+    /// The files that a start finds are no growth.
+    fn is_unmeasured(&self) -> bool {
+        self.min_allocated_bytes == 0
+    }
+
+    pub fn get_disk_space(&self) -> DiskSpace {
+        self.disk
+    }
+
+    pub fn get_load(&self) -> SpaceLoad {
+        SpaceLoad { wal_bytes: self.wal_bytes, backlog_bytes: self.totals.get_backlog_bytes() }
+    }
+
+    pub fn set_other_load(&mut self, load: SpaceLoad) {
+        self.other_load = load;
+    }
+
+    fn get_disk_backlog_bytes(&self) -> u64 {
+        self.totals.get_backlog_bytes() + self.other_load.backlog_bytes
+    }
+
+    pub fn get_totals(&self) -> Footprint {
+        self.totals
+    }
+
+    /// Acknowledged writes that are not yet in the data files fit in the WAL, so the reserve holds them.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.wal_bytes + self.other_load.wal_bytes + self.margin_bytes
+    }
+
+    /// On a nearly full disk, dead space may take only half of the room that is left.
+    fn get_limit_bytes(&self) -> u64 {
+        let usable_bytes = (self.disk.free_bytes.saturating_add(self.get_disk_backlog_bytes()))
+            .saturating_sub(self.get_reserve_bytes());
+        (self.totals.referenced_bytes / LIMIT_DIVISOR + self.wal_bytes / 2)
+            .min((usable_bytes / 2).saturating_sub(self.other_load.backlog_bytes))
+    }
+
+    fn get_budget_bytes(&self) -> u64 {
+        self.get_limit_bytes().min(self.totals.referenced_bytes / BUDGET_DIVISOR)
+    }
+
+    fn get_missing_reserve_bytes(&self) -> u64 {
+        self.get_reserve_bytes().saturating_sub(self.disk.free_bytes)
+    }
+
+    /// Returns whether so little is free that table merges and checkpoints may fail.
+    pub fn is_exhausted(&self) -> bool {
+        self.disk.free_bytes < self.margin_bytes / 2
+    }
+
+    /// Returns whether reclamation cannot restore the reserve.
+    pub fn is_full(&self) -> bool {
+        self.get_missing_reserve_bytes() > self.get_disk_backlog_bytes() || self.is_exhausted()
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        let dead_bytes = self.totals.dead_bytes;
+        if self.get_delay_fraction() > 0.0 || self.get_missing_reserve_bytes() > 0 {
+            Pressure::Urgent
+        } else if dead_bytes > self.get_budget_bytes() {
+            Pressure::OverBudget
+        } else if dead_bytes > self.get_budget_bytes() / 4 * 3 {
+            Pressure::AboveTarget
+        } else {
+            Pressure::None
+        }
+    }
+
+    /// Returns the dead space that one stage of reclamation collects before it runs.
+    fn get_batch_bytes(&self) -> u64 {
+        self.get_budget_bytes() / 4
+    }
+
+    /// Returns whether the backlog is large enough that reclamation should follow each measurement.
+    pub fn has_batch(&self) -> bool {
+        self.totals.get_backlog_bytes() > self.get_batch_bytes() / 2
+    }
+
+    /// Returns the replica whose deltas should be merged to find dead versions.
+    pub fn find_merge_candidate(&self, is_eligible: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
+        if self.totals.unmerged_bytes <= self.get_batch_bytes() {
+            return None;
+        }
+        let footprints = self.footprints.iter().filter(|(replica_id, _)| is_eligible(**replica_id));
+        let unmerged_bytes: u64 = footprints.clone().map(|(_, footprint)| footprint.unmerged_bytes).sum();
+        let (replica_id, _) = footprints.max_by_key(|(_, footprint)| footprint.unmerged_bytes)?;
+        (unmerged_bytes > self.get_batch_bytes()).then_some(*replica_id)
+    }
+
+    /// Once a batch waits for checkpoints, selects the replicas that have at least the mean.
+    pub fn is_checkpoint_due(&self, replica_id: ReplicaId) -> bool {
+        self.totals.freed_bytes > self.get_batch_bytes().min(self.wal_bytes / 4)
+            && self.get_footprint(replica_id).freed_bytes * self.freeing_replica_count >= self.totals.freed_bytes
+    }
+
+    /// Returns whether so much space waits for checkpoints that writes would soon be delayed. After a large deletion it
+    /// waits too, but the files do not grow.
+    pub fn is_reuse_late(&self) -> bool {
+        self.is_growing && self.totals.freed_bytes > self.get_limit_bytes() / 3
+    }
+
+    /// Rises from 0 to 1 as `excess_bytes` goes from 1/8 to 3/8 of the WAL, or as half of the reserve is used.
+    fn get_delay_fraction(&self) -> f64 {
+        let excess_fraction = self.excess_bytes.saturating_sub(self.wal_bytes / 8) as f64 / (self.wal_bytes / 4) as f64;
+        let reserve_fraction = self.get_missing_reserve_bytes() as f64 / (self.get_reserve_bytes() / 2) as f64;
+        // A full disk accepts only records that free space.
+        if self.is_full() { 0.0 } else { excess_fraction.max(reserve_fraction).min(1.0) }
+    }
+
+    /// `fill_fraction` is the size of the submitted WAL batch, relative to a full one.
+    pub fn record_batch(&mut self, now: Timestamp, fill_fraction: f64) {
+        let delay = MAX_BATCH_DELAY.mul_f64(self.get_delay_fraction().powi(2) * fill_fraction.min(1.0));
+        self.next_batch_time = (!delay.is_zero()).then(|| now + delay);
+    }
+
+    /// Returns the time for which the next WAL batch has to wait.
+    pub fn get_batch_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        self.next_batch_time.filter(|time| *time > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// Returns the pressure after each measurement of `(referenced_mib, dead_mib, free_mib)`. The budget is about 64 MiB.
+    fn list_pressures<const COUNT: usize>(measurements: [(u64, u64, u64); COUNT]) -> [(Pressure, bool); COUNT] {
+        let mut budget = SpaceBudget::new(64 * MIB, 256 * MIB);
+        measurements.map(|(referenced_mib, dead_mib, free_mib)| {
+            let footprint = Footprint {
+                allocated_bytes: (referenced_mib + dead_mib) * MIB,
+                referenced_bytes: referenced_mib * MIB,
+                dead_bytes: dead_mib * MIB,
+                ..Footprint::default()
+            };
+            budget.set_footprint(ReplicaId(1), footprint);
+            budget.finish_measurement(DiskSpace { free_bytes: free_mib * MIB, ..DiskSpace::default() });
+            (budget.get_pressure(), budget.is_full())
+        })
+    }
+
+    #[test]
+    fn delay_writes_only_while_both_files_and_dead_space_grow() {
+        let list_pressures = |sizes: [(u64, u64); 4]| {
+            list_pressures(sizes.map(|(referenced_mib, dead_mib)| (referenced_mib, dead_mib, 9000)))
+                .map(|(pressure, _)| pressure)
+        };
+        use Pressure::*;
+        let overwrites = [(1024, 0), (1024, 60), (1024, 100), (1024, 66)];
+        assert_eq!(list_pressures(overwrites), [None, AboveTarget, Urgent, OverBudget]);
+        let deletion_and_first_writes = [(2048, 0), (1024, 1024), (2048, 1000), (3072, 900)];
+        assert_eq!(list_pressures(deletion_and_first_writes), [None, OverBudget, OverBudget, OverBudget]);
+        let writes_and_trims = [(1024, 0), (924, 100), (1024, 100), (924, 200)];
+        assert_eq!(list_pressures(writes_and_trims), [None, OverBudget, OverBudget, Urgent]);
+    }
+
+    #[test]
+    fn count_as_full_only_if_reclamation_cannot_restore_the_reserve() {
+        let states = list_pressures([(1024, 0, 320), (1024, 20, 300), (1024, 19, 300), (1024, 900, 100)]);
+        assert_eq!(states.map(|(_, is_full)| is_full), [false, false, true, true]);
+        assert_eq!(states.map(|(pressure, _)| pressure == Pressure::Urgent), [false, true, true, true]);
+    }
+}

@@ -1,0 +1,246 @@
+//! The public interface.
+
+mod clones;
+mod export;
+mod reads;
+mod shards;
+#[cfg(feature = "test-util")]
+mod test_util;
+mod usage;
+mod versions;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use tervol_protocol::{
+    BootId, Coverage, DiskId, Lsn, Position, Record, ReplicaHeader, ReplicaId, StoredReplica, Timestamp, VolumeState,
+};
+
+use crate::context::StoreContext;
+use crate::disk::DiskQueue;
+use crate::engine::{Engine, spawn_periodic_tasks};
+use crate::error::{ReadError, StoreError};
+use crate::metadata::ReplicaMetadata;
+use crate::options::StoreOptions;
+use crate::recovery::{LoadedStore, format_if_empty};
+use crate::replica::{DiskReplica, LogWrite, ReplicaState, WriteTicket};
+use crate::runtime::TaskReceiver;
+use crate::wal::WalEntry;
+
+pub use self::export::{ExportRequest, ExportSummary, export_replica};
+pub use self::shards::StoreLoad;
+#[cfg(feature = "test-util")]
+pub use self::test_util::decode_wal_frame;
+pub use self::usage::StoreStatus;
+
+/// The replicas of one shard.
+///
+/// A call that names an unknown or deleted replica does nothing, or fails with [`ReadError::Deleted`]. A read captures
+/// the applied state at the call. Until its future is resolved or dropped, it delays the reuse of freed space.
+#[derive(Clone)]
+pub struct Store {
+    engine: Rc<Engine>,
+    /// Not in `engine`, because queued tasks refer to that.
+    task_receiver: Rc<Cell<Option<TaskReceiver>>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    pub disk_id: DiskId,
+    /// 1 at the first start.
+    pub boot_generation: u64,
+    /// The last boots that opened the disk, from this one backward.
+    pub recent_boot_ids: Vec<BootId>,
+    pub wal_position: u64,
+    pub replicas: Vec<StoredReplica>,
+}
+
+impl Store {
+    /// Recovers the store, or formats an empty directory with `new_disk_id`.
+    pub async fn open(
+        disk: DiskQueue,
+        options: StoreOptions,
+        new_disk_id: DiskId,
+        boot_id: BootId,
+    ) -> Result<(Self, Recovery), StoreError> {
+        format_if_empty(&disk, options.wal_bytes, new_disk_id).await?;
+        let mut loaded = LoadedStore::load(disk.clone(), options.clone()).await?;
+        // An outage of the device may outlast the retries of a read. The second load then fails, or finds no damage.
+        if !loaded.damage.is_empty() {
+            drop(loaded);
+            loaded = LoadedStore::load(disk, options).await?;
+        }
+        loaded.start_boot(boot_id).await?;
+        Ok(Self::from_loaded(loaded))
+    }
+
+    fn from_loaded(LoadedStore { engine, task_receiver, damage, .. }: LoadedStore) -> (Self, Recovery) {
+        damage.iter().for_each(|damage| tracing::error!("{damage}"));
+        let describe_replica = |state: &ReplicaState| StoredReplica {
+            replica_id: state.metadata.replica_id,
+            header: state.metadata.header.clone(),
+            coverage: state.metadata.coverage.clone(),
+            applied: state.metadata.applied,
+            state: state.metadata.volume_state.clone(),
+            unapplied: state.unapplied.iter().map(|pending| pending.record.clone()).collect(),
+        };
+        let StoreContext { disk_id, wal, replicas, .. } = &engine.context;
+        let recovery = Recovery {
+            disk_id: *disk_id,
+            boot_generation: wal.get_status().boot_generation,
+            recent_boot_ids: engine.manifest.list_recent_boot_ids(),
+            wal_position: wal.get_status().head,
+            replicas: replicas.list_public().iter().map(|replica| replica.read_state(describe_replica)).collect(),
+        };
+        (Self { engine, task_receiver: Rc::new(Cell::new(Some(task_receiver))) }, recovery)
+    }
+
+    /// Performs all writes and background work, and resolves only on a fatal error. Call it once, and poll it after
+    /// every [`Self::start_due_work`] and whenever it is woken.
+    pub fn run(&self) -> impl Future<Output = StoreError> + use<> {
+        let receiver = self.task_receiver.take().expect("`Store::run` is called once");
+        spawn_periodic_tasks(&self.engine);
+        self.engine.context.runtime.clone().run_tasks(receiver)
+    }
+
+    /// Sets the clock, fires timers and closes the open WAL batch. Must be called at least every 50 ms.
+    pub fn start_due_work(&self, now: Timestamp) {
+        self.set_time(now);
+        self.engine.log.admit_writes();
+        self.engine.log.close_wal_batch();
+        self.engine.checkpointer.start_checkpoint_round();
+    }
+
+    /// Sets the clock, so that the completions that are processed next are timed correctly.
+    pub fn set_time(&self, now: Timestamp) {
+        let StoreContext { runtime, throttle, .. } = &self.engine.context;
+        runtime.set_time(now);
+        throttle.update_limits();
+        runtime.fire_timers();
+    }
+
+    /// While enabled, bulk I/O slows down when it delays WAL writes.
+    pub fn set_pacing(&self, is_enabled: bool) {
+        self.engine.context.throttle.set_pacing(is_enabled);
+    }
+
+    /// Returns when paced I/O next needs a call of [`Self::start_due_work`].
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        let StoreContext { runtime, throttle, space, .. } = &self.engine.context;
+        let batch_deadline = space.get_budget().get_batch_deadline(runtime.get_time());
+        throttle.get_deadline().into_iter().chain(batch_deadline).min()
+    }
+
+    /// Returns each ticket once, when its write has become durable.
+    pub fn poll_durable_ticket(&self) -> Option<WriteTicket> {
+        self.engine.log.poll_durable_ticket()
+    }
+
+    /// Leaves an existing replica unchanged.
+    pub fn create_replica(
+        &self,
+        id: ReplicaId,
+        header: ReplicaHeader,
+        state: VolumeState,
+        coverage: Coverage,
+    ) -> WriteTicket {
+        let metadata = ReplicaMetadata { replica_id: id, header, coverage, volume_state: state, ..Default::default() };
+        self.engine.log.issue_ticket(self.engine.lifecycle.create_replica(metadata))
+    }
+
+    fn find_replica(&self, id: ReplicaId) -> Option<Rc<DiskReplica>> {
+        self.engine.context.replicas.find_public(id)
+    }
+
+    fn get_replica(&self, id: ReplicaId) -> Result<Rc<DiskReplica>, ReadError> {
+        self.find_replica(id).ok_or(ReadError::Deleted)
+    }
+
+    pub fn write_header(&self, id: ReplicaId, header: ReplicaHeader) -> WriteTicket {
+        let Some(replica) = self.find_replica(id) else { return WriteTicket::default() };
+        self.engine.log.queue_write(&replica, LogWrite::Header(Box::new(header)))
+    }
+
+    pub fn append(&self, id: ReplicaId, record: Arc<Record>) -> WriteTicket {
+        self.find_replica(id)
+            .map_or_else(WriteTicket::default, |replica| self.engine.appender.append_record(&replica, record))
+    }
+
+    /// Drops the unapplied records after `last_lsn`.
+    pub fn truncate(&self, id: ReplicaId, last_lsn: Lsn) -> WriteTicket {
+        let Some(replica) = self.find_replica(id) else { return WriteTicket::default() };
+        // The next record gets its chunks before the truncation runs, and must not continue a dropped one.
+        replica.modify_state(|state| state.streams = Default::default());
+        self.engine.log.queue_write(&replica, LogWrite::Truncate { last_lsn })
+    }
+
+    /// The files are removed in the background, once no clone needs them.
+    pub fn delete_replica(&self, id: ReplicaId) -> WriteTicket {
+        self.find_replica(id).map_or_else(WriteTicket::default, |replica| {
+            self.engine.log.issue_ticket(self.engine.lifecycle.delete_replica(replica))
+        })
+    }
+
+    /// Makes the records through `lsn`, which must be committed and durable, visible to reads.
+    pub fn apply_through(&self, id: ReplicaId, lsn: Lsn) {
+        let Some(replica) = self.find_replica(id) else { return };
+        let StoreContext { wal, replicas, .. } = &self.engine.context;
+        let has_applied = replica.modify_state(|state| {
+            state.release_marked_redirects(wal.get_status().durable_ticket);
+            state.apply_through(lsn)
+        });
+        if has_applied {
+            replicas.change_replica(&replica, |_| ());
+            wal.request_commit_marker(replica.id);
+        }
+    }
+
+    /// Drops the unapplied log and continues it after `base`. The reset, and the records appended after it, survive a
+    /// crash only once a later checkpoint has completed. `volume_state` must be a later state of the same volume.
+    pub fn reset_replica(&self, id: ReplicaId, base: Position, volume_state: VolumeState, coverage: Coverage) {
+        let Some(replica) = self.find_replica(id) else { return };
+        let replica = self.engine.lifecycle.discard_quarantined_content(replica);
+        self.engine.log.flush_queued_writes(&replica);
+        // Replay ignores the markers that follow the reset.
+        self.engine.log.queue_commit_marker(replica.id);
+        self.engine.context.replicas.change_replica(&replica, |state| {
+            state.truncate_log(Lsn(0));
+            state.metadata.applied = base;
+            state.metadata.volume_state = volume_state;
+            state.metadata.coverage = coverage;
+            state.reset_count += 1;
+            state.is_durably_complete = false;
+            state.update_catalog();
+        });
+        self.engine.log.log_entry(replica.id, WalEntry::Reset);
+    }
+
+    /// Becomes durable with the next checkpoint. A quarantined replica applies its whole log, and keeps only its head:
+    /// the caller must delete its snapshots.
+    pub fn set_coverage(&self, id: ReplicaId, coverage: Coverage) {
+        if let Some(replica) = self.find_replica(id) {
+            let replica = self.engine.lifecycle.adopt_quarantined_content(replica);
+            self.engine.context.replicas.change_replica(&replica, |state| state.metadata.coverage = coverage);
+        }
+    }
+
+    /// Resolves when every earlier call on the replica, including `merge_versions`, is durable.
+    pub fn checkpoint(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
+        let checkpoint =
+            self.find_replica(id).map(|replica| self.engine.checkpointer.request_checkpoint_after_writes(replica));
+        async move {
+            if let Some(checkpoint) = checkpoint {
+                checkpoint.await;
+            }
+        }
+    }
+
+    /// Reads the metadata of the replica that otherwise only a start reads, and rewrites what is damaged.
+    pub fn scrub_metadata(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
+        let scrub = self.find_replica(id).map(|replica| self.engine.scrubber.clone().scrub_metadata(replica));
+        OptionFuture::from(scrub).map(drop)
+    }
+}

@@ -1,0 +1,56 @@
+//! The part of the public interface by which the stores of one server share its disk and its memory.
+
+use tervol_protocol::Timestamp;
+
+use super::Store;
+use crate::context::StoreContext;
+use crate::io::DiskLimits;
+use crate::memory::{MemoryKind, MemoryLoad};
+use crate::space::SpaceLoad;
+
+/// What one store, or several together, take from the server's resources.
+#[derive(Clone, Copy, Default)]
+pub struct StoreLoad {
+    memory: MemoryLoad,
+    summary_bytes: usize,
+    space: SpaceLoad,
+    last_foreground_time: Timestamp,
+}
+
+impl StoreLoad {
+    pub fn add_load(self, other: Self) -> Self {
+        Self {
+            memory: self.memory.add_load(other.memory),
+            summary_bytes: self.summary_bytes + other.summary_bytes,
+            space: self.space.add_load(other.space),
+            last_foreground_time: self.last_foreground_time.max(other.last_foreground_time),
+        }
+    }
+}
+
+impl Store {
+    /// From now on, the bulk I/O of this store counts toward `limits`, and yields to the guests of all stores there.
+    pub fn share_disk_limits(&self, limits: &DiskLimits, shard: usize) {
+        self.engine.context.throttle.share_limits(limits, shard);
+    }
+
+    pub fn get_load(&self) -> StoreLoad {
+        let StoreContext { memory, map_budget, space, throttle, .. } = &self.engine.context;
+        StoreLoad {
+            memory: memory.get_load(),
+            summary_bytes: map_budget.get_summary_bytes(),
+            space: space.get_budget().get_load(),
+            last_foreground_time: throttle.get_last_foreground_time(),
+        }
+    }
+
+    /// `load` is the total of the server's other stores.
+    pub fn set_other_load(&self, load: StoreLoad) {
+        let StoreContext { memory, wal, map_budget, space, throttle, .. } = &self.engine.context;
+        memory.set_other_load(load.memory);
+        wal.set_memory_limit(memory.get_limit(MemoryKind::WalBytes) as u64);
+        map_budget.set_other_summary_bytes(load.summary_bytes);
+        space.set_other_load(load.space);
+        throttle.set_other_foreground_time(load.last_foreground_time);
+    }
+}

@@ -1,0 +1,52 @@
+//! What only tests and the simulator need.
+
+use tervol_protocol::ReplicaId;
+
+use super::Store;
+use crate::disk::{DiskQueue, MemoryDisk};
+use crate::file_name::FileName;
+use crate::frame::HEADER_SIZE;
+use crate::replica::WriteTicket;
+use crate::wal::{WalBatch, WalEntry};
+
+impl Store {
+    /// Returns the ticket through which all writes are durable. A caller uses either this or `poll_durable_ticket`.
+    pub fn get_durable_ticket(&self) -> WriteTicket {
+        std::iter::from_fn(|| self.poll_durable_ticket()).for_each(drop);
+        self.engine.log.find_polled_prefix()
+    }
+
+    /// Returns the file and the offset that hold the head's data of `block`, unless it has none or that is not yet
+    /// written. Fault injection needs it.
+    pub fn locate_block(&self, id: ReplicaId, block: u64) -> impl Future<Output = Option<(FileName, u64)>> + use<> {
+        let view = self.capture_view(id, block..block + 1, false);
+        let stamps = self.find_stamps(id, None);
+        async move {
+            let view = view.ok()?;
+            let entry = view.load_visible_versions(&*stamps.ok()?, &(block..block + 1)).await[0];
+            (entry.has_data() && view.find_dirty_data(&entry).is_none())
+                .then(|| view.locate_data(entry.depth, entry.address))
+        }
+    }
+
+    /// Returns the IDs in the names of all files from which the replica reads: its own, then those of its sources.
+    pub fn list_file_owners(&self, id: ReplicaId) -> Vec<ReplicaId> {
+        let Some(replica) = self.find_replica(id) else { return Vec::new() };
+        let replicas = &self.engine.context.replicas;
+        let source_ids = replicas.iter_sources(&replica).map(|source| source.id);
+        std::iter::once(replica.id).chain(source_ids).take(replicas.count_all()).collect()
+    }
+}
+
+/// Returns the entries of a batch as it is written, or `None` if `frame` is only its first part. Verifies nothing: it
+/// lets the simulator see what a disk holds. A redirected write whose data is durable on `disk` becomes an `Append`.
+pub fn decode_wal_frame(frame: &[u8], disk: &MemoryDisk) -> Option<Vec<(ReplicaId, WalEntry)>> {
+    let mut entries = postcard::from_bytes::<WalBatch>(frame.get(HEADER_SIZE..)?).ok()?.entries;
+    for (replica_id, entry) in &mut entries {
+        let (WalEntry::AppendRedirected(write), queue) = (&*entry, DiskQueue::new()) else { continue };
+        if let Some(record) = disk.serve_flushed_reads(&queue, write.read_record(&queue, *replica_id)) {
+            *entry = WalEntry::Append(record);
+        }
+    }
+    Some(entries)
+}

@@ -1,0 +1,79 @@
+//! The part of the public interface that reports space and memory.
+
+use std::time::Duration;
+
+use tervol_protocol::{ReplicaId, SnapshotId, SpaceUsage};
+
+use super::Store;
+use crate::context::StoreContext;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatus {
+    /// The durable end of the WAL.
+    pub wal_position: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Free space that is kept for the writes in the WAL and for metadata.
+    pub reserved_bytes: u64,
+    /// False if descriptors, inodes or the memory for block maps have run out.
+    pub can_create_replica: bool,
+    /// Free and reclaimable space is less than the reserve, a write waits for space, or the block maps cannot grow any more.
+    pub is_disk_full: bool,
+    /// Size of the entries that are not yet durable.
+    pub backlog_bytes: u64,
+    /// The longest of: the time without a completed write while a guest waits for one, the time without a completion while I/O is in flight, and the
+    /// age of any other request beyond 8 s.
+    pub stall_duration: Duration,
+}
+
+impl Store {
+    /// Returns an estimate of the memory of all block maps.
+    pub fn get_map_bytes(&self) -> usize {
+        self.engine.map_limiter.get_map_bytes()
+    }
+
+    pub fn count_allocated_regions(&self, id: ReplicaId) -> u64 {
+        self.find_replica(id).map_or(0, |replica| replica.read_state(|state| state.map.get_allocated_regions().len()))
+    }
+
+    /// Returns the data in the replica's own files that it, its snapshots or its clones refer to.
+    pub fn get_used_bytes(&self, id: ReplicaId) -> u64 {
+        self.find_replica(id).map_or(0, |replica| replica.read_state(|state| state.get_referenced_bytes()))
+    }
+
+    /// Describes the replica's own files. It lags behind deletions and overwrites until their table merge.
+    pub fn get_replica_usage(&self, id: ReplicaId) -> SpaceUsage {
+        self.find_replica(id).map(|replica| self.engine.space_meter.get_replica_usage(&replica)).unwrap_or_default()
+    }
+
+    /// Returns an upper bound on what a clone reads from the files of its ancestors.
+    pub fn get_inherited_bytes(&self, id: ReplicaId) -> u64 {
+        self.find_replica(id).map_or(0, |replica| self.engine.space_meter.get_inherited_bytes(&replica))
+    }
+
+    /// Divides `snapshot_bytes`. A version counts for the newest snapshot that reads it.
+    pub fn list_snapshot_bytes(&self, id: ReplicaId) -> Vec<(SnapshotId, u64)> {
+        self.find_replica(id)
+            .map_or_else(Vec::new, |replica| replica.read_state(|state| state.iter_snapshot_bytes().collect()))
+    }
+
+    /// Describes all files of the store.
+    pub fn get_space_usage(&self) -> SpaceUsage {
+        self.engine.space_meter.get_space_usage()
+    }
+
+    pub fn get_status(&self) -> StoreStatus {
+        let StoreContext { runtime, io, wal, space, map_budget, .. } = &self.engine.context;
+        let disk_space = space.get_budget().get_disk_space();
+        StoreStatus {
+            wal_position: wal.get_status().durable_position,
+            capacity_bytes: disk_space.capacity_bytes,
+            free_bytes: disk_space.free_bytes,
+            reserved_bytes: space.get_budget().get_reserve_bytes(),
+            can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
+            is_disk_full: space.is_disk_full() || map_budget.is_full(),
+            backlog_bytes: self.engine.log.get_backlog_bytes(),
+            stall_duration: io.get_disk().get_stall_duration(runtime.get_time()),
+        }
+    }
+}

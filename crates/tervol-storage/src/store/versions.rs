@@ -1,0 +1,143 @@
+//! The part of the public interface that rebuilds, proofs and repairs use.
+
+use std::ops::{Range, RangeInclusive};
+
+use tervol_protocol::{BlockVersions, Digest, DigestScope, END_REGION, Lsn, ReplicaId, get_region_blocks};
+
+use super::Store;
+use crate::error::ReadError;
+use crate::geometry::{END_BLOCK, Region};
+use crate::read::{BarrierState, count_steps};
+use crate::replica::ReplicaState;
+
+impl Store {
+    /// Returns the verified live versions in `blocks`, which lie within one region, whose stamp is in `stamps`: ordered
+    /// by layer and block. A block without any has a tombstone with stamp 0 in the head. Bypasses the page cache.
+    pub fn read_versions(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+    ) -> impl Future<Output = Result<BlockVersions, ReadError>> + use<> {
+        let read = self.read_version_prefix(id, blocks, stamps, usize::MAX);
+        async move { Ok(read.await?.0) }
+    }
+
+    /// Like [`Self::read_versions`] for the longest prefix of `blocks` that has at most `max_data_block_count` versions
+    /// with data, but at least one block. Also returns the end of the prefix.
+    pub fn read_version_prefix(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+        max_data_block_count: usize,
+    ) -> impl Future<Output = Result<(BlockVersions, u64), ReadError>> + use<> {
+        let view = self.capture_view(id, blocks.clone(), true);
+        async move {
+            let view = view?;
+            view.check_deletion(view.read_versions(blocks, stamps, max_data_block_count).await)
+        }
+    }
+
+    pub fn compute_digest(
+        &self,
+        id: ReplicaId,
+        scope: DigestScope,
+    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        self.compute_source_digest(id, scope, Vec::new())
+    }
+
+    /// Like [`Self::compute_digest`], but takes the data of `known_versions` from memory. They must be results of
+    /// [`Self::read_versions`] on this replica, so this is no read-back of what was written.
+    pub fn compute_source_digest(
+        &self,
+        id: ReplicaId,
+        scope: DigestScope,
+        known_versions: Vec<BlockVersions>,
+    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        let view = match &scope {
+            DigestScope::Content { regions, .. } => {
+                let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
+                self.capture_view(id, blocks, true)
+            }
+            DigestScope::Barrier | DigestScope::TableScan => self.capture_view(id, 0..END_BLOCK, false),
+        };
+        let capture_barrier = |state: &ReplicaState| BarrierState::capture(state, &scope, &self.engine.context.options);
+        let barrier = self.find_replica(id).and_then(|replica| replica.read_state(capture_barrier));
+        async move {
+            let mut view = view?;
+            let replica = view.own.get_replica().clone();
+            let result = match (scope, barrier) {
+                (DigestScope::Content { watermark, .. }, _) => {
+                    count_steps(&replica, view.compute_content_digest(watermark, &known_versions)).await
+                }
+                (_, barrier) => count_steps(&replica, view.compute_barrier_digest(barrier.unwrap_or_default())).await,
+            };
+            view.check_deletion(result)
+        }
+    }
+
+    /// Returns how often the replica's digests have resumed. It tells a slow digest from a stuck one.
+    pub fn count_digest_steps(&self, id: ReplicaId) -> u64 {
+        self.get_replica(id).map_or(0, |replica| replica.read_state(|state| state.digest_step_count))
+    }
+
+    /// Stores each version whose stamp is at least the stored one of its layer, bypassing the WAL. A block whose versions
+    /// are lost counts as restored by any version, so `versions` must then hold all its live ones.
+    ///
+    /// Resolves when the blocks are
+    /// written, not flushed; dropping the future does not cancel the merge. `versions` that do not match their own
+    /// checksums or runs are refused as [`ReadError::Damaged`].
+    pub fn merge_versions(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.start_merge(id, versions, true)
+    }
+
+    /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged.
+    pub fn restore_versions(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.start_merge(id, versions, false)
+    }
+
+    fn start_merge(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+        replaces_lost: bool,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        let replica = self.find_replica(id).ok_or(ReadError::Deleted);
+        let receiver =
+            replica.and_then(|replica| self.engine.version_merger.start_merge(replica, versions, replaces_lost));
+        async move { receiver?.await.map_err(|_| ReadError::Deleted) }
+    }
+
+    /// Returns the first region at or after `first_region` that may have a live version.
+    pub fn find_allocated_region(&self, id: ReplicaId, first_region: u64) -> Option<u64> {
+        let replica = self.find_replica(id)?;
+        let first_region = Region::try_from(first_region).ok()?;
+        replica.read_state(|state| state.map.get_allocated_regions().range(first_region..).next().map(u64::from))
+    }
+
+    /// Returns the first of `regions` that may have a live version stamped after `watermark`, and the number of allocated
+    /// regions before it. Of a group that is not resident, it may return regions that have not changed.
+    pub fn find_changed_region(&self, id: ReplicaId, regions: Range<u64>, watermark: Lsn) -> (Option<u64>, u64) {
+        let Some(replica) = self.find_replica(id) else { return (None, 0) };
+        let end = regions.end.min(END_REGION) as Region;
+        let start = regions.start.min(end.into()) as Region;
+        replica.read_state(|state| {
+            let map = &state.map;
+            let inherited_stamp = state.metadata.source.as_ref().map(|source| source.stamps.get_last_stamp());
+            let region = match watermark == Lsn(0) || inherited_stamp > Some(watermark) {
+                true => map.get_allocated_regions().range(start..end).next(),
+                false => map.find_changed_region(start..end, watermark),
+            };
+            (region.map(u64::from), map.get_allocated_regions().range_cardinality(start..region.unwrap_or(end)))
+        })
+    }
+}

@@ -1,0 +1,16 @@
+//! The versions of one region: their encoding as a table page, their visibility and their hashes. Performs no I/O.
+
+mod hash;
+mod page_cache;
+mod region;
+mod shadowed_blocks;
+mod version_set;
+
+pub(crate) use self::hash::{hash_live_versions, hash_page};
+pub(crate) use self::page_cache::PageCache;
+pub(crate) use self::region::{
+    ALL_INDEXES, BlockEntry, BlockKind, ClonedSnapshot, LiveVersions, RegionContent, Retention, StoredRegion,
+    TablePage, visit_versions,
+};
+pub(crate) use self::shadowed_blocks::{ShadowedBlocks, get_block_index};
+pub(crate) use self::version_set::{DataVersion, Tombstone, VersionSet, get_page_key};

@@ -1,0 +1,66 @@
+//! The table pages of all replicas that were used most recently.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+
+use super::version_set::VersionSet;
+
+pub(crate) struct PageCache {
+    /// Keyed by `DiskReplica::cache_key` and the position in the table file. Whoever reuses a position removes its entry.
+    pages: RefCell<LruCache<PageId, Arc<VersionSet>, FxBuildHasher>>,
+    used_bytes: Cell<usize>,
+    capacity_bytes: Cell<usize>,
+}
+
+type PageId = (u64, u32);
+
+impl PageCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            pages: LruCache::unbounded_with_hasher(FxBuildHasher).into(),
+            used_bytes: Cell::new(0),
+            capacity_bytes: capacity_bytes.into(),
+        }
+    }
+
+    pub fn find_page(&self, cache_key: u64, first_page: u32, is_use: bool) -> Option<Arc<VersionSet>> {
+        let key = (cache_key, first_page);
+        let mut pages = self.pages.borrow_mut();
+        if is_use { pages.get(&key).cloned() } else { pages.peek(&key).cloned() }
+    }
+
+    pub fn insert_page(&self, cache_key: u64, first_page: u32, page: Arc<VersionSet>) {
+        self.remove_page(cache_key, first_page);
+        self.used_bytes.update(|bytes| bytes + page.get_memory_bytes());
+        self.pages.borrow_mut().put((cache_key, first_page), page);
+        self.evict_pages();
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.get()
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.capacity_bytes.set(capacity_bytes);
+        self.evict_pages();
+    }
+
+    fn evict_pages(&self) {
+        let mut pages = self.pages.borrow_mut();
+        while self.used_bytes.get() > self.capacity_bytes.get()
+            && let Some((_, evicted_page)) = pages.pop_lru()
+        {
+            self.used_bytes.update(|bytes| bytes - evicted_page.get_memory_bytes());
+        }
+    }
+
+    /// Returns whether the page was cached.
+    pub fn remove_page(&self, cache_key: u64, first_page: u32) -> bool {
+        let Some(page) = self.pages.borrow_mut().pop(&(cache_key, first_page)) else { return false };
+        self.used_bytes.update(|bytes| bytes - page.get_memory_bytes());
+        true
+    }
+}

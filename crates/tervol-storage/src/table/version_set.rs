@@ -1,0 +1,160 @@
+//! The block versions of one region, as the deltas and the table hold them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::{DiskId, Lsn, ReplicaId};
+
+use crate::frame::FrameKey;
+use crate::geometry::{Address, END_ADDRESS, REGION_BLOCK_COUNT, Region, count_indexes_before};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DataVersion {
+    pub stamp: Lsn,
+    pub address: Address,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+    pub index: u8,
+    /// A delta that came from the log, not from a peer. It is newer than everything in the table page. In a page,
+    /// marks a version that is newer than everything in the damaged page that `lost_lsn` stands for.
+    pub is_logged: bool,
+}
+
+/// With stamp 0 it is no version, but marks blocks whose lost versions a peer has replaced. `is_logged` then says
+/// that they included all that the replica's clones read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub stamp: Lsn,
+    pub first_index: u8,
+    pub last_index: u8,
+    pub is_logged: bool,
+}
+
+impl Tombstone {
+    /// `indexes` is not empty.
+    pub fn new(indexes: Range<usize>, stamp: Lsn, is_logged: bool) -> Self {
+        assert!(
+            !indexes.is_empty() && indexes.end <= REGION_BLOCK_COUNT,
+            "indexes={indexes:?} are not part of a region"
+        );
+        Self { stamp, first_index: indexes.start as u8, last_index: (indexes.end - 1) as u8, is_logged }
+    }
+
+    pub fn intersect_indexes(&self, indexes: &Range<usize>) -> Range<usize> {
+        indexes.start.max(self.first_index.into())..indexes.end.min(usize::from(self.last_index) + 1)
+    }
+}
+
+/// May include dead versions. Only a table merge drops one, because it must free the version's address.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VersionSet {
+    /// Ascending by index and stamp.
+    pub data_versions: Vec<DataVersion>,
+    pub tombstones: Vec<Tombstone>,
+    /// A damaged page was replaced, so clones of snapshots up to this LSN have lost all but the logged versions.
+    pub lost_lsn: Lsn,
+}
+
+/// Index, checksum, and the differences of stamp and address from the previous version.
+type EncodedVersion = (u8, [u8; 4], i64, i64);
+
+impl VersionSet {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn has_restoration_marks(&self) -> bool {
+        self.tombstones.iter().any(|tombstone| tombstone.stamp == Lsn(0))
+    }
+
+    pub fn get_max_stamp(&self) -> Lsn {
+        let tombstone_stamps = self.tombstones.iter().map(|tombstone| tombstone.stamp);
+        self.data_versions.iter().map(|version| version.stamp).chain(tombstone_stamps).max().unwrap_or_default()
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.data_versions.is_sorted_by_key(|version| (version.index, version.stamp))
+            && self.data_versions.iter().all(|version| version.address < END_ADDRESS)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 160;
+        OVERHEAD_BYTES + size_of_val(&self.data_versions[..]) + size_of_val(&self.tombstones[..])
+    }
+
+    fn find_positions(&self, indexes: &Range<usize>) -> Range<usize> {
+        let count_before = |end| count_indexes_before(&self.data_versions, end, |version| version.index);
+        count_before(indexes.start)..count_before(indexes.end)
+    }
+
+    pub fn get_data_versions(&self, indexes: &Range<usize>) -> &[DataVersion] {
+        &self.data_versions[self.find_positions(indexes)]
+    }
+
+    /// Replaces the version that has the same address. Returns whether there was none.
+    pub fn insert_data_version(&mut self, mut version: DataVersion) -> bool {
+        let index = usize::from(version.index);
+        let positions = self.find_positions(&(index..index + 1));
+        let versions = &mut self.data_versions;
+        let old_position = positions.clone().find(|position| versions[*position].address == version.address);
+        version.is_logged |= old_position.is_some_and(|position| versions[position].is_logged);
+        let position = positions.start + versions[positions].partition_point(|old| old.stamp <= version.stamp);
+        match old_position {
+            Some(old_position) if old_position + 1 == position => versions[old_position] = version,
+            _ => {
+                // Most regions of a large volume have few deltas, so doubling would waste much of the memory budget.
+                if versions.len() == versions.capacity() {
+                    versions.reserve_exact(1 + versions.len() / 4);
+                }
+                versions.insert(position, version);
+                if let Some(old_position) = old_position {
+                    versions.remove(old_position + usize::from(old_position >= position));
+                }
+            }
+        }
+        old_position.is_none()
+    }
+
+    /// Returns the body of a table page.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut stamp = 0;
+        let mut address = 0;
+        let subtract_previous =
+            |previous: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(previous, value)).cast_signed();
+        let encode_version = |version: &DataVersion| {
+            let stamp_difference = subtract_previous(&mut stamp, version.stamp.0);
+            (
+                version.index,
+                version.checksum.to_le_bytes(),
+                stamp_difference,
+                subtract_previous(&mut address, version.address),
+            )
+        };
+        let versions: Vec<EncodedVersion> = self.data_versions.iter().map(encode_version).collect();
+        let body = postcard::to_stdvec(&(versions, &self.tombstones, self.lost_lsn));
+        let mut body = body.expect("encoding to memory succeeds");
+        if self.lost_lsn > Lsn(0) {
+            body.extend(self.data_versions.iter().map(|version| u8::from(version.is_logged)));
+        }
+        body
+    }
+
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        let ((versions, tombstones, lost_lsn), logged_flags): ((Vec<EncodedVersion>, _, _), _) =
+            postcard::take_from_bytes(body).ok()?;
+        let mut stamp = 0u64;
+        let mut address = 0u64;
+        let decode_version = |&(index, checksum, stamp_difference, address_difference): &EncodedVersion| {
+            stamp = stamp.wrapping_add_signed(stamp_difference);
+            address = address.wrapping_add_signed(address_difference);
+            DataVersion { stamp: Lsn(stamp), address, checksum: u32::from_le_bytes(checksum), index, is_logged: false }
+        };
+        let mut data_versions: Vec<_> = versions.iter().map(decode_version).collect();
+        data_versions.iter_mut().zip(logged_flags).for_each(|(version, flag)| version.is_logged = *flag != 0);
+        Some(Self { data_versions, tombstones, lost_lsn }).filter(Self::is_well_formed)
+    }
+}
+
+pub(crate) fn get_page_key(disk_id: DiskId, replica_id: ReplicaId, region: Region, first_page: u32) -> FrameKey {
+    FrameKey { magic: *b"TVTB", salt: [disk_id.0, replica_id.0, region.into(), first_page.into()] }
+}

@@ -1,0 +1,17 @@
+//! The write-ahead log that all replicas share: a ring of batches, each made durable by one write.
+//!
+//! [`Wal`] builds the batches, and the module `write` submits them.
+
+mod entry;
+mod reader;
+mod redirected_write;
+mod ring;
+mod round;
+
+#[cfg(feature = "test-util")]
+pub(crate) use self::entry::WalBatch;
+pub use self::entry::WalEntry;
+pub(crate) use self::entry::{EntryId, WalTicket};
+pub(crate) use self::reader::WalReader;
+pub(crate) use self::redirected_write::{Piece, RedirectedWrite, locate_piece};
+pub(crate) use self::ring::{MAX_BATCH_BYTES, Wal, WalStatus};

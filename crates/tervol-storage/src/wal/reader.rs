@@ -1,0 +1,70 @@
+//! Reads the WAL during recovery, through a window, so that the start needs no memory for the whole ring.
+
+use tervol_protocol::DiskId;
+
+use super::entry::{WalBatch, get_batch_key};
+use crate::disk::{DiskQueue, PAGE_SIZE};
+use crate::error::FormatError;
+use crate::file_name::FileName;
+
+const READ_AHEAD_BYTES: u64 = 1 << 20;
+
+pub(crate) struct WalReader<'a> {
+    disk: &'a DiskQueue,
+    disk_id: DiskId,
+    capacity_bytes: u64,
+    /// One ring after the tail.
+    end_position: u64,
+    window: Vec<u8>,
+    window_position: u64,
+    pub has_read_error: bool,
+}
+
+impl<'a> WalReader<'a> {
+    pub fn new(disk: &'a DiskQueue, disk_id: DiskId, capacity_bytes: u64, tail: u64) -> Self {
+        Self {
+            disk,
+            disk_id,
+            capacity_bytes,
+            end_position: tail + capacity_bytes,
+            window: Vec::new(),
+            window_position: tail,
+            has_read_error: false,
+        }
+    }
+
+    /// Returns the valid batch at `position`, if there is one, and its size.
+    pub async fn read_batch(&mut self, boot_generation: u64, position: u64) -> Option<(WalBatch, usize)> {
+        loop {
+            if !(self.window_position..=self.window_position + self.window.len() as u64).contains(&position) {
+                self.window.clear();
+                self.window_position = position;
+            }
+            let start = (position - self.window_position) as usize;
+            let read_position = self.window_position + self.window.len() as u64;
+            match get_batch_key(self.disk_id, boot_generation, position).decode::<WalBatch>(&self.window[start..]) {
+                Err(FormatError::Truncated) if read_position < self.end_position => {
+                    self.window.drain(..start);
+                    self.window_position = position;
+                    let offset = read_position % self.capacity_bytes;
+                    let length =
+                        READ_AHEAD_BYTES.min(self.capacity_bytes - offset).min(self.end_position - read_position);
+                    self.has_read_error |=
+                        !self.disk.read_chunks(FileName::Wal, offset, length as usize, &mut self.window).await;
+                }
+                result => return result.ok().filter(|(batch, _)| batch.is_well_formed()),
+            }
+        }
+    }
+
+    /// Returns whether a later batch shows that the one at `position` was durable, so that it cannot be a torn write.
+    pub async fn find_witness(&mut self, boot_generation: u64, position: u64) -> bool {
+        for later_position in (position..self.end_position).step_by(PAGE_SIZE) {
+            let batch = self.read_batch(boot_generation, later_position).await;
+            if batch.is_some_and(|(batch, _)| batch.durable_position > position) {
+                return true;
+            }
+        }
+        false
+    }
+}

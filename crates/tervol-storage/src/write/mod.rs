@@ -1,0 +1,13 @@
+//! The write path up to the durable WAL, in this order:
+//!
+//! 1. `append` accepts a record. Only the data of a large write passes through `redirect`.
+//! 2. `queue` orders the writes of all replicas, and turns each into a WAL entry.
+//! 3. `batches` writes the entries.
+
+mod append;
+mod batches;
+mod queue;
+mod redirect;
+
+pub(crate) use self::append::Appender;
+pub(crate) use self::queue::LogWriter;

@@ -1,0 +1,163 @@
+//! The path of every log write: it waits in its replica's queue, and then takes its turn at the WAL.
+//!
+//! A write changes its replica's log only when it enters the WAL, so checkpoints and recovery never see a queued one.
+//! A redirected write is ready once its data is durable, and until then delays only the later writes of its replica.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tervol_flow::{Class, Scheduler, ThroughputWindow};
+use tervol_protocol::{ReplicaId, Timestamp};
+
+use crate::context::StoreContext;
+use crate::io::{Io, Throttle, create_device_window};
+use crate::map::MapBudget;
+use crate::replica::{DiskReplica, LogWrite, ReplicaRegistry, ReplicaState, WriteTicket};
+use crate::runtime::Runtime;
+use crate::space::SpaceAccount;
+use crate::wal::{Wal, WalTicket};
+
+/// A replica that writes less than this per round waits neither for the window nor for the checkpoints. A round of
+/// large entries is long, so the quantum must be about their size.
+const QUANTUM_BYTES: u32 = 512 << 10;
+
+struct WriteQueue {
+    /// One item per ready write.
+    scheduler: Scheduler<ReplicaId, Rc<DiskReplica>>,
+    /// Limit on the WAL entries that are not yet durable, which no later write can overtake.
+    window: ThroughputWindow,
+    last_ticket: WriteTicket,
+    queued_bytes: u64,
+    /// The writes in the WAL that have not been reported as durable.
+    logged_writes: VecDeque<(WalTicket, WriteTicket)>,
+}
+
+impl WriteQueue {
+    fn new() -> Self {
+        Self {
+            scheduler: Scheduler::new(QUANTUM_BYTES),
+            window: create_device_window(),
+            last_ticket: WriteTicket::default(),
+            queued_bytes: 0,
+            logged_writes: VecDeque::new(),
+        }
+    }
+
+    fn allocate_ticket(&mut self, queued_bytes: u64) -> WriteTicket {
+        self.queued_bytes += queued_bytes;
+        self.last_ticket.0 += 1;
+        self.last_ticket
+    }
+
+    fn pop_replica(&mut self, now: Timestamp, wal: &Wal) -> Option<Rc<DiskReplica>> {
+        if self.scheduler.is_empty() {
+            return None;
+        }
+        if wal.get_status().backlog_bytes >= self.window.get_size(now) || wal.is_ahead_of_round(now) {
+            let replica = self.scheduler.pop_sparse();
+            if replica.is_some() && !self.scheduler.is_empty() {
+                wal.mark_urgent();
+            }
+            return replica;
+        }
+        self.scheduler.pop()
+    }
+}
+
+/// Owns the order in which the writes of all replicas enter the WAL.
+pub(crate) struct LogWriter {
+    pub(super) runtime: Rc<Runtime>,
+    pub(super) wal: Rc<Wal>,
+    pub(super) space: Rc<SpaceAccount>,
+    pub(super) map_budget: Rc<MapBudget>,
+    pub(super) replicas: Rc<ReplicaRegistry>,
+    pub(super) throttle: Rc<Throttle>,
+    pub(super) io: Rc<Io>,
+    queue: RefCell<WriteQueue>,
+}
+
+impl LogWriter {
+    pub fn new(context: &StoreContext) -> Rc<Self> {
+        let StoreContext { runtime, wal, space, map_budget, replicas, throttle, io, .. } = context.clone();
+        Rc::new(Self { runtime, wal, space, map_budget, replicas, throttle, io, queue: WriteQueue::new().into() })
+    }
+
+    /// Returns the size of the writes that are not yet durable.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.wal.get_status().backlog_bytes + self.queue.borrow().queued_bytes
+    }
+
+    pub(super) fn record_durable_bytes(&self, byte_count: u64) {
+        self.queue.borrow_mut().window.record_completion(self.runtime.get_time(), byte_count);
+    }
+
+    pub fn queue_write(&self, replica: &Rc<DiskReplica>, write: LogWrite) -> WriteTicket {
+        let ticket = self.queue.borrow_mut().allocate_ticket(write.get_size_bytes());
+        replica.modify_state(|state| state.queued_writes.push_write(ticket, write));
+        self.schedule_writes(replica);
+        ticket
+    }
+
+    /// Lets the ready writes of `replica` compete for the WAL.
+    pub fn schedule_writes(&self, replica: &Rc<DiskReplica>) {
+        while let Some(cost) = replica.modify_state(|state| state.queued_writes.schedule_next_write()) {
+            self.queue.borrow_mut().scheduler.push(Class::Guest, replica.id, cost, replica.clone());
+        }
+        self.admit_writes();
+    }
+
+    /// Moves writes into the WAL as far as its window and the pace of the checkpoints allow.
+    pub fn admit_writes(&self) {
+        loop {
+            let Some(replica) = self.queue.borrow_mut().pop_replica(self.runtime.get_time(), &self.wal) else {
+                return;
+            };
+            self.log_next_write(&replica);
+        }
+    }
+
+    /// Moves all writes of `replica` into the WAL at once. Must precede a reset, a clone or a deletion, which do not queue.
+    pub fn flush_queued_writes(&self, replica: &DiskReplica) {
+        self.queue.borrow_mut().scheduler.retain(|replica_id, _| *replica_id != replica.id);
+        let write_count = replica.modify_state(|state| state.queued_writes.schedule_all_writes());
+        (0..write_count).for_each(|_| self.log_next_write(replica));
+    }
+
+    fn log_next_write(&self, replica: &DiskReplica) {
+        let (ticket, size_bytes, entry) = self.replicas.change_replica(replica, ReplicaState::dequeue_write);
+        let wal_ticket = self.log_entry(replica.id, entry);
+        let mut queue = self.queue.borrow_mut();
+        queue.queued_bytes -= size_bytes;
+        queue.logged_writes.push_back((wal_ticket, ticket));
+    }
+
+    /// Returns a ticket for an entry that entered the WAL without queueing.
+    pub fn issue_ticket(&self, wal_ticket: WalTicket) -> WriteTicket {
+        let mut queue = self.queue.borrow_mut();
+        let ticket = queue.allocate_ticket(0);
+        queue.logged_writes.push_back((wal_ticket, ticket));
+        ticket
+    }
+
+    pub fn get_last_ticket(&self) -> WriteTicket {
+        self.queue.borrow().last_ticket
+    }
+
+    pub fn poll_durable_ticket(&self) -> Option<WriteTicket> {
+        let durable_ticket = self.wal.get_status().durable_ticket;
+        let logged_writes = &mut self.queue.borrow_mut().logged_writes;
+        logged_writes.pop_front_if(|(wal_ticket, _)| *wal_ticket <= durable_ticket).map(|(_, ticket)| ticket)
+    }
+
+    /// Returns the ticket before the first one that `poll_durable_ticket` has not returned.
+    #[cfg(feature = "test-util")]
+    pub fn find_polled_prefix(&self) -> WriteTicket {
+        let queue = self.queue.borrow();
+        let replicas = self.replicas.list_all();
+        let logged_tickets = queue.logged_writes.iter().map(|(_, ticket)| *ticket);
+        let first_ticket =
+            replicas.iter().filter_map(|replica| replica.find_first_queued_ticket()).chain(logged_tickets).min();
+        first_ticket.map_or(queue.last_ticket, |ticket| WriteTicket(ticket.0 - 1))
+    }
+}

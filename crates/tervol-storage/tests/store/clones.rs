@@ -1,0 +1,131 @@
+//! Sharing between siblings, pruning of sources, and flattening.
+
+use std::sync::Arc;
+
+use tervol_protocol::*;
+
+use crate::crash_property::verify_content;
+use crate::driver::Driver;
+use crate::model::*;
+use crate::scenarios::*;
+
+const SNAPSHOT: SnapshotId = SnapshotId(1);
+
+/// A replica and its expected content.
+struct Volume {
+    id: ReplicaId,
+    content: Content,
+}
+
+impl Volume {
+    /// Returns a volume whose snapshot has the first 20 blocks.
+    fn start_source() -> (Driver, Self) {
+        let records = [create_write(1, 0..20), create_record(2, RecordBody::CreateSnapshot { id: SNAPSHOT })];
+        (start_with_records(&records), Self { id: REPLICA, content: Content::from_records(&records) })
+    }
+
+    fn commit_record(&mut self, driver: &mut Driver, create: impl FnOnce(u64) -> Arc<Record>) {
+        let record = create(self.content.applied.lsn.0 + 1);
+        driver.wait_for_ticket(driver.store.append(self.id, record.clone()));
+        driver.store.apply_through(self.id, record.position.lsn);
+        self.content = self.content.clone().apply_records(&[record]);
+    }
+
+    fn create_clone(&self, driver: &mut Driver, id: u64, snapshot_id: SnapshotId) -> Self {
+        let id = ReplicaId(id);
+        let result = driver.store.clone_replica(id, create_header(0), self.id, snapshot_id, Coverage::new_complete());
+        driver.wait_for_ticket(result.unwrap().0);
+        Self { id, content: self.content.clone_snapshot(snapshot_id).unwrap() }
+    }
+}
+
+/// Returns the number of data pages and of replicas with files once the store is idle. Then checks `volumes` after a
+/// power loss.
+fn measure_files(mut driver: Driver, volumes: &[&Volume]) -> (usize, usize) {
+    driver.run_for(10 * SECOND);
+    let replica_ids = driver.disk.list_files().into_iter().filter_map(|file| file.get_replica_id());
+    let counts = (driver.count_data_pages(), std::collections::BTreeSet::from_iter(replica_ids).len());
+    let mut driver = restart_driver(driver);
+    volumes.iter().for_each(|volume| verify_content(&mut driver, volume.id, &volume.content));
+    counts
+}
+
+#[test]
+fn free_overwritten_generations_of_a_chain() {
+    let (mut driver, mut volume) = Volume::start_source();
+    for generation in 0..10 {
+        let clone = volume.create_clone(&mut driver, 100 + generation, SNAPSHOT);
+        driver.store.delete_replica(std::mem::replace(&mut volume, clone).id);
+        volume.commit_record(&mut driver, |lsn| create_write(lsn, 0..17));
+        volume.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id: SNAPSHOT }));
+    }
+    assert_eq!(measure_files(driver, &[&volume]), (20, 2));
+}
+
+#[test]
+fn free_only_blocks_that_all_clones_have_overwritten() {
+    let (mut driver, source) = Volume::start_source();
+    let [mut first, mut second] = [100, 101].map(|id| source.create_clone(&mut driver, id, SNAPSHOT));
+    driver.store.delete_replica(source.id);
+    first.commit_record(&mut driver, |lsn| create_write(lsn, 0..10));
+    driver.run_for(4 * SECOND);
+    second.commit_record(&mut driver, |lsn| create_trim(lsn, 6..12));
+    second.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id: SnapshotId(2) }));
+    second.commit_record(&mut driver, |lsn| create_trim(lsn, 0..6));
+    assert_eq!(measure_files(driver, &[&first, &second]), (20 + 10 - 4, 3));
+}
+
+#[test]
+fn share_the_image_of_a_sibling_after_the_source_is_deleted() {
+    let (mut driver, source) = Volume::start_source();
+    let mut first = source.create_clone(&mut driver, 100, SNAPSHOT.to_image_id());
+    let learner = Volume { id: ReplicaId(101), content: first.content.clone() };
+    driver.store.delete_replica(source.id);
+    first.commit_record(&mut driver, |lsn| create_write(lsn, 0..5));
+    driver.run_for(10 * SECOND);
+
+    let Content { applied, state, .. } = learner.content.clone();
+    driver.store.create_replica(learner.id, create_header(0), create_state(), Coverage::default());
+    driver.store.reset_replica(learner.id, applied, state, Coverage::default());
+    assert_eq!(driver.store.inherit_snapshot(first.id, SNAPSHOT), None);
+    assert_eq!(driver.store.inherit_snapshot(learner.id, SnapshotId(2)), None);
+    assert_eq!(driver.store.inherit_snapshot(learner.id, SNAPSHOT), Some(Lsn(2)));
+    driver.store.set_coverage(learner.id, Coverage::new_complete());
+    driver.store.delete_replica(first.id);
+    assert_eq!(measure_files(driver, &[&learner]).0, 20);
+}
+
+#[test]
+fn share_the_repairs_of_a_sibling() {
+    let (mut driver, source) = Volume::start_source();
+    let first = source.create_clone(&mut driver, 100, SNAPSHOT.to_image_id());
+    driver.store.delete_replica(source.id);
+    driver.run_for(10 * SECOND);
+    let (file, offset) = driver.resolve_future(driver.store.locate_block(first.id, 3)).unwrap();
+    assert!(driver.disk.flip_bit(file, offset, 0));
+    let versions = first.content.read_versions(3..4, ALL_STAMPS);
+    driver.resolve_future(driver.store.merge_versions(first.id, versions)).unwrap();
+
+    let second = first.create_clone(&mut driver, 101, SNAPSHOT.to_image_id());
+    driver.store.delete_replica(first.id);
+    measure_files(driver, &[&second]);
+}
+
+#[test]
+fn remove_the_source_of_a_flattened_clone_unless_a_descendant_reads_it() {
+    for has_descendant in [false, true] {
+        let (mut driver, source) = Volume::start_source();
+        let mut clone = source.create_clone(&mut driver, 100, SNAPSHOT);
+        clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id: SNAPSHOT }));
+        let descendant = has_descendant.then(|| clone.create_clone(&mut driver, 101, SNAPSHOT));
+        clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::DeleteSnapshot { id: SNAPSHOT }));
+        clone.commit_record(&mut driver, |lsn| create_write(lsn, 0..3));
+        driver.store.delete_replica(source.id);
+        driver.resolve_future(driver.store.clone().flatten_replica(clone.id)).unwrap();
+        assert!(!driver.store.has_inherited_blocks(clone.id));
+
+        let volumes: Vec<_> = descendant.iter().chain([&clone]).collect();
+        let (page_count, replica_count) = measure_files(driver, &volumes);
+        assert_eq!((page_count, replica_count > 1), (if has_descendant { 23 } else { 20 }, has_descendant));
+    }
+}

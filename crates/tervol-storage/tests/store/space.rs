@@ -1,0 +1,379 @@
+//! Dead space stays within the server's budget, and the reported usage matches the files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::crash_property::{Workload, verify_content};
+use crate::driver::{Driver, Fault};
+use crate::model::*;
+use crate::scenarios::*;
+
+const MIB: u64 = 1 << 20;
+const WAL_BYTES: u64 = 16 * MIB;
+const CLONE: ReplicaId = ReplicaId(8);
+const SNAPSHOT: SnapshotId = SnapshotId(1);
+
+/// A store with the default thresholds, and the log of `REPLICA`.
+struct Fixture {
+    driver: Driver,
+    records: Vec<Arc<Record>>,
+}
+
+fn create_options() -> StoreOptions {
+    StoreOptions {
+        wal_bytes: WAL_BYTES,
+        reserve_margin_bytes: WAL_BYTES,
+        index_rewrite_bytes: WAL_BYTES / 32,
+        checkpoint_interval: 8 * SECOND,
+        ..StoreOptions::default()
+    }
+}
+
+impl Fixture {
+    fn with_filled_regions(region_count: u64) -> Self {
+        let driver = Driver::open_with_options(MemoryDisk::default(), 1, create_options()).unwrap();
+        create_complete_replica(&driver.store, REPLICA);
+        let mut fixture = Self { driver, records: Vec::new() };
+        (0..region_count).for_each(|region| fixture.write_blocks(get_region_blocks(region..region + 1)));
+        fixture
+    }
+
+    fn commit_body(&mut self, body: RecordBody) {
+        self.records.push(create_record(self.records.len() as u64 + 1, body));
+        commit_record(&mut self.driver, self.records.last().unwrap());
+    }
+
+    fn write_blocks(&mut self, blocks: Range<u64>) {
+        let payload = create_payload(self.records.len() as u64, blocks.end - blocks.start);
+        self.commit_body(RecordBody::Write { first_block: blocks.start, payload });
+    }
+
+    /// Takes `SNAPSHOT`, and then overwrites every second block in a random order.
+    fn overwrite_under_snapshot(&mut self, regions: Range<u64>) {
+        self.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+        let mut blocks: Vec<_> = get_region_blocks(regions).step_by(2).collect();
+        blocks.shuffle(&mut self.driver.rng);
+        blocks.into_iter().for_each(|block| self.write_blocks(block..block + 1));
+        write_checkpoint(&mut self.driver);
+        self.driver.run_for(4 * SECOND);
+    }
+
+    fn create_clone(&self, snapshot_id: SnapshotId) {
+        self.driver
+            .store
+            .clone_replica(CLONE, create_header(0), REPLICA, snapshot_id, Coverage::new_complete())
+            .unwrap();
+    }
+
+    fn count_replica_bytes(&self) -> u64 {
+        let files = self.driver.disk.list_files().into_iter().filter(|file| file.get_replica_id().is_some());
+        files.map(|file| self.driver.disk.list_pages(file).len() as u64 * BLOCK_BYTES).sum()
+    }
+
+    fn count_fragments(&mut self, blocks: Range<u64>) -> usize {
+        let locations: Vec<_> = blocks.map(|block| locate_block(&mut self.driver, block)).collect();
+        locations.chunk_by(|(file, offset), next| (*file, offset + BLOCK_BYTES) == *next).count()
+    }
+
+    fn limit_free_space(&mut self, free_bytes: u64) {
+        self.driver.disk.set_capacity(self.driver.disk.get_used_bytes() + free_bytes);
+        self.driver.run_for(SECOND);
+    }
+
+    fn verify_after_power_loss(self) {
+        let mut driver = Driver::open_with_options(self.driver.cut_power(), 2, create_options()).unwrap();
+        driver.store.apply_through(REPLICA, Lsn(self.records.len() as u64));
+        verify_content(&mut driver, REPLICA, &Content::from_records(&self.records));
+    }
+}
+
+#[test]
+fn bound_the_files_under_partial_writes_and_trims() {
+    let mut fixture = Fixture::with_filled_regions(0);
+    for _ in 0..400 {
+        let first_block = fixture.driver.rng.random_range(0..16) * 128;
+        match fixture.driver.rng.random() {
+            true => fixture.write_blocks(first_block..first_block + 128),
+            false => fixture.commit_body(create_trim(0, first_block..first_block + 128).body.clone()),
+        }
+        assert!(fixture.count_replica_bytes() <= 8 * MIB + WAL_BYTES, "bytes={}", fixture.count_replica_bytes());
+    }
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn share_one_budget_among_replicas_even_if_merges_hang() {
+    let mut fixture = Fixture::with_filled_regions(0);
+    let replica_ids: Vec<_> = (10..14).map(ReplicaId).collect();
+    replica_ids.iter().for_each(|id| _ = create_complete_replica(&fixture.driver.store, *id));
+    for lsn in 1..=60 {
+        if lsn == 30 {
+            fixture.driver.select_fault = |operation| {
+                if matches!(operation, DiskOperation::Write { file: FileName::Table { .. }, .. }) {
+                    Fault::Hang
+                } else {
+                    Fault::None
+                }
+            };
+        }
+        for id in &replica_ids {
+            let ticket = fixture.driver.store.append(*id, create_write(lsn, get_region_blocks(lsn % 4..lsn % 4 + 1)));
+            fixture.driver.wait_for_ticket(ticket);
+            fixture.driver.store.apply_through(*id, Lsn(lsn));
+            let bytes = fixture.count_replica_bytes();
+            assert!(bytes <= 16 * MIB * 11 / 10 + WAL_BYTES, "lsn={lsn} bytes={bytes}");
+        }
+    }
+}
+
+/// The delay is per byte, although the batches of a tiny WAL are tiny too.
+#[test]
+fn keep_a_minimum_write_rate_if_nothing_is_reclaimed() {
+    let mut driver = start_with_records(&[]);
+    driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::PunchHole { .. }) { Fault::Hang } else { Fault::None };
+    for region in 0..20 {
+        let first_block = region * BLOCKS_PER_REGION;
+        commit_record(&mut driver, &create_write(2 * region + 1, first_block..first_block + 20));
+        write_checkpoint(&mut driver);
+        commit_record(&mut driver, &create_trim(2 * region + 2, first_block..first_block + 19));
+    }
+    let start_time = driver.now;
+    (41..141).for_each(|lsn| commit_record(&mut driver, &create_write(lsn, 19..20)));
+    assert!(driver.now - start_time < SECOND, "duration={:?}", driver.now - start_time);
+}
+
+#[test]
+fn discard_the_dirty_blocks_of_a_freed_chunk_unless_a_read_needs_them() {
+    for has_read in [false, true] {
+        let mut fixture = Fixture::with_filled_regions(1);
+        write_checkpoint(&mut fixture.driver);
+        fixture.driver.run_for(SECOND);
+        fixture.driver.select_fault = |operation| match operation {
+            DiskOperation::Write { file: FileName::Data { .. }, is_durable: false, .. } => Fault::Hang,
+            _ => Fault::None,
+        };
+        fixture.write_blocks(9..10);
+        let expected = Content::from_records(&fixture.records).head.read_blocks(9..10);
+        let read = has_read.then(|| fixture.driver.store.read_blocks(REPLICA, 9..10));
+        fixture.write_blocks(0..256);
+        fixture.driver.run_for(4 * SECOND);
+        match read {
+            Some(read) => assert!(fixture.driver.resolve_future(read) == Ok(expected)),
+            None => assert_eq!(fixture.driver.count_data_pages(), 256),
+        }
+        fixture.verify_after_power_loss();
+    }
+}
+
+#[test]
+fn compact_regions_after_the_deletion_of_their_snapshot() {
+    let mut fixture = Fixture::with_filled_regions(4);
+    fixture.overwrite_under_snapshot(0..4);
+    assert_eq!(fixture.count_fragments(0..1024), 1024);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    // One punch per dead block would take 2.5 s.
+    fixture.driver.run_for(2 * SECOND);
+    assert!(fixture.count_fragments(0..1024) <= 4);
+    assert_eq!(fixture.driver.count_data_pages(), 1024);
+    let location = locate_block(&mut fixture.driver, 9);
+    fixture.write_blocks(9..10);
+    write_checkpoint(&mut fixture.driver);
+    assert_eq!(locate_block(&mut fixture.driver, 9), location);
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn keep_the_originals_of_a_compaction_until_its_checkpoint_is_durable() {
+    let mut fixture = Fixture::with_filled_regions(1);
+    fixture.overwrite_under_snapshot(0..1);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.driver.wait_until(|driver| driver.count_data_pages() > 384);
+    fixture.driver.select_fault = |operation| match operation {
+        DiskOperation::Write { file: FileName::Manifest { .. } | TABLE_FILE, .. } => Fault::Hang,
+        _ => Fault::None,
+    };
+    // An exhausted disk punches whatever it considers dead.
+    fixture.limit_free_space(MIB);
+    fixture.driver.run_for(4 * SECOND);
+    let mut driver = Driver::open_with_options(fixture.driver.disk.clone(), 2, create_options()).unwrap();
+    driver.store.apply_through(REPLICA, Lsn(fixture.records.len() as u64));
+    verify_content(&mut driver, REPLICA, &Content::from_records(&fixture.records));
+}
+
+#[test]
+fn keep_the_originals_of_a_compaction_until_the_deletion_of_the_replica_is_durable() {
+    let mut fixture = Fixture::with_filled_regions(2);
+    fixture.driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::PunchHole { .. }) { Fault::Hang } else { Fault::None };
+    // The punch of this chunk spans the deletion.
+    fixture.commit_body(create_trim(0, 256..512).body.clone());
+    fixture.overwrite_under_snapshot(0..1);
+    let page_count = fixture.driver.count_data_pages();
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.driver.wait_until(|driver| driver.count_data_pages() > page_count);
+    fn hang_checkpoints_and_punches(operation: &DiskOperation) -> Fault {
+        match operation {
+            DiskOperation::PunchHole { .. } | DiskOperation::Write { file: FileName::Manifest { .. }, .. } => {
+                Fault::Hang
+            }
+            _ => Fault::None,
+        }
+    }
+    fixture.driver.select_fault = |operation| match operation {
+        DiskOperation::Read { file: TABLE_FILE, .. } => Fault::Fail,
+        _ => hang_checkpoints_and_punches(operation),
+    };
+    fixture.limit_free_space(MIB);
+    fixture.driver.select_fault = hang_checkpoints_and_punches;
+    fixture.commit_body(create_trim(0, 0..1).body.clone());
+    fixture.driver.run_for(SECOND);
+    fixture.driver.select_fault = |operation| match operation.get_file() {
+        Some(FileName::Wal | FileName::Manifest { .. }) => Fault::Hang,
+        _ => Fault::None,
+    };
+    fixture.driver.store.delete_replica(REPLICA);
+    fixture.driver.run_for(SECOND);
+    let mut driver = Driver::open_with_options(fixture.driver.disk.clone(), 2, create_options()).unwrap();
+    driver.store.apply_through(REPLICA, Lsn(fixture.records.len() as u64));
+    verify_content(&mut driver, REPLICA, &Content::from_records(&fixture.records));
+}
+
+/// Returns a store that has just copied a region of which a clone reads all blocks but one, the content of the clone, and an earlier
+/// read of it that is not yet polled.
+fn start_compaction_with_clone() -> (Fixture, Content, impl Future<Output = Result<Payload, ReadError>>) {
+    let mut fixture = Fixture::with_filled_regions(1);
+    fixture.overwrite_under_snapshot(0..1);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SnapshotId(2) });
+    fixture.create_clone(SnapshotId(2));
+    let content = Content::from_records(&fixture.records).clone_snapshot(SnapshotId(2)).unwrap();
+    fixture.write_blocks(20..21);
+    write_checkpoint(&mut fixture.driver);
+    let read = fixture.driver.store.read_blocks(CLONE, 0..256);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SnapshotId(2) });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.driver.wait_until(|driver| driver.count_data_pages() > 385);
+    (fixture, content, read)
+}
+
+#[test]
+fn keep_the_versions_of_a_clone_in_a_compacted_chunk() {
+    let (mut fixture, content, _) = start_compaction_with_clone();
+    fixture.driver.run_for(SECOND);
+    fixture.write_blocks(8..10);
+    write_checkpoint(&mut fixture.driver);
+    verify_content(&mut fixture.driver, CLONE, &content);
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn keep_the_originals_of_a_compaction_for_an_earlier_read_of_a_clone() {
+    let (mut fixture, content, read) = start_compaction_with_clone();
+    // Without its page, the merge leaves the originals to the punches.
+    fixture.driver.select_fault = |operation| {
+        if matches!(operation, DiskOperation::Read { file: TABLE_FILE, .. }) { Fault::Fail } else { Fault::None }
+    };
+    fixture.driver.run_for(SECOND);
+    fixture.limit_free_space(MIB);
+    fixture.driver.select_fault = |_| Fault::None;
+    fixture.commit_body(create_trim(0, 0..1).body.clone());
+    fixture.driver.run_for(4 * SECOND);
+    assert!(fixture.driver.resolve_future(read) == Ok(content.head.read_blocks(0..256)));
+}
+
+#[test]
+fn free_a_snapshot_without_any_free_space() {
+    let mut fixture = Fixture::with_filled_regions(2);
+    fixture.overwrite_under_snapshot(0..2);
+    fixture.limit_free_space(0);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.driver.wait_until(|driver| driver.count_data_pages() == 512);
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn free_the_source_of_a_clone_without_any_free_space() {
+    let mut fixture = Fixture::with_filled_regions(2);
+    fixture.overwrite_under_snapshot(0..2);
+    fixture.create_clone(SNAPSHOT);
+    fixture.limit_free_space(0);
+    fixture.driver.store.delete_replica(REPLICA);
+    fixture.driver.wait_until(|driver| driver.count_data_pages() == 512);
+    let mut driver = Driver::open_with_options(fixture.driver.cut_power(), 2, create_options()).unwrap();
+    verify_content(&mut driver, CLONE, &Content::from_records(&fixture.records).clone_snapshot(SNAPSHOT).unwrap());
+}
+
+#[test]
+fn accept_writes_while_reclamation_is_about_to_free_space() {
+    let mut fixture = Fixture::with_filled_regions(8);
+    fixture.limit_free_space(2 * WAL_BYTES - MIB);
+    assert!(fixture.driver.store.get_status().is_disk_full);
+    fixture.driver.select_fault =
+        |operation| if matches!(operation, DiskOperation::PunchHole { .. }) { Fault::Hang } else { Fault::None };
+    fixture.commit_body(create_trim(0, 0..1024).body.clone());
+    fixture.driver.run_for(SECOND / 20);
+    for block in 0..100 {
+        assert!(!fixture.driver.store.get_status().is_disk_full);
+        fixture.write_blocks(block..block + 1);
+    }
+    fixture.verify_after_power_loss();
+}
+
+#[test]
+fn attribute_every_byte_to_the_head_a_snapshot_or_the_clones() {
+    let mut fixture = Fixture::with_filled_regions(8);
+    for (id, block_count) in [(1, 200), (2, 100)] {
+        fixture.commit_body(RecordBody::CreateSnapshot { id: SnapshotId(id) });
+        fixture.write_blocks(0..block_count);
+    }
+    let check_usage = |fixture: &mut Fixture, expected_counts: [u64; 3], expected_snapshot_counts: &[u64]| {
+        fixture.driver.run_for(12 * SECOND);
+        let usage = fixture.driver.store.get_space_usage();
+        let counts = [usage.live_bytes, usage.snapshot_bytes, usage.shared_bytes].map(|bytes| bytes / BLOCK_BYTES);
+        assert_eq!((counts, usage.reclaimable_bytes), (expected_counts, 0));
+        let total_bytes = counts.iter().sum::<u64>() * BLOCK_BYTES + usage.metadata_bytes;
+        assert_eq!(total_bytes, fixture.count_replica_bytes() + WAL_BYTES);
+        let snapshots = fixture.driver.store.list_snapshot_bytes(REPLICA).into_iter();
+        assert_eq!(snapshots.map(|(_, bytes)| bytes / BLOCK_BYTES).collect::<Vec<_>>(), expected_snapshot_counts);
+    };
+    check_usage(&mut fixture, [2048, 300, 0], &[200, 100]);
+    fixture.driver = Driver::open_with_options(fixture.driver.cut_power(), 2, create_options()).unwrap();
+    check_usage(&mut fixture, [2048, 300, 0], &[200, 100]);
+    fixture.create_clone(SNAPSHOT);
+    check_usage(&mut fixture, [200, 100, 2048], &[0, 100]);
+    fixture.driver.store.delete_replica(REPLICA);
+    check_usage(&mut fixture, [0, 0, 2048], &[]);
+}
+
+/// Long writes, which later ones fragment under snapshots, so that regions are compacted and their chunks reused.
+fn generate_fragmenting_record(rng: &mut SmallRng, lsn: u64, _: &[Arc<Record>]) -> Arc<Record> {
+    let range = TESTED_RANGES[[0, 4][rng.random_range(0..2)]].clone();
+    let block = rng.random_range(range.clone());
+    let id = SnapshotId(rng.random_range(0..3));
+    let blocks = match rng.random_range(0..32) {
+        0 => return create_trim(lsn, range),
+        1 => return create_trim(lsn, block..block + 1),
+        2..6 => return create_record(lsn, RecordBody::CreateSnapshot { id }),
+        6..10 => return create_record(lsn, RecordBody::DeleteSnapshot { id }),
+        10 => return create_record(lsn, RecordBody::Rollback { id }),
+        11..14 => range,
+        _ => block..block + 1,
+    };
+    let payload = create_payload(rng.random(), blocks.end - blocks.start);
+    create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
+}
+
+#[test]
+fn keep_compacted_regions_across_crashes_clones_and_full_disks() {
+    crate::check_seeds(40, |seed| {
+        let mut workload = Workload::new(seed);
+        workload.generate_record = generate_fragmenting_record;
+        workload.run_with_crashes().verify_reclamation(TESTED_RANGES.into());
+    });
+}

@@ -1,0 +1,87 @@
+//! Outbound connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use tervol_protocol::{Lane, NodeId};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+
+use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
+use super::socket_options::configure_socket;
+use crate::network::shard::Endpoint;
+use crate::pki::Role;
+use crate::pki::get_server_name;
+use crate::tls::TlsStream;
+
+/// The kernel retransmits a SYN only after a second, so further attempts start in parallel at this interval.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Connector {
+    pub async fn dial_server(
+        &self,
+        endpoint: Endpoint,
+        lane: Lane,
+        address: &str,
+    ) -> Result<Established, HandshakeError> {
+        let handshake_timeout = self.timeouts.handshake;
+        let attempt = async {
+            let socket = self.connect_host(address).await?;
+            configure_socket(&socket, lane, &self.timeouts)?;
+            self.exchange_hellos(socket, endpoint, lane).await
+        };
+        timeout(handshake_timeout, attempt).await.unwrap_or(Err(HandshakeError::Timeout { timeout: handshake_timeout }))
+    }
+
+    pub async fn exchange_hellos(
+        &self,
+        socket: TcpStream,
+        Endpoint { peer: expected, shard_key }: Endpoint,
+        lane: Lane,
+    ) -> Result<Established, HandshakeError> {
+        let (config, role) = match expected {
+            NodeId::Controller => (&self.controller_client_config, Role::Controller),
+            _ => (&self.server_client_config, Role::Server),
+        };
+        let (mut stream, peer) =
+            TlsStream::connect(socket, config.clone(), get_server_name(role), identify_peer).await?;
+        let (peer, certificate) = peer?;
+        if peer != expected {
+            return Err(HandshakeError::WrongPeer { expected, identity: certificate.identity });
+        }
+        Hello { lane, shard_key, gateway_shard: self.gateway_shard, incarnation: self.incarnation, leader_term: 0 }
+            .write_to(&mut stream)
+            .await?;
+        let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await? };
+
+        Ok(Established { stream, peer, certificate, hello, is_dialed: true, close_guard: None })
+    }
+
+    pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {
+        let is_routable = |target: &SocketAddr| self.source_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4());
+        let targets: Vec<_> = lookup_host(address).await?.filter(is_routable).collect();
+        if targets.is_empty() {
+            let source_ip = self.source_ip;
+            return Err(io::Error::other(format!("address={address} has no IP in the family of {source_ip:?}")));
+        }
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(select_ok(targets.iter().map(|&target| Box::pin(self.connect_socket(target)))));
+            if let Ok(Some(result)) = timeout(CONNECT_INTERVAL, attempts.next()).await {
+                return result.map(|(socket, _)| socket);
+            }
+        }
+    }
+
+    async fn connect_socket(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if let Some(source_ip) = self.source_ip {
+            socket.bind(SocketAddr::new(source_ip, 0))?;
+        }
+        socket.connect(target).await
+    }
+}

@@ -1,0 +1,106 @@
+//! Inbound connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tervol_protocol::{Lane, NodeId};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
+use super::socket_options::{configure_controller_socket, configure_socket};
+use crate::accept::serve_tcp_connections;
+use crate::pki::CertificateInfo;
+use crate::tls::TlsStream;
+
+/// A controller that is not the leader holds one handshake per node of the cluster.
+const MAX_PENDING_HANDSHAKES: usize = 65_536;
+/// The kernel caps the value at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Completes a connection only while `leader_term` has a value, which on a server is always.
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    connector: Arc<Connector>,
+    leader_term: watch::Receiver<Option<u64>>,
+    connections: mpsc::Sender<Established>,
+) {
+    let run_handshake = |socket, address| {
+        let connector = connector.clone();
+        let leader_term = leader_term.clone();
+        let connections = connections.clone();
+        async move {
+            match accept_peer(socket, &connector, leader_term).await {
+                Ok(established) => drop(connections.send(established).await),
+                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {}
+                Err(error) => tracing::warn!(%address, %error, "refused a connection"),
+            }
+        }
+    };
+    match serve_tcp_connections(listener, MAX_PENDING_HANDSHAKES, run_handshake).await {}
+}
+
+async fn accept_peer(
+    socket: TcpStream,
+    connector: &Connector,
+    mut leader_term: watch::Receiver<Option<u64>>,
+) -> Result<Established, HandshakeError> {
+    let own_serial = connector.credentials.get_certificate().serial;
+    let handshake = timeout(connector.timeouts.inbound_handshake, receive_hello(socket, connector));
+    let (mut stream, peer, certificate, hello) = handshake.await.map_err(io::Error::from)??;
+    // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
+    let leader_term = tokio::select! {
+        biased;
+        _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
+        // The node dials again now, and not during a change of leader.
+        error = connector.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
+        () = connector.credentials.wait_for_rotation(own_serial) => return Err(io::Error::other("rotated").into()),
+    };
+    Hello { incarnation: connector.incarnation, leader_term, ..hello }.write_to(&mut stream).await?;
+
+    Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
+}
+
+async fn receive_hello(
+    socket: TcpStream,
+    connector: &Connector,
+) -> Result<(TlsStream, NodeId, CertificateInfo, Hello), HandshakeError> {
+    socket.set_nodelay(true)?;
+    let (mut stream, peer) = TlsStream::accept(socket, connector.acceptor_config.clone(), identify_peer).await?;
+    let (peer, certificate) = peer?;
+    if peer == NodeId::Controller {
+        return Err(HandshakeError::DialedByController { identity: certificate.identity });
+    }
+
+    let hello = Hello::read_from(&mut stream).await;
+    if let Err(HandshakeError::VersionMismatch { .. }) = hello {
+        // The reply lets the dialer report both versions too.
+        Hello {
+            lane: Lane::Foreground,
+            shard_key: Default::default(),
+            gateway_shard: Default::default(),
+            incarnation: connector.incarnation,
+            leader_term: 0,
+        }
+        .write_to(&mut stream)
+        .await?;
+    }
+    let hello = hello?;
+    if connector.is_controller() {
+        configure_controller_socket(&stream.socket, &connector.timeouts, false)?;
+    } else {
+        configure_socket(&stream.socket, hello.lane, &connector.timeouts)?;
+    }
+    let peer = if connector.is_controller() { peer } else { peer.with_gateway_shard(hello.gateway_shard) };
+    Ok((stream, peer, certificate, hello))
+}

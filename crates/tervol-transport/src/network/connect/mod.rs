@@ -1,0 +1,11 @@
+//! Turns addresses and accepted sockets into authenticated connections.
+
+mod dial;
+mod handshake;
+mod leader;
+mod listener;
+mod socket_options;
+
+pub(super) use self::handshake::{Connector, Established, HandshakeError, Hello};
+pub(super) use self::leader::maintain_connection;
+pub(super) use self::listener::{accept_connections, bind_listener};

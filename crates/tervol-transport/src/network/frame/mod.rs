@@ -1,0 +1,21 @@
+//! The plaintext of a connection. A frame is one postcard message, and integers are little-endian.
+//!
+//! - A whole frame: its length as a `u32`, then its bytes.
+//! - A fragment: its length plus `FRAGMENT_FLAG` as a `u32`, the frame's length as a `u32`, a `u8` channel, then its
+//!   bytes. The fragments of one channel are in order, and anything else may lie between them.
+
+mod decoder;
+mod encoder;
+#[cfg(test)]
+pub(super) mod tests;
+
+pub use self::decoder::{FrameDecoder, FrameError};
+pub(super) use self::encoder::{FramePart, compute_frame_bytes, split_message};
+
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+/// One TLS record, and 1.3 ms at 100 Mbit/s.
+pub(super) const FRAGMENT_BYTES: usize = 16 << 10;
+
+const FRAGMENT_FLAG: u32 = 1 << 31;
+const WHOLE_HEADER_BYTES: usize = 4;
+const FRAGMENT_HEADER_BYTES: usize = 9;

@@ -1,0 +1,17 @@
+//! Who a process is and whom it accepts. [`Credentials`] owns that state, and [`CertificateAuthority`] issues it.
+
+mod authority;
+mod certificate;
+mod credentials;
+mod error;
+mod identity;
+mod material;
+mod trust;
+mod verifier;
+
+pub use self::authority::{CertificateAuthority, IssueRequest, MAX_VALIDITY, get_current_serial};
+pub use self::certificate::{CertificateInfo, find_authority_name};
+pub use self::credentials::{Credentials, PemParts};
+pub use self::error::{CredentialsError, TrustError};
+pub use self::identity::{Identity, Role};
+pub(crate) use self::verifier::get_server_name;

@@ -1,0 +1,151 @@
+//! What a process presents and accepts. It changes while the process runs: by rotation, expiry and revocation.
+
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+
+use rustc_hash::FxHashMap;
+use tervol_protocol::Revocation;
+use tokio::sync::watch;
+
+use super::material::TlsMaterial;
+use super::{CertificateInfo, TrustError};
+
+/// By holder.
+type MinSerials = FxHashMap<String, u64>;
+
+pub(crate) struct Trust {
+    state: RwLock<State>,
+    /// Signals every change after which an accepted peer may no longer be acceptable.
+    pub changes: watch::Sender<()>,
+}
+
+struct State {
+    material: Arc<TlsMaterial>,
+    revocations: FxHashMap<String, Revocation>,
+    /// The version of the controllers' list through which `revocations` is complete.
+    revocation_version: u64,
+    /// Replacements that were seen and whose predecessors are not revoked yet. The authority signed each entry.
+    replacements: MinSerials,
+    /// The newest certificate that was seen of each holder. The authority signed each entry.
+    certificates: FxHashMap<String, CertificateInfo>,
+}
+
+impl State {
+    fn get_min_serial(&self, holder: &str) -> u64 {
+        self.revocations.get(holder).map_or(0, |revocation| revocation.min_serial)
+    }
+}
+
+impl Trust {
+    pub fn new(material: TlsMaterial) -> Self {
+        let certificate = material.certificate.clone();
+        let state = State {
+            material: Arc::new(material),
+            revocations: FxHashMap::default(),
+            revocation_version: 0,
+            replacements: MinSerials::default(),
+            certificates: FxHashMap::default(),
+        };
+        let trust = Self { state: RwLock::new(state), changes: watch::Sender::new(()) };
+        trust.record_certificate(&certificate);
+        trust
+    }
+
+    fn read_state(&self) -> RwLockReadGuard<'_, State> {
+        self.state.read().expect("no thread panics while it holds the state")
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        update(&mut self.state.write().expect("no thread panics while it holds the state"));
+    }
+
+    pub fn get_material(&self) -> Arc<TlsMaterial> {
+        self.read_state().material.clone()
+    }
+
+    pub fn replace_material(&self, material: TlsMaterial) {
+        self.record_certificate(&material.certificate);
+        self.update_state(|state| state.material = Arc::new(material));
+        self.changes.send_replace(());
+    }
+
+    pub fn check_revocation(
+        &self,
+        CertificateInfo { identity, serial, .. }: &CertificateInfo,
+    ) -> Result<(), TrustError> {
+        if *serial < self.read_state().get_min_serial(&identity.get_holder()) {
+            return Err(TrustError::Revoked { identity: identity.clone(), serial: *serial });
+        }
+        Ok(())
+    }
+
+    /// Checks everything but the signature.
+    pub fn check_certificate(&self, certificate: &CertificateInfo) -> Result<(), TrustError> {
+        self.get_material().check_validity(certificate)?;
+        self.check_revocation(certificate)
+    }
+
+    /// The signature of `certificate` must have been verified.
+    pub fn record_certificate(&self, certificate: &CertificateInfo) {
+        let holder = certificate.identity.get_holder();
+        self.update_state(|state| {
+            if certificate.is_replacement && state.get_min_serial(&holder) < certificate.serial {
+                let min_serial = state.replacements.entry(holder.clone()).or_default();
+                *min_serial = certificate.serial.max(*min_serial);
+            }
+            if state.certificates.get(&holder).is_none_or(|known| known.serial < certificate.serial) {
+                state.certificates.insert(holder, certificate.clone());
+            }
+        });
+    }
+
+    pub fn list_expiring_certificates(&self, deadline: std::time::SystemTime) -> Vec<CertificateInfo> {
+        let state = self.read_state();
+        (state.certificates.iter())
+            .filter(|(holder, certificate)| {
+                certificate.expires_at < deadline && certificate.serial >= state.get_min_serial(holder)
+            })
+            .map(|(_, certificate)| certificate.clone())
+            .collect()
+    }
+
+    pub fn list_replacements(&self) -> Vec<(String, u64)> {
+        self.read_state().replacements.clone().into_iter().collect()
+    }
+
+    pub fn get_revocation_version(&self) -> u64 {
+        self.read_state().revocation_version
+    }
+
+    /// Returns the entries that changed after `after_version`, and the current version.
+    pub fn list_revocations(&self, after_version: u64) -> (Vec<Revocation>, u64) {
+        let state = self.read_state();
+        if after_version >= state.revocation_version {
+            return (Vec::new(), state.revocation_version);
+        }
+        let changed = state.revocations.values().filter(|revocation| revocation.version > after_version);
+        (changed.cloned().collect(), state.revocation_version)
+    }
+
+    /// Never lowers a minimum, so a stale list is harmless.
+    pub fn merge_revocations(&self, revocations: impl IntoIterator<Item = Revocation>, version: u64) {
+        self.update_state(|state| {
+            for revocation in revocations {
+                if state.get_min_serial(&revocation.holder) < revocation.min_serial {
+                    if state.replacements.get(&revocation.holder).is_some_and(|serial| *serial <= revocation.min_serial)
+                    {
+                        state.replacements.remove(&revocation.holder);
+                    }
+                    state.revocations.insert(revocation.holder.clone(), revocation);
+                }
+            }
+            state.revocation_version = version;
+        });
+        self.changes.send_replace(());
+    }
+}
+
+impl std::fmt::Debug for Trust {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Trust").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,148 @@
+//! Mutual TLS 1.3 configuration. Every handshake uses the current [`Trust`], so a configuration outlives a rotation.
+
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{ResolvesClientCert, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
+
+use super::material::PROVIDER;
+use super::trust::Trust;
+use super::{CertificateInfo, Role};
+
+pub(crate) fn build_server_config(trust: &Arc<Trust>) -> ServerConfig {
+    build_config_with_provider(trust, PROVIDER.clone())
+}
+
+/// With AES-GCM, rustls requests a key update after 2^24 records. GnuTLS, which QEMU and libnbd use, then sends a
+/// record twice if its socket was full, which shifts the data of a write. A ChaCha20 key has no such limit at either end.
+pub(crate) fn build_nbd_server_config(trust: &Arc<Trust>) -> ServerConfig {
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
+    build_config_with_provider(trust, Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }))
+}
+
+fn build_config_with_provider(trust: &Arc<Trust>, provider: Arc<CryptoProvider>) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has a TLS 1.3 cipher suite")
+        .with_client_cert_verifier(trust.clone())
+        .with_cert_resolver(trust.clone());
+    config.send_tls13_tickets = 0;
+    config
+}
+
+pub(crate) fn build_client_config(trust: &Arc<Trust>, peer_role: Role) -> ClientConfig {
+    let verifier = RoleVerifier { trust: trust.clone(), role_name: get_server_name(peer_role) };
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has a TLS 1.3 cipher suite")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_client_cert_resolver(trust.clone());
+    config.resumption = Resumption::disabled();
+    config
+}
+
+pub(crate) fn get_server_name(role: Role) -> ServerName<'static> {
+    role.get_dns_name().try_into().expect("each role is a valid DNS label")
+}
+
+/// The last step of verifying a certificate whose signature is valid.
+fn admit_certificate(trust: &Trust, certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
+    let certificate = CertificateInfo::parse(certificate).ok_or(CertificateError::ApplicationVerificationFailure)?;
+    trust.check_revocation(&certificate).map_err(|_| CertificateError::Revoked)?;
+    trust.record_certificate(&certificate);
+    Ok(())
+}
+
+/// The methods that both verifier traits have in common.
+macro_rules! delegate_signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls12_signature(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls13_signature(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            PROVIDER.signature_verification_algorithms.supported_schemes()
+        }
+    };
+}
+
+impl ClientCertVerifier for Trust {
+    /// The hints could not follow a rotation, and every client has only one certificate.
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let verified = self.get_material().client_verifier.verify_client_cert(certificate, intermediates, now)?;
+        admit_certificate(self, certificate).map(|()| verified)
+    }
+
+    delegate_signature_checks!();
+}
+
+impl ResolvesServerCert for Trust {
+    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.get_material().key.clone())
+    }
+}
+
+impl ResolvesClientCert for Trust {
+    fn resolve(&self, _hints: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.get_material().key.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+/// Standard verification against `role_name` in place of the dialed host, so a node keeps its certificate when its
+/// address changes.
+#[derive(Debug)]
+struct RoleVerifier {
+    trust: Arc<Trust>,
+    role_name: ServerName<'static>,
+}
+
+impl ServerCertVerifier for RoleVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _dialed_name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let verifier = &self.trust.get_material().server_verifier;
+        let verified = verifier.verify_server_cert(certificate, intermediates, &self.role_name, ocsp_response, now)?;
+        admit_certificate(&self.trust, certificate).map(|()| verified)
+    }
+
+    delegate_signature_checks!();
+}

@@ -1,0 +1,163 @@
+//! `tervol recovery`
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tervol_controller::api::{ApiError, ControllerRecoveryStatus, UnclaimedState, UnclaimedVolume};
+use tervol_controller::runtime::read_surviving_state;
+use tervol_protocol::VolumeId;
+
+use super::Client;
+use crate::output::{Format, create_spinner, format_table, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Servers redial new controllers within a few seconds, and report within a few more.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Subcommand)]
+pub enum ControllerRecoveryCommand {
+    /// Make empty controllers reconstruct the volumes from the servers' replicas
+    Start {
+        /// How many servers the cluster has, less those that are lost for good. Omitting one loses no saved write
+        #[arg(long, value_name = "N")]
+        server_count: usize,
+        /// The data directory of a stopped controller or a backup of it, of any age. It supplies grants, names and settings
+        #[arg(long, value_name = "DIRECTORY")]
+        from_directory: Option<PathBuf>,
+    },
+    /// Show the servers that have reported, and the replicas that belong to no volume yet
+    Status(Format),
+    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery
+    Admit {
+        #[arg(required = true, value_name = "GATEWAY")]
+        gateways: Vec<String>,
+    },
+    /// Reconstruct unconfirmed volumes from their most current replicas, which may lack saved writes
+    Accept {
+        /// From `tervol recovery status`
+        #[arg(required = true, value_name = "ID")]
+        volume_ids: Vec<u64>,
+    },
+    /// Delete unclaimed replicas for good
+    Discard {
+        /// From `tervol recovery status`
+        #[arg(value_name = "ID", required_unless_present = "obsolete")]
+        volume_ids: Vec<u64>,
+        /// All in the state `obsolete`
+        #[arg(long)]
+        obsolete: bool,
+    },
+}
+
+impl ControllerRecoveryCommand {
+    pub async fn run_command(self, client: &Client) -> Result<()> {
+        let api = &client.api;
+        match self {
+            Self::Start { server_count, from_directory } => {
+                start_recovery(client, server_count, from_directory.as_deref()).await?
+            }
+            Self::Status(format) => format.print_value(&api.get_controller_recovery().await?, format_recovery)?,
+            Self::Admit { gateways } => {
+                for gateway in gateways {
+                    api.admit_gateway(&gateway).await?;
+                    print_line(format_args!("Admitted {gateway}"))?;
+                }
+            }
+            Self::Accept { volume_ids } => {
+                for volume in select_volumes(client, &volume_ids, false).await? {
+                    api.accept_unconfirmed_volume(volume.volume_id).await?;
+                    print_line(format_args!("Accepted {}", volume.name))?;
+                }
+            }
+            Self::Discard { volume_ids, obsolete } => {
+                for volume in select_volumes(client, &volume_ids, obsolete).await? {
+                    api.discard_unclaimed_replicas(&volume).await?;
+                    print_line(format_args!("Discarded {} replicas of {}", volume.replica_ids.len(), volume.name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn start_recovery(client: &Client, server_count: usize, directory: Option<&Path>) -> Result<()> {
+    let surviving_state = match directory {
+        Some(directory) => read_surviving_state(directory).await?,
+        None => Vec::new(),
+    };
+    let is_connected =
+        |status: &ControllerRecoveryStatus| status.is_started || status.connected_server_count >= server_count;
+    wait_for_servers(client, &format!("{server_count} servers to connect"), is_connected).await?;
+    client.api.start_controller_recovery(server_count, &surviving_state).await?;
+    let has_reports = |status: &ControllerRecoveryStatus| status.required_server_count.is_none();
+    let status = wait_for_servers(client, &format!("{server_count} servers to report"), has_reports).await?;
+    let volume_count = client.api.get_status().await?.volume_count;
+    print_line(format_args!("Recovered:\t{volume_count} volumes\n{}", format_recovery(&status)))?;
+    eprintln!(
+        "Next: check `tervol grant list` and `tervol credentials list-revoked`, then run `tervol recovery admit`"
+    );
+    Ok(())
+}
+
+async fn wait_for_servers(
+    client: &Client,
+    description: &str,
+    condition: impl Fn(&ControllerRecoveryStatus) -> bool,
+) -> Result<ControllerRecoveryStatus> {
+    let _spinner = create_spinner(format!("Waiting for {description}"));
+    let start_time = Instant::now();
+    loop {
+        let status = client.api.get_controller_recovery().await?;
+        if condition(&status) {
+            return Ok(status);
+        }
+        if start_time.elapsed() > SERVER_TIMEOUT {
+            bail!(
+                "timeout while waiting for {description}: connected_server_count={} reported_server_count={}. Start the \
+                 others, or repeat the command with a lower --server-count",
+                status.connected_server_count,
+                status.reported_server_count
+            );
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fails before any change if one of `volume_ids` is unknown.
+async fn select_volumes(client: &Client, volume_ids: &[u64], with_obsolete: bool) -> Result<Vec<UnclaimedVolume>> {
+    let mut volumes = client.api.get_controller_recovery().await?.unclaimed_volumes;
+    if let Some(&id) = volume_ids.iter().find(|id| volumes.iter().all(|volume| volume.volume_id.0 != **id)) {
+        bail!(ApiError::UnknownUnclaimedVolume { volume_id: VolumeId(id) });
+    }
+    volumes.retain(|volume| {
+        volume_ids.contains(&volume.volume_id.0) || with_obsolete && volume.state == UnclaimedState::Obsolete
+    });
+    Ok(volumes)
+}
+
+fn format_recovery(status: &ControllerRecoveryStatus) -> String {
+    let phase = match status.required_server_count {
+        Some(required_count) => format!("waiting for {required_count} servers; guest I/O waits too"),
+        None if status.is_started => "finished".into(),
+        None => "not started".into(),
+    };
+    let mut lines = vec![
+        format!("Recovery:\t{phase}"),
+        format!(
+            "Servers:\t{} connected, {} refused, {} reported",
+            status.connected_server_count, status.refused_server_count, status.reported_server_count
+        ),
+    ];
+    if !status.missing_servers.is_empty() {
+        lines.push(format!("Not reported:\t{}", status.missing_servers.join(", ")));
+    }
+    if !status.unclaimed_volumes.is_empty() {
+        let format_row = |volume: &UnclaimedVolume| {
+            format!("{}\t{}\t{}\t{}", volume.volume_id, volume.name, volume.state, volume.servers.join(", "))
+        };
+        let rows = status.unclaimed_volumes.iter().map(format_row);
+        lines.push(format_table("\nID\tVOLUME\tSTATE\tUNCLAIMED REPLICAS", rows));
+    }
+    lines.join("\n")
+}

@@ -1,0 +1,23 @@
+//! The year model on a small fleet.
+
+use std::process::Command;
+
+fn run_model(replacement_delay: &str) -> impl Fn(&str) -> f64 + use<> {
+    let arguments = ["year", "--servers", "200", "--volumes", "300", "--replacement-delay", replacement_delay];
+    let output = Command::new(env!("CARGO_BIN_EXE_tervol-fleet")).args(arguments).output().unwrap();
+    assert!(output.status.success(), "output={output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    move |name| text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn place_fewer_replicas_with_longer_delay_and_heal_every_volume() {
+    let short_run = std::thread::spawn(|| run_model("1m"));
+    let get_long_figure = run_model("1h");
+    let get_short_figure = short_run.join().unwrap();
+    assert!(get_long_figure("placed_replicas") * 10.0 < get_short_figure("placed_replicas"));
+    for get_figure in [get_short_figure, get_long_figure] {
+        assert!((10.0..600.0).contains(&get_figure("degraded_minutes_per_volume")));
+        assert_eq!(get_figure("degraded_volumes_at_end"), 0.0);
+    }
+}

@@ -1,0 +1,101 @@
+//! A Linux virtual machine under QEMU's emulator, with a volume as `/dev/vda` and a shell on its serial port.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{ChildStdin, Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::process::{ChildGuard, run_command};
+
+/// Emulation on a busy machine is slow. Only a guest that hangs reaches it.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
+const EXIT_STATUS_PREFIX: &str = "guest-exit-status=";
+const MAX_QUEUED_LINE_COUNT: usize = 4096;
+
+pub struct LinuxGuest {
+    process: ChildGuard,
+    console_input: ChildStdin,
+    console_lines: Receiver<String>,
+}
+
+impl LinuxGuest {
+    /// Returns when the guest accepts commands. `disk` is an NBD URI, or the path of a vhost-user socket.
+    pub fn boot(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
+        let mut guest = Self::spawn(disk, extra_arguments)?;
+        guest.read_output().context("the guest did not boot")?;
+        Ok(guest)
+    }
+
+    /// Starts QEMU without waiting for the guest, as the destination of a migration needs.
+    pub fn spawn(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
+        let image_directory = build_image()?;
+        let mut command = Command::new("qemu-system-x86_64");
+        command.args(["-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none", "-no-reboot"]);
+        command.args(["-serial", "stdio", "-append", "console=ttyS0 quiet panic=-1 cryptomgr.notests"]);
+        command.arg("-kernel").arg(image_directory.join("vmlinuz"));
+        command.arg("-initrd").arg(image_directory.join("initramfs"));
+        command.args(list_disk_arguments(disk)).args(extra_arguments);
+        let mut process = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+        let console_input = process.stdin.take().expect("stdin is piped");
+        let console_output = BufReader::new(process.stdout.take().expect("stdout is piped"));
+        let (sender, console_lines) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
+        thread::spawn(move || console_output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
+        Ok(Self { process, console_input, console_lines })
+    }
+
+    /// Runs one line of BusyBox shell and returns its output. A non-zero exit status is an error.
+    pub fn run_command(&mut self, command: &str) -> Result<String> {
+        writeln!(self.console_input, "{command}")?;
+        self.read_output().with_context(|| format!("the guest's command={command:?} failed"))
+    }
+
+    fn read_output(&mut self) -> Result<String> {
+        let mut output = String::new();
+        loop {
+            let line = self.console_lines.recv_timeout(COMMAND_TIMEOUT).with_context(|| format!("output={output}"))?;
+            if let Some((last_output, exit_status)) = line.split_once(EXIT_STATUS_PREFIX) {
+                ensure!(exit_status.trim() == "0", "exit_status={exit_status} output={output}{last_output}");
+                return Ok(output + last_output);
+            }
+            output.extend([line.trim_end(), "\n"]);
+        }
+    }
+
+    pub fn power_off(mut self) -> Result<()> {
+        writeln!(self.console_input, "poweroff -f")?;
+        self.process.wait_for_success(COMMAND_TIMEOUT)
+    }
+}
+
+fn list_disk_arguments(disk: &str) -> Vec<String> {
+    let disk = disk.replace(',', ",,");
+    if !disk.starts_with('/') {
+        // By default, QEMU pauses the guest at some write errors, which would hide them from its log.
+        let options =
+            "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
+        return vec!["-drive".into(), format!("file={disk},{options}")];
+    }
+    let arguments = [
+        ["-object", "memory-backend-memfd,id=memory,size=256M,share=on"],
+        ["-machine", "memory-backend=memory"],
+        // The guest uses one queue per processor.
+        ["-smp", "2"],
+        ["-chardev", &format!("socket,id=disk,path={disk},reconnect=1")],
+        ["-device", "vhost-user-blk-pci,chardev=disk"],
+    ];
+    arguments.as_flattened().iter().map(ToString::to_string).collect()
+}
+
+/// Returns the directory of the kernel and the initramfs.
+fn build_image() -> Result<PathBuf> {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("guest/build-image");
+    let directory = std::env::current_exe()?.with_file_name("linux-guest");
+    fs::create_dir_all(&directory)?;
+    run_command(Command::new("flock").arg(&directory).arg(script).arg(&directory))?;
+    Ok(directory)
+}

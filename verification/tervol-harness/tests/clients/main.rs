@@ -1,0 +1,8 @@
+//! The programs that users run on a volume, each through the death of the primary and the rebuild that follows.
+
+mod failover;
+mod linux_guest;
+mod migration;
+mod nbd_tools;
+mod postgres;
+mod vhost_user;

@@ -1,0 +1,15 @@
+//! What an operator relies on: authentication, rotation, versioned formats and the package.
+
+mod audit;
+mod false_success;
+mod mistakes;
+mod nbd_tls;
+mod package;
+mod refusals;
+mod rotation;
+mod scripting;
+mod services;
+mod single_writer;
+mod stored_data;
+mod support;
+mod versions;

@@ -1,0 +1,223 @@
+//! The gateway's TCP port, with libnbd and QEMU.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+use rustix::process::Signal;
+use tervol_harness::process::{ChildGuard, run_command};
+use tervol_harness::{LocalCluster, wait_until};
+use tervol_transport::{Role, rustls};
+
+use crate::support::*;
+
+pub const NBD_PORT: u16 = 7103;
+
+fn run_tool(cluster: &LocalCluster, line: &str) -> Result<String> {
+    let mut words = line.split(' ');
+    let mut command = cluster.get_network().create_command(words.next().context("the line is empty")?);
+    run_command(command.args(words).current_dir(cluster.get_scratch_directory()))
+}
+
+#[test]
+fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", 32 * MIB)?;
+    let mut expected = vec![0; 32 * MIB as usize];
+    StdRng::seed_from_u64(1).fill_bytes(&mut expected);
+    fs::write(cluster.get_scratch_directory().join("in.raw"), &expected)?;
+    let uri = run_line(&cluster, "volume uri db --tls")?;
+    assert!(run_tool(&cluster, &format!("nbdinfo {uri}"))?.contains("with TLS"));
+    run_tool(&cluster, &format!("nbdcopy in.raw {uri}"))?;
+    assert!(volume.connect()?.read_at(0, 32 << 20)? == expected);
+    for options in ["--tls --qemu", "--qemu"] {
+        // One large read fills the socket, so its reply ends in the buffer of the TLS layer.
+        let arguments = run_line(&cluster, &format!("volume uri db {options}"))?;
+        let mut command = cluster.get_network().create_command("qemu-io");
+        run_command(command.args(arguments.split(' ')).args(["-c", "read 0 32M", "-c", "write -P 7 513 1000"]))?;
+        expected[513..1513].fill(7);
+        run_tool(&cluster, &format!("qemu-img convert {arguments} -O raw out.raw"))?;
+        assert!(fs::read(cluster.get_scratch_directory().join("out.raw"))? == expected);
+    }
+    run_line(&cluster, "snapshot create db first")?;
+    volume.connect()?.write_at(8192, b"change")?;
+    run_line(&cluster, "snapshot create db second")?;
+    let uri = run_line(&cluster, "snapshot uri db second --tls")?;
+    let totals = run_tool(&cluster, &format!("nbdinfo --map=qemu:dirty-bitmap:first --totals {uri}"))?;
+    assert!(totals.lines().any(|line| line.trim().starts_with("4096 ") && line.ends_with("dirty")), "{totals}");
+    cluster.close();
+    Ok(())
+}
+
+/// Reaching the limit of an AES-GCM key takes 2^24 records, so this checks that no such key is agreed on.
+#[test]
+fn negotiate_cipher_without_key_updates() -> Result<()> {
+    const OPTION_STARTTLS: &[u8] = b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0";
+    let cluster = start_cluster()?;
+    let mut socket = TcpStream::connect((cluster.get_node("gateway-1")?.ip, NBD_PORT))?;
+    socket.write_all(OPTION_STARTTLS)?;
+    socket.read_exact(&mut [0; 18 + 20])?;
+    let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(rustls::RootCertStore::empty());
+    let mut connection = rustls::ClientConnection::new(builder.with_no_client_auth().into(), "unused".try_into()?)?;
+    connection.complete_io(&mut socket).expect_err("the client trusts no authority");
+    let suite = connection.negotiated_cipher_suite().and_then(|suite| suite.tls13()).context("no TLS 1.3 suite")?;
+    assert_eq!(suite.common.confidentiality_limit, u64::MAX);
+    cluster.close();
+    Ok(())
+}
+
+/// Returns the type of the first reply to `option` without TLS, or `None` if the gateway closes the connection.
+fn send_plaintext_option(cluster: &LocalCluster, option: u32, data: &[u8], trailer: &[u8]) -> Result<Option<u32>> {
+    let mut socket = TcpStream::connect((cluster.get_node("gateway-1")?.ip, NBD_PORT))?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.read_exact(&mut [0; 18])?;
+    let (flags, length) = (3u32.to_be_bytes(), (data.len() as u32).to_be_bytes());
+    socket.write_all(&[&flags, b"IHAVEOPT".as_slice(), &option.to_be_bytes(), &length, data, trailer].concat())?;
+    let mut reply = [0; 16];
+    match socket.read_exact(&mut reply) {
+        Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => Ok(None),
+        result => Ok(result.map(|()| Some(u32::from_be_bytes(reply[12..].try_into().unwrap())))?),
+    }
+}
+
+#[test]
+fn refuse_credentials_on_nbd_port() -> Result<()> {
+    const ERROR_INVALID: u32 = (1 << 31) + 3;
+    const ERROR_TLS_REQUIRED: u32 = (1 << 31) + 5;
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { web = ["web-*"] admin = ["*"] })?;
+    cluster.restart_node("gateway-1")?;
+    cluster.create_volume("db", MIB)?;
+    cluster.create_volume("web-1", MIB)?;
+
+    let query = b"\0\0\0\x02db\0\0".as_slice();
+    for (option, data) in [(3, b"".as_slice()), (6, query), (7, query), (8, b""), (9, query), (99, b"")] {
+        assert_eq!(send_plaintext_option(&cluster, option, data, b"")?, Some(ERROR_TLS_REQUIRED), "option={option}");
+    }
+    for (option, expected) in [(7, ERROR_TLS_REQUIRED), (99, ERROR_TLS_REQUIRED), (5, ERROR_INVALID)] {
+        assert_eq!(send_plaintext_option(&cluster, option, &[0; 70_000], b"")?, Some(expected), "option={option}");
+    }
+    assert_eq!(send_plaintext_option(&cluster, 1, b"db", b"")?, None);
+    assert_eq!(send_plaintext_option(&cluster, 5, b"x", b"")?, Some(ERROR_INVALID));
+    assert_eq!(send_plaintext_option(&cluster, 5, b"", b"IHAVEOPT")?, None);
+
+    issue_credentials(&cluster, "web", Role::NbdClient)?;
+    issue_foreign_credentials(&cluster, "web", Role::NbdClient)?.save(&locate_credentials(&cluster, "foreign"))?;
+    for name in ["web", "foreign", "admin", "nbd-client"] {
+        run_line(&cluster, &format!("credentials export {name}.pem --output-directory {name}"))?;
+    }
+    let directory = cluster.get_cluster_directory().join("credentials");
+    fs::create_dir(directory.join("missing"))?;
+    fs::copy(directory.join("web/ca-cert.pem"), directory.join("missing/ca-cert.pem"))?;
+    let ip = cluster.get_node("gateway-1")?.ip;
+    let format_uri = |name: &str, export: &str| {
+        tervol_nbd::format_tls_uri(&format!("{ip}:{NBD_PORT}"), export, &directory.join(name))
+    };
+    let get_size = |name, export| run_tool(&cluster, &format!("nbdinfo --size {}", format_uri(name, export)));
+    let list_exports = |name| run_tool(&cluster, &format!("nbdinfo --list --no-content {}", format_uri(name, "")));
+
+    assert_eq!(get_size("web", "web-1")?.trim(), MIB.to_string());
+    let exports = list_exports("web")?;
+    assert!(exports.contains("export=\"web-1\"") && !exports.contains("export=\"db\""), "{exports}");
+    assert_error(get_size("web", "db"), "policy");
+    // One has the wrong role, and the other is not listed.
+    for name in ["admin", "nbd-client"] {
+        assert_error(get_size(name, "web-1"), "policy");
+        assert!(list_exports(name).is_err(), "{name} may list the exports");
+    }
+    for (name, expected) in [("missing", "peer sent no certificates"), ("foreign", "UnknownIssuer")] {
+        assert!(get_size(name, "web-1").is_err(), "{name} credentials were accepted");
+        wait_for_log(&cluster, "gateway-1", expected)?;
+    }
+
+    // nbdcopy keeps its connection while it waits for input.
+    let mut command = cluster.get_network().create_command("nbdcopy");
+    let mut copy = ChildGuard::spawn(command.args(["-", &format_uri("web", "web-1")]).stdin(Stdio::piped()))?;
+    wait_until(TIMEOUT, || {
+        let events: Vec<serde_json::Value> =
+            serde_json::from_str(&run_line(&cluster, "events --volume web-1 --json")?)?;
+        events.last().filter(|event| event["kind"] == "attached").map(drop).context("web-1 is not attached")
+    })?;
+    run_line(&cluster, "credentials revoke web --role nbd-client --force")?;
+    wait_for_log(&cluster, "gateway-1", "are revoked")?;
+    copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
+    assert!(!copy.wait()?.success());
+    assert!(get_size("web", "web-1").is_err());
+
+    // The successor of a graceful restart serves an attached volume before it has heard from a controller.
+    let _guest = tervol_nbd::client::NbdClient::connect(&run_line(&cluster, "volume uri web-1")?)?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|controller| cluster.kill_node(controller))?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    wait_until(TIMEOUT, || send_plaintext_option(&cluster, 3, b"", b""))?;
+    assert!(get_size("web", "web-1").is_err(), "the restart forgot the revocation");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
+    cluster.restart_node("gateway-1")?;
+    issue_credentials(&cluster, "other", Role::NbdClient)?;
+    run_line(&cluster, "credentials export other.pem --output-directory other")?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume uri db --tls")?;
+    let copy_volume = |uri: &str| run_tool(&cluster, &format!("nbdcopy {uri} null:"));
+    // nbdcopy keeps its connection while it waits for input.
+    let start_copy = || -> Result<ChildGuard> {
+        let mut command = cluster.get_network().create_command("nbdcopy");
+        wait_until_detached(&cluster, "db")?;
+        let copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+        wait_for_recorded_writer(&cluster, "db").map(|()| copy)
+    };
+    let finish_copy = |mut copy: ChildGuard| -> Result<bool> {
+        copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
+        Ok(copy.wait()?.success())
+    };
+
+    let copy = start_copy()?;
+    copy_volume(&uri)?;
+    assert_error(copy_volume(&uri.replace("credentials/nbd-client", "credentials/other")), "policy");
+    assert_error(volume.connect().map(drop), "locked");
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "or set reload_closes_tls = true")?;
+    assert!(finish_copy(copy)?);
+
+    let copy = start_copy()?;
+    cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    assert!(!finish_copy(copy)?);
+    assert_error(volume.connect().map(drop), "may reconnect");
+    wait_until(TIMEOUT, || copy_volume(&uri))?;
+    wait_until_detached(&cluster, "db")?;
+    assert_eq!(volume.connect()?.read_at(0, 4096)?, [1; 4096].as_slice());
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_for_unreachable_writer_until_it_reconnects() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    cluster.get_network().drop_packets(&[cluster.get_node("gateway-1")?.ip], &[Ipv4Addr::LOCALHOST], 0)?;
+    wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
+    assert_error(volume.connect().map(drop), "locked");
+    assert_error(run_line(&cluster, "snapshot rollback db first"), "attached");
+
+    cluster.get_network().heal_partitions()?;
+    qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+    assert!(qemu.wait()?.success());
+    wait_until_detached(&cluster, "db")?;
+    assert_eq!(volume.connect()?.read_at(0, 1)?, [7].as_slice());
+    cluster.close();
+    Ok(())
+}

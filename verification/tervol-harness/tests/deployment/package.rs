@@ -1,0 +1,75 @@
+//! The Debian package, unpacked outside the checkout.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Result;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use tervol_harness::process::{locate_binary, run_command};
+
+const NOBODY_ID: u32 = 65_534;
+/// The same on every architecture.
+const IO_URING_SETUP_SYSCALL: i64 = 425;
+
+/// Does what the default profile of a container runtime does.
+fn forbid_io_uring(command: &mut Command) -> Result<()> {
+    let refusal = SeccompAction::Errno(rustix::io::Errno::PERM.raw_os_error() as u32);
+    let rules = [(IO_URING_SETUP_SYSCALL, Vec::new())].into();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, std::env::consts::ARCH.try_into()?)?;
+    let program = BpfProgram::try_from(filter)?;
+    // SAFETY: the closure makes only system calls, which is allowed between fork and exec.
+    unsafe {
+        command.pre_exec(move || seccompiler::apply_filter(&program).map_err(|_| std::io::Error::last_os_error()))
+    };
+    Ok(())
+}
+
+#[test]
+fn run_demo_from_package_as_restricted_user() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o1777))?;
+    let root = directory.path().join("root");
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/build-package");
+    let package = run_command(Command::new(script).arg(directory.path()).env("TERVOL_BINARY", locate_binary()?))?;
+    run_command(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root))?;
+    let binary = root.join("usr/bin/tervol");
+    let dependencies = run_command(Command::new("dpkg-deb").args(["--field", package.trim(), "Depends"]))?;
+    assert!(dependencies.contains("procps"), "ExecReload needs /bin/kill: dependencies={dependencies}");
+
+    // `verify` requires each unit's program to exist, and reports an unknown key only as a warning.
+    let mut verification = Command::new("systemd-analyze");
+    verification.args(["verify", "--man=no"]);
+    let mut user_lines = std::collections::BTreeSet::new();
+    for name in ["tervol-controller.service", "tervol-gateway.service", "tervol-server@.service"] {
+        let text = fs::read_to_string(root.join("lib/systemd/system").join(name))?;
+        assert!(text.contains("\nLimitCORE=0\n"), "unit={name} allows core dumps");
+        assert!(text.contains("\nType=notify\n"), "unit={name} does not wait for readiness");
+        user_lines.extend(text.lines().filter(|line| line.starts_with("User=")).map(str::to_owned));
+        fs::write(directory.path().join(name), text.replace("/usr/bin/tervol", &binary.to_string_lossy()))?;
+        verification.arg(directory.path().join(name));
+    }
+    assert_eq!(user_lines.len(), 3, "roles share a user: {user_lines:?}");
+    let output = verification.output()?;
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("tervol"), "{output:?}");
+
+    // Each example is valid up to its credentials file, which does not exist.
+    let examples = root.join("usr/share/tervol/examples");
+    for (command, kind) in
+        [("controller", "controller"), ("server", "server"), ("gateway", "gateway"), ("status", "client")]
+    {
+        let output =
+            Command::new(&binary).args([command, "--config"]).arg(examples.join(format!("{kind}.toml"))).output()?;
+        assert!(String::from_utf8_lossy(&output.stderr).contains(".pem: No such file"), "{output:?}");
+    }
+    run_command(Command::new("virt-xml-validate").arg(examples.join("libvirt-domain.xml")).arg("domain"))?;
+
+    let mut demo = Command::new("prlimit");
+    demo.args(["--memlock=65536", "--nofile=1024"]).arg(&binary).arg("demo").uid(NOBODY_ID).gid(NOBODY_ID);
+    demo.current_dir("/").env_clear().env("PATH", "/usr/bin").env("TMPDIR", directory.path());
+    forbid_io_uring(&mut demo)?;
+    assert!(run_command(&mut demo)?.contains("The demo passed"));
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! A volume has one writer, a fenced gateway stays fenced, and a guest reaches only its own volumes.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use tervol_harness::process::{ChildGuard, run_command};
+use tervol_harness::wait_until;
+use tervol_nbd::client::NbdClient;
+use tervol_nbd::format_export_uri;
+
+use crate::nbd_tls::NBD_PORT;
+use crate::support::*;
+
+fn write_block(uri: &str) -> Result<()> {
+    Ok(NbdClient::connect(uri)?.write_at(0, &[1; 4096])?)
+}
+
+#[test]
+fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    cluster.set_config_value("gateway-1", "force_attach", true)?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    for commands in [
+        ["volume detach db --force", "snapshot create db first"],
+        ["volume attach db --gateway gateway-2 --force", "volume detach db"],
+        ["grant remove gateway-1 * --force", "grant add gateway-1 *"],
+    ] {
+        let _client = NbdClient::connect(&uri)?;
+        cluster.signal_node("gateway-1", Signal::TERM)?;
+        wait_until(TIMEOUT, || {
+            cluster.find_running_pid("gateway-1")?.is_none().then_some(()).context("gateway-1 runs")
+        })?;
+        assert_error(run_line(&cluster, "volume detach db"), "a gateway holds");
+        commands.iter().try_for_each(|command| run_line(&cluster, command).map(drop))?;
+        cluster.start_node("gateway-1")?;
+        assert_error(write_block(&uri), "was fenced");
+        assert_eq!(show_volume(&cluster, "db")?["fenced_gateways"][0], "gateway-1");
+        run_line(&cluster, "volume attach db --gateway gateway-1")?;
+        write_block(&uri)?;
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn let_one_process_write() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let run_qemu = |arguments: &[&str]| run_command(Command::new("qemu-io").args(["-f", "raw", &uri]).args(arguments));
+    let _reader = NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?;
+    run_qemu(&["-c", "write -P 2 0 4k"])?;
+    let mut client = NbdClient::connect(&uri)?;
+    for is_reloaded in [false, true] {
+        if is_reloaded {
+            cluster.signal_node("gateway-1", Signal::USR2)?;
+            wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+        }
+        assert!(run_qemu(&["-c", "write -P 3 0 4k"]).is_err(), "is_reloaded={is_reloaded}");
+        run_qemu(&["-r", "-c", "read -P 2 0 4k"])?;
+    }
+    write_block(&uri)?;
+    run_line(&cluster, "volume multi-writer db on")?;
+    run_qemu(&["-c", "write -P 4 0 4k"])?;
+    assert_eq!(client.read_at(0, 1)?, [4].as_slice());
+    assert_error(run_line(&cluster, "volume multi-writer db off"), "disconnect its clients");
+
+    let uri = cluster.create_volume("workers", MIB)?.uri;
+    let options = "--name=job --ioengine=nbd --rw=write --size=1m --numjobs=3".split(' ');
+    run_command(Command::new("fio").args(options).arg(format!("--uri={uri}")))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_write_access_for_writer_across_gateway_restarts() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
+    issue_credentials(&cluster, "other", tervol_transport::Role::NbdClient)?;
+    run_line(&cluster, "credentials export other.pem --output-directory other")?;
+    let restart_gateway = || {
+        cluster.restart_node("gateway-1")?;
+        wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect((cluster.get_node("gateway-1")?.ip, NBD_PORT))?))
+    };
+    restart_gateway()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let tls_client = run_line(&cluster, "volume uri db --tls --qemu")?;
+    let other_tls_client = tls_client.replace("credentials/nbd-client", "credentials/other");
+    let clients = [run_line(&cluster, "volume uri db --qemu")?, other_tls_client, tls_client];
+    let assert_no_other_writer = |clients: &[String]| -> Result<()> {
+        for arguments in clients {
+            let mut command = cluster.get_network().create_command("qemu-io");
+            let result = run_command(command.args(arguments.split(' ')).args(["-c", "write -P 9 4k 4k"]));
+            let message = format!("{:#}", result.expect_err("a second process has written"));
+            assert!(message.contains("locked") || message.contains("Permission denied"), "{message}");
+        }
+        assert_error(run_line(&cluster, "volume detach db"), "a gateway holds");
+        Ok(())
+    };
+    // While the writer over TLS is disconnected, a client with its name and address cannot be told from it.
+    for (options, distinguishable_clients) in [("--qemu", &clients[..]), ("--tls --qemu", &clients[..2])] {
+        let mut qemu = start_qemu_writer(&cluster, options)?;
+        assert_no_other_writer(&clients)?;
+        for _ in 0..2 {
+            restart_gateway()?;
+            assert_no_other_writer(distinguishable_clients)?;
+        }
+        qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+        assert!(qemu.wait()?.success());
+        wait_until_detached(&cluster, "db")?;
+    }
+
+    // A process that has exited cannot reconnect.
+    let qemu = start_qemu_writer(&cluster, "--qemu")?;
+    cluster.kill_node("gateway-1")?;
+    drop(qemu);
+    cluster.start_node("gateway-1")?;
+    let mut client = volume.connect()?;
+    assert_eq!(client.read_at(4095, 2)?, [7, 0].as_slice());
+    client.write_at(0, &[1; 4096])?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_second_gateway_with_same_credentials() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut client = cluster.create_volume("db", MIB)?.connect()?;
+    let (directory, config_directory) = (tempfile::tempdir()?, cluster.get_cluster_directory().join("config"));
+    let socket_path = directory.path().join("copy.sock");
+    let mut config: toml::Table = fs::read_to_string(config_directory.join("gateway-1.toml"))?.parse()?;
+    config.retain(|key, _| !key.ends_with("_address"));
+    config.insert("socket_path".into(), socket_path.display().to_string().into());
+    fs::write(config_directory.join("copy.toml"), config.to_string())?;
+    let mut command = cluster.create_tervol_command();
+    command.arg("gateway").env("TERVOL_CONFIG", config_directory.join("copy.toml")).stderr(Stdio::null());
+    let _copy = ChildGuard::spawn(&mut command)?;
+    wait_until(TIMEOUT, || Ok(std::os::unix::net::UnixStream::connect(&socket_path)?))?;
+    assert_error(write_block(&format_export_uri(&socket_path, "db")), "same credentials");
+    client.write_at(0, &[2; 4096])?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn confine_user_to_its_volumes() -> Result<()> {
+    const NOBODY_UID: u32 = 65534;
+    let (cluster, directory) = (start_cluster()?, tempfile::tempdir_in("/tmp")?);
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o750))?;
+    let socket_path = directory.path().join("nbd.sock");
+    cluster.set_config_value("gateway-1", "socket_path", socket_path.display().to_string())?;
+    for key in ["socket_group_access", "socket_isolates_users"] {
+        cluster.set_config_value("gateway-1", key, true)?;
+    }
+    for name in ["nobody", "nobody.data", "nobody2"] {
+        cluster.create_volume(name, MIB)?;
+        run_line(&cluster, &format!("snapshot create {name} first"))?;
+    }
+    cluster.kill_node("gateway-1")?;
+    let mut command = cluster.create_tervol_command();
+    command.arg("gateway").env("TERVOL_CONFIG", cluster.get_cluster_directory().join("config/gateway-1.toml"));
+    let _gateway = ChildGuard::spawn(command.stderr(Stdio::null()))?;
+    wait_until(TIMEOUT, || write_block(&format_export_uri(&socket_path, "nobody2")))?;
+    let run_nbdinfo = |option: &str, export: &str| {
+        run_command(Command::new("nbdinfo").args([option, &format_export_uri(&socket_path, export)]).uid(NOBODY_UID))
+    };
+    for export in ["nobody", "nobody.data", "nobody@first"] {
+        run_nbdinfo("--size", export)?;
+    }
+    for export in ["nobody2", "nobody2@first", "nobody2+1", "nobody2+read-only"] {
+        assert_error(run_nbdinfo("--size", export), "policy");
+    }
+    assert!(!run_nbdinfo("--list", "")?.contains("nobody2"));
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn release_only_the_volumes_of_exited_writers_after_a_restart() -> Result<()> {
+    let cluster = start_cluster()?;
+    let wait_for_row = |expected: &str| {
+        wait_until(TIMEOUT, || {
+            let table = run_line(&cluster, "gateway list")?.split_whitespace().collect::<Vec<_>>().join(" ");
+            table.ends_with(expected).then_some(()).context(table)
+        })
+    };
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let qemu = start_qemu_writer(&cluster, "--qemu")?;
+    let _client = cluster.create_volume("running", MIB)?.connect()?;
+    wait_for_recorded_writer(&cluster, "running")?;
+    wait_for_row("gateway-1 online 2 - db, running")?;
+    cluster.kill_node("gateway-1")?;
+    drop(qemu);
+    wait_for_row("gateway-1 offline - - db, running")?;
+    cluster.start_node("gateway-1")?;
+    wait_for_row("gateway-1 online 0 - running")?;
+    write_block(&uri)?;
+    cluster.close();
+    Ok(())
+}

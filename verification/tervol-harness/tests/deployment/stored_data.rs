@@ -1,0 +1,249 @@
+//! Every release must open the data directories of all earlier ones, which `tests/fixtures/*.tar.gz` hold.
+//!
+//! `scripts/generate-fixture` adds this release's. An archive lists its own expected content, so `build_fixture` may
+//! change freely. Never regenerate the archive of a released version.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tervol_harness::process::run_command;
+use tervol_harness::{LocalCluster, wait_until};
+use tervol_nbd::client::{self, NbdClient};
+
+use crate::support::*;
+
+const EXPECTATION_FILE: &str = "expected.json";
+const WINDOW_BYTES: usize = 16 << 20;
+/// More than the log entries between two snapshots of a controller.
+const LOG_ENTRY_COUNT: usize = 2100;
+
+/// The format of `EXPECTATION_FILE`. A new field needs `#[serde(default)]`.
+#[derive(Default, Serialize, Deserialize)]
+struct Expectation {
+    /// By volume name, or by `volume@snapshot`.
+    exports: BTreeMap<String, Window>,
+    /// By command. The output must contain each listed field, and may have more.
+    outputs: BTreeMap<String, Value>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Window {
+    offset: u64,
+    length: u32,
+    digest: String,
+}
+
+/// Changes one window of a volume, and tracks what that must contain.
+struct Writer {
+    client: NbdClient,
+    offset: u64,
+    content: Vec<u8>,
+}
+
+impl Writer {
+    fn connect(cluster: &LocalCluster, name: &str, offset: u64, content: Vec<u8>) -> Result<Self> {
+        Ok(Self { client: NbdClient::connect(&run_line(cluster, &format!("volume uri {name}"))?)?, offset, content })
+    }
+
+    /// The data differs by block and by `tag`, but compresses well.
+    fn write_range(&mut self, start: usize, length: usize, tag: u8) -> Result<()> {
+        for index in start..start + length {
+            self.content[index] = [tag, (index >> 12) as u8, (index >> 20) as u8, 0xA5][index % 4096 / 1024];
+        }
+        Ok(self.client.write_at(self.offset + start as u64, &self.content[start..start + length])?)
+    }
+
+    fn trim_range(&mut self, start: usize, length: usize) -> Result<()> {
+        self.content[start..start + length].fill(0);
+        let command = client::Command::Trim { offset: self.offset + start as u64, length: length as u32 };
+        Ok(self.client.execute_command(command).map(drop)?)
+    }
+
+    fn describe_window(&self) -> Window {
+        Window {
+            offset: self.offset,
+            length: self.content.len() as u32,
+            digest: blake3::hash(&self.content).to_string(),
+        }
+    }
+}
+
+fn build_fixture(archive_path: &Path) -> Result<()> {
+    const MIB: usize = 1 << 20;
+    let cluster = start_cluster()?;
+    let run = |arguments: &str| run_line(&cluster, arguments);
+    let mut expected = Expectation::default();
+    for arguments in ["db --size 16MiB", "sparse --size 1TiB", "empty --size 4KiB", "deleted --size 1MiB"] {
+        run(&format!("volume create {arguments}"))?;
+    }
+    run("volume delete deleted")?;
+    run("grant add other-gateway db web-*")?;
+    run("credentials revoke former-admin --role admin --force")?;
+    run("rebuild limits --max-rate 900MB")?;
+
+    // This wraps the WAL, so that checkpoints have moved data to its place.
+    let mut db = Writer::connect(&cluster, "db", 0, vec![0; WINDOW_BYTES])?;
+    let mut sparse = Writer::connect(&cluster, "sparse", (1 << 40) - WINDOW_BYTES as u64, vec![0; WINDOW_BYTES])?;
+    sparse.write_range(WINDOW_BYTES - 5000, 5000, 1)?;
+    db.write_range(0, 12 * MIB, 2)?;
+    db.trim_range(MIB, 2 * MIB)?;
+    db.trim_range(4 * MIB + 4096, 8192)?;
+    run("snapshot create db first")?;
+    expected.exports.insert("db@first".into(), db.describe_window());
+    run("volume clone db first clone")?;
+    let mut clone = Writer::connect(&cluster, "clone", 0, db.content.clone())?;
+    clone.write_range(MIB - 4096, 8192, 3)?;
+    db.write_range(5 * MIB, 9 * MIB, 4)?;
+
+    // What precedes these entries is in the controllers' snapshots, and what follows is only in their logs.
+    run(&format!("grant add gateway-1{}", " *".repeat(LOG_ENTRY_COUNT)))?;
+    for name in cluster.list_node_names("controller")? {
+        let path = cluster.get_node(&name)?.data_directory.join("controller.snapshot");
+        wait_until(TIMEOUT, || path.metadata().with_context(|| format!("{name} has no snapshot")))?;
+    }
+    run(&format!("volume set-primary db {}", cluster.find_server("db", tervol_harness::Role::Backup)?))?;
+    run("volume create late --size 1MiB")?;
+    run("grant add other-gateway late")?;
+    for command in ["grant list", "credentials list-revoked", "rebuild limits", "events --volume deleted"] {
+        expected.outputs.insert(command.into(), serde_json::from_str(&run(&format!("{command} --json"))?)?);
+    }
+    let volumes: Vec<Value> = serde_json::from_str(&run("volume list --json")?)?;
+    let summarize = |volume: &Value| serde_json::json!({"name": volume["name"], "size_bytes": volume["size_bytes"]});
+    expected.outputs.insert("volume list".into(), volumes.iter().map(summarize).collect());
+
+    // The kill follows at once, so these changes are only in the WAL.
+    let pids = cluster.list_nodes()?.into_iter().map(|node| cluster.find_running_pid(&node.name));
+    let pids = pids.collect::<Result<Vec<_>>>()?;
+    db.write_range(MIB + 511, 9000, 5)?;
+    db.trim_range(6 * MIB, MIB + 4096)?;
+    db.write_range(6 * MIB + 4096, 4096, 6)?;
+    sparse.write_range(0, 512, 7)?;
+    pids.into_iter().flatten().try_for_each(|pid| rustix::process::kill_process(pid, rustix::process::Signal::STOP))?;
+    cluster.kill_all_nodes()?;
+
+    for (name, writer) in [("db", db), ("sparse", sparse), ("clone", clone)] {
+        expected.exports.insert(name.into(), writer.describe_window());
+    }
+    expected
+        .exports
+        .insert("empty".into(), Window { offset: 0, length: 4096, digest: blake3::hash(&[0; 4096]).to_string() });
+    let directory = cluster.get_cluster_directory();
+    fs::write(directory.join(EXPECTATION_FILE), serde_json::to_string_pretty(&expected)?)?;
+    let mut command = Command::new("tar");
+    command.args(["--create", "--gzip", "--sparse", "--owner=0", "--group=0", "--file"]).arg(archive_path);
+    run_command(command.arg("--directory").arg(directory).args([EXPECTATION_FILE, "data"]))?;
+    cluster.close();
+    Ok(())
+}
+
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(key, value)| contains_fields(&actual[key], value))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len() && actual.iter().zip(expected).all(|pair| contains_fields(pair.0, pair.1))
+        }
+        _ => actual == expected,
+    }
+}
+
+/// The archive has no keys or addresses: a new cluster with the same node names adopts its data directories.
+fn extract_fixture(archive_path: &Path) -> Result<(LocalCluster, Expectation)> {
+    let cluster = start_cluster()?;
+    cluster.stop_all_nodes()?;
+    let directory = cluster.get_cluster_directory();
+    fs::remove_dir_all(directory.join("data"))?;
+    run_command(
+        Command::new("tar").args(["--extract", "--file"]).arg(archive_path).arg("--directory").arg(&directory),
+    )?;
+    let expected: Expectation = serde_json::from_slice(&fs::read(directory.join(EXPECTATION_FILE))?)?;
+    Ok((cluster, expected))
+}
+
+fn check_export(cluster: &LocalCluster, name: &str, window: &Window) -> Result<NbdClient> {
+    let command = if name.contains('@') { "snapshot" } else { "volume" };
+    let mut client = NbdClient::connect(&run_line(cluster, &format!("{command} uri {}", name.replace('@', " ")))?)?;
+    let digest = blake3::hash(&client.read_at(window.offset, window.length)?).to_string();
+    ensure!(digest == window.digest, "export={name} has other content");
+    Ok(client)
+}
+
+fn check_fixture(archive_path: &Path) -> Result<()> {
+    let (cluster, expected) = extract_fixture(archive_path)?;
+    cluster.start_all_nodes()?;
+    for (command, expected) in &expected.outputs {
+        let actual = serde_json::from_str(&run_line(&cluster, &format!("{command} --json"))?)?;
+        ensure!(contains_fields(&actual, expected), "{command}: expected {expected}, got {actual}");
+    }
+    for (name, window) in &expected.exports {
+        let is_volume = !name.contains('@');
+        if is_volume && !archive_path.ends_with("stored-data-0.1.0.tar.gz") {
+            // The killed gateway of the archive holds the volume, and had another `socket_path`. Version 0.1.0 did not
+            // record that, so its attachments must continue without an operator.
+            run_line(&cluster, &format!("volume detach {name} --force"))?;
+            run_line(&cluster, &format!("volume attach {name}"))?;
+        }
+        let mut client = check_export(&cluster, name, window)?;
+        if is_volume {
+            client.write_at(window.offset, &[8; 512])?;
+            cluster.wait_until_healthy(name, TIMEOUT)?;
+            run_line(&cluster, &format!("volume verify {name}"))?;
+        }
+    }
+    // A rebuild or repair could hide one unreadable directory.
+    for counter in ["rollbacks_detected", "damaged_reads", "repairs"] {
+        ensure!(cluster.sum_counter(counter)? == 0, "{counter} is not zero");
+    }
+    ensure!(!run_line(&cluster, "events --limit 1000 --json")?.contains("vote_lost"), "a replica lost its vote");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn open_generated_fixture() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let archive_path = directory.path().join("stored-data.tar.gz");
+    build_fixture(&archive_path)?;
+    check_fixture(&archive_path)?;
+    if let Some(output_path) = std::env::var_os("TERVOL_FIXTURE_OUTPUT") {
+        fs::copy(&archive_path, output_path)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn recover_controllers_from_released_directories() -> Result<()> {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/stored-data-0.1.0.tar.gz");
+    let (cluster, expected) = extract_fixture(&archive_path)?;
+    let survivor = cluster.get_scratch_directory().join("survivor");
+    fs::rename(cluster.get_node("controller-1")?.data_directory, &survivor)?;
+    ["controller-2", "controller-3"].into_iter().try_for_each(|name| cluster.wipe_node(name))?;
+    cluster.list_nodes()?.iter().try_for_each(|node| cluster.start_node(&node.name))?;
+    run_line(&cluster, &format!("recovery start --server-count 3 --from-directory {}", survivor.display()))?;
+    run_line(&cluster, "recovery admit gateway-1")?;
+    ensure!(run_line(&cluster, "credentials list-revoked")?.contains("former-admin"), "the revocation is lost");
+    for (name, window) in &expected.exports {
+        check_export(&cluster, name, window)?;
+    }
+    for volume in cluster.list_volume_statuses()? {
+        cluster.wait_until_healthy(&volume.name, TIMEOUT)?;
+        run_line(&cluster, &format!("volume verify {}", volume.name))?;
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn open_committed_fixtures() -> Result<()> {
+    let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    let mut paths = fs::read_dir(&directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "gz"));
+    ensure!(!paths.is_empty(), "directory={directory:?} has no archive");
+    paths.iter().try_for_each(|path| check_fixture(path).with_context(|| format!("cannot open {path:?}")))
+}

@@ -1,0 +1,67 @@
+//! Every wire and disk format refuses another version, and names both.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use tervol_protocol::compute_checksum;
+use tervol_transport::Role;
+
+use crate::support::*;
+
+const OTHER_VERSION: u32 = 9999;
+
+#[test]
+fn refuse_other_versions() -> Result<()> {
+    let cluster = start_cluster()?;
+    let leader = find_leader(&cluster)?;
+    for (node, role) in [(leader.as_str(), Role::Controller), ("server-1", Role::Server)] {
+        let config = load_credentials(&cluster, "gateway-1")?.build_client_config(role);
+        let mut client = TlsClient::connect(&cluster, node, NODE_PORT, config)?;
+        client.send_hello(OTHER_VERSION)?;
+        assert_eq!(client.receive_hello()?, PROTOCOL_VERSION);
+        assert_closed(client.receive_message(), "another protocol version");
+        wait_for_log(&cluster, node, "peer_version=9999 of the node protocol does not equal local_version=2")?;
+    }
+
+    let send_request = |name, method, path: &str, headers| {
+        let config = load_credentials(&cluster, name)?.build_client_config(Role::Controller);
+        TlsClient::connect(&cluster, &leader, API_PORT, config)?.send_http_request(method, path, headers)
+    };
+    let response =
+        send_request("controller-1", "POST", &format!("/raft/v1/{leader}/history"), "tervol-format-version: 9999\r\n")?;
+    assert!(
+        response.contains("peer_version=9999 of the controller format does not equal local_version="),
+        "{response}"
+    );
+    let response = send_request("admin", "GET", "/v2/status", "")?;
+    assert!(response.starts_with("HTTP/1.1 404") && response.contains("API version v1"), "{response}");
+
+    cluster.stop_all_nodes()?;
+    let data_directory = cluster.get_node("server-1")?.data_directory;
+    let mut manifests = Vec::new();
+    for path in ["manifest.0", "manifest.1"].map(|name| data_directory.join(name)) {
+        // The header is the magic number, version, length, body checksum and its own checksum, salted with zeros.
+        let mut manifest = fs::read(&path)?;
+        manifest[4..8].copy_from_slice(&OTHER_VERSION.to_le_bytes());
+        let checksum = compute_checksum(&[&manifest[..16], &[0; 32]].concat());
+        manifest[16..20].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(&path, &manifest)?;
+        manifests.push((path, manifest));
+    }
+    let expected = "format_version=9999, but this build supports only";
+    assert_error(cluster.start_node("server-1"), expected);
+    assert_error(cluster.export_replica("server-1", "db", &cluster.get_scratch_directory().join("db.raw")), expected);
+    for (path, expected) in manifests {
+        assert!(fs::read(&path)? == expected, "{path:?} was modified");
+    }
+
+    let database = redb::Database::open(cluster.get_node("controller-1")?.data_directory.join("controller.redb"))?;
+    let transaction = database.begin_write()?;
+    let table = redb::TableDefinition::<&str, &[u8]>::new("values");
+    transaction.open_table(table)?.insert("format_version", b"9999".as_slice())?.context("no version is stored")?;
+    transaction.commit()?;
+    drop(database);
+    assert_error(cluster.start_node("controller-1"), "format_version=9999 is not supported: expected");
+    cluster.close();
+    Ok(())
+}

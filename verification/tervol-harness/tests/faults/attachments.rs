@@ -1,0 +1,97 @@
+//! Reservations, forced takeovers and handoffs between two gateways.
+
+use anyhow::Result;
+use tervol_harness::CheckedVolume;
+use tervol_harness::faults::FaultOptions;
+use tervol_nbd::client::{ClientError, NbdClient};
+
+use crate::scenario::*;
+
+const EIO: u32 = 5;
+const SECOND_GATEWAY: &str = "gateway-2";
+
+/// Returns the scenario, and its volume as reached through the second gateway.
+fn start_scenario() -> Result<(Scenario, CheckedVolume)> {
+    let scenario = Scenario::start(FaultOptions { gateway_count: 2, ..FaultOptions::default() })?;
+    let mut second_volume = scenario.volume.clone();
+    second_volume.uri = scenario.run_tervol(&["volume", "uri", VOLUME, "--gateway", SECOND_GATEWAY])?.trim().to_owned();
+    Ok((scenario, second_volume))
+}
+
+#[track_caller]
+fn assert_refused(volume: &CheckedVolume) {
+    let result = NbdClient::connect(&volume.uri).map(drop);
+    assert!(matches!(result, Err(ClientError::ExportRefused { .. })), "{result:?}");
+}
+
+/// No checked write has these bytes, so the final read-back would expose them.
+#[track_caller]
+fn assert_fenced(client: &mut NbdClient) {
+    let result = client.write_at(0, &[0xee; 4096]);
+    assert!(matches!(result, Err(ClientError::RequestFailed { error_code: EIO })), "{result:?}");
+}
+
+#[test]
+fn reserve_volume_and_take_it_by_force() -> Result<()> {
+    let (mut scenario, second_volume) = start_scenario()?;
+    scenario.check_refusal(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY], "another gateway")?;
+    scenario.check_refusal(&["volume", "detach", VOLUME], "disconnect its clients")?;
+    scenario.check_refusal(&["volume", "delete", VOLUME], "is attached")?;
+    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", GATEWAY])?;
+    scenario.wait_for_progress()?;
+    scenario.stop_load()?.check_no_errors()?;
+    wait_for_condition("the gateway has detached", || Ok(scenario.show_volume(VOLUME)?["attachment"].is_null()))?;
+    assert_refused(&second_volume);
+    scenario.check_refusal(&["volume", "delete", VOLUME], "is attached")?;
+
+    let (first_volume, mut first_client) = (scenario.volume.clone(), scenario.volume.connect()?);
+    scenario.pause_node(GATEWAY)?;
+    scenario.run_tervol(&["volume", "attach", VOLUME, "--gateway", SECOND_GATEWAY, "--force"])?;
+    scenario.volume = second_volume;
+    scenario.start_load()?;
+    scenario.resume_node(GATEWAY)?;
+    assert_fenced(&mut first_client);
+    scenario.stop_load()?.check_no_errors()?;
+    assert_refused(&first_volume);
+
+    tervol_harness::wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "detach", VOLUME]))?;
+    assert_refused(&first_volume);
+    scenario.run_tervol(&["volume", "attach", VOLUME])?;
+    scenario.volume = first_volume;
+    scenario.start_load()?;
+    scenario.finish()
+}
+
+#[test]
+fn hand_off_after_cancelled_attempt_and_failover() -> Result<()> {
+    let (mut scenario, second_volume) = start_scenario()?;
+    let start_handoff = ["volume", "handoff", VOLUME, "--to", SECOND_GATEWAY];
+    scenario.run_tervol(&start_handoff)?;
+    let mut abandoned_client = second_volume.connect()?;
+    second_volume.read_back()?;
+    scenario.run_tervol(&["volume", "handoff", VOLUME, "--cancel"])?;
+    assert_fenced(&mut abandoned_client);
+    assert_refused(&second_volume);
+    scenario.wait_for_progress()?;
+
+    // Each read of the destination is checked against the writes that the source has had acknowledged.
+    scenario.run_tervol(&start_handoff)?;
+    let destination_client = second_volume.connect()?;
+    scenario.kill_node(&scenario.primary)?;
+    second_volume.read_back()?;
+    scenario.wait_for_progress()?;
+    scenario.stop_load()?.check_no_errors()?;
+    scenario.restart_node(GATEWAY)?;
+    let mut source_client = tervol_harness::wait_until(TIMEOUT, || scenario.volume.connect())?;
+    scenario.volume.fill()?;
+    second_volume.read_back()?;
+
+    let first_volume = std::mem::replace(&mut scenario.volume, second_volume);
+    scenario.start_load()?;
+    assert_fenced(&mut source_client);
+    assert_refused(&first_volume);
+    scenario.check_refusal(&["volume", "handoff", VOLUME, "--cancel"], "may already have taken over")?;
+    assert_eq!(scenario.get_counter(SECOND_GATEWAY, "takeovers")?, 1);
+    drop(destination_client);
+    scenario.finish()
+}

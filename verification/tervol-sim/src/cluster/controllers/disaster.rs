@@ -1,0 +1,84 @@
+//! The loss of the controllers' directories, and the operator's steps of a controller recovery.
+
+use rand::Rng;
+use tervol_controller::api::ControllerRecoveryStatus;
+use tervol_controller::{ClusterState, Command, RecoveryCommand, StatusReader};
+use tervol_protocol::ClusterId;
+
+use crate::audit::Audit;
+use crate::{Address, Simulation, Violation};
+
+impl Simulation {
+    /// The committed log, as a copy of a controller's directory would hold it.
+    pub fn copy_controller_log(&self) -> Vec<Command> {
+        self.controllers.log.clone()
+    }
+
+    /// Ends all commits for good. The leader goes on serving `stale_clients`.
+    pub fn destroy_controllers(&mut self, stale_clients: &[Address]) {
+        self.remove_controller_quorum(stale_clients);
+        self.controllers.is_destroyed = true;
+        self.controllers.uncommitted.clear();
+    }
+
+    /// Starts controllers with `log` in place of the destroyed ones. With an empty log, they found a new cluster.
+    pub fn replace_controllers(&mut self, mut log: Vec<Command>) -> Result<(), Violation> {
+        self.run_for(self.config.failure_timeout * 2)?;
+        log.push(Command::InitializeCluster {
+            cluster_id: ClusterId(if log.is_empty() { self.random.random() } else { 0 }),
+        });
+        let group = &mut self.controllers;
+        group.committed = ClusterState::default();
+        log.iter().for_each(|command| drop(group.committed.apply(command)));
+        group.log = log;
+        group.is_destroyed = false;
+        self.restore_controller_quorum();
+        self.run_for(self.config.failure_timeout * 2)
+    }
+
+    fn read_status(&self) -> Option<StatusReader<'_>> {
+        self.controllers.leader.as_ref()?.read_status(self.get_local_time(Address::Controller)).ok()
+    }
+
+    pub fn find_controller_recovery(&self) -> Option<ControllerRecoveryStatus> {
+        Some(self.read_status()?.get_controller_recovery())
+    }
+
+    /// Returns once the recovery has started, which it does when `server_count` servers are connected.
+    pub fn start_controller_recovery(
+        &mut self,
+        survivor: Option<&ClusterState>,
+        server_count: usize,
+    ) -> Result<(), Violation> {
+        let plan_recovery =
+            |simulation: &Self| simulation.read_status()?.plan_controller_recovery(survivor, server_count).ok();
+        let timeout = self.config.failure_timeout * 60;
+        self.wait_until(timeout, "the servers are connected", |simulation| plan_recovery(simulation).is_some())?;
+        let mut commands = survivor.map(ClusterState::list_import_commands).unwrap_or_default();
+        commands.extend(plan_recovery(self));
+        commands.into_iter().for_each(|command| self.commit_recovery_command(command));
+        Ok(())
+    }
+
+    /// Waits for the inventories, and grants all volumes again.
+    pub fn finish_controller_recovery(&mut self) -> Result<(), Violation> {
+        self.wait_until(self.config.failure_timeout * 60, "the servers have reported", |simulation| {
+            simulation.get_cluster_state().find_required_server_count().is_none()
+        })?;
+        self.grant_all_volumes();
+        self.commit_commands(Vec::new());
+        Ok(())
+    }
+
+    /// Counts the replicas on the server's disk, whether or not they run.
+    pub fn count_stored_replicas(&self, server: usize) -> usize {
+        let audits =
+            self.servers[server].disks.iter().flat_map(|disk| Audit::open_flushed(&disk.content, &self.config.store));
+        audits.map(|audit| audit.recovery.replicas.len()).sum()
+    }
+
+    /// The controllers must have a leader.
+    pub fn commit_recovery_command(&mut self, command: RecoveryCommand) {
+        self.commit_commands(vec![Command::Recover(command)]);
+    }
+}

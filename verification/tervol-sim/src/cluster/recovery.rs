@@ -1,0 +1,190 @@
+//! The operator's forced recovery, and how the checks continue after it.
+
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use tervol_controller::AdminRequest;
+use tervol_controller::api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
+use tervol_protocol::{
+    AttachmentGeneration, BLOCK_BYTES, BLOCKS_PER_REGION, Lsn, Position, ReplicaLocation, VolumeConfig,
+};
+use tervol_storage::FileName;
+
+use super::{Simulation, parse_volume_name};
+use crate::audit::{Audit, Difference};
+use crate::disk::get_public_id;
+use crate::ledger::SnapshotImage;
+use crate::{Address, Violation};
+
+impl Simulation {
+    /// Flips a bit at the start of a random page of each index file.
+    pub fn corrupt_indexes(&mut self, server: usize) {
+        trace!(self, "FAULT corrupt the indexes of server-{server}");
+        let state = &mut self.servers[server];
+        state.is_corrupted = true;
+        for disk in &mut state.disks {
+            for file in disk.content.list_files().into_iter().filter(|file| matches!(file, FileName::Index { .. })) {
+                if let Some(&offset) = disk.content.list_pages(file).choose(&mut self.random) {
+                    disk.content.flip_bit(file, offset, 0);
+                    disk.flipped_offsets.push((file, offset));
+                }
+            }
+        }
+    }
+
+    /// Plans a recovery and confirms it. Returns `None` if the controller refuses either step.
+    pub fn recover_volume(&mut self, name: &str) -> Result<Option<RecoveryPlan>, Violation> {
+        self.recover_volume_from(name, None)
+    }
+
+    pub fn recover_volume_from(
+        &mut self,
+        name: &str,
+        server: Option<usize>,
+    ) -> Result<Option<RecoveryPlan>, Violation> {
+        let server = server.map(|server| Address::Server(server).to_string());
+        let timeout = self.config.failure_timeout;
+        self.controllers.recovery_plan_id = None;
+        if !self.submit_admin_request(AdminRequest::PlanRecovery { name: name.into(), server }) {
+            return Ok(None);
+        }
+        self.wait_until(timeout * 60, "the recovery is planned", |simulation| simulation.find_outcome().is_some())?;
+        let Some((plan_id, RecoveryOutcome::Planned(plan))) = self.find_outcome() else { return Ok(None) };
+        trace!(self, "ADMIN {plan:?}");
+        let config = self.get_cluster_state().find_volume(name).expect("the volume exists").config.clone();
+        let survivor = (0..self.servers.len()).find(|server| Address::Server(*server).to_string() == plan.server);
+        if !self.is_damage_explained(&config, survivor.expect("the server exists"), &plan) {
+            return Err(Violation::FalseDifference { volume_id: config.volume_id, outcome: format!("{plan:?}") });
+        }
+        let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
+        ledger.is_loss_accepted = plan.write_loss != WriteLoss::None;
+        ledger.is_content_arbitrary = plan.write_loss == WriteLoss::Arbitrary;
+        let is_recovered = self.submit_admin_request(AdminRequest::Recover { name: name.into(), plan_id })
+            && self.run_until(timeout * 5, |simulation| {
+                let recovery = &simulation.get_cluster_state().get_volumes()[&config.volume_id].config.recovery;
+                recovery.as_ref().is_some_and(|recovery| recovery.epoch > config.epoch)
+            })?;
+        if is_recovered {
+            self.count_state(if plan.write_loss == WriteLoss::None {
+                "forced_recoveries_of_damage"
+            } else {
+                "forced_recoveries_with_loss"
+            });
+        }
+        Ok(is_recovered.then_some(plan))
+    }
+
+    /// A base lane overwrites blocks in place without the WAL, so a crash before the learner's next checkpoint leaves
+    /// them with their old checksums. That concerns only the blocks that a resumed rebuild would send again: those of
+    /// unverified regions that were written after their watermark. Any other damage must have been injected.
+    fn is_damage_explained(&self, config: &VolumeConfig, survivor: usize, plan: &RecoveryPlan) -> bool {
+        if plan.damaged_byte_ranges.is_empty() || self.servers[survivor].is_corrupted {
+            return true;
+        }
+        let replica = parse_volume_name(&config.name).and_then(|volume| self.inspect_replica(survivor, volume));
+        let Some(coverage) = replica.map(|replica| replica.coverage).filter(|coverage| !coverage.is_complete) else {
+            return false;
+        };
+        let ledger = &self.checker.ledgers[&config.volume_id];
+        let mut blocks =
+            plan.damaged_byte_ranges.iter().flat_map(|bytes| bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES);
+        blocks.all(|block| {
+            let region = block / BLOCKS_PER_REGION;
+            let watermark = coverage.watermarks.iter().find(|watermark| watermark.end_region > region);
+            region >= coverage.verified_region
+                && ledger.is_written_after(block, watermark.map_or(Lsn(0), |watermark| watermark.lsn))
+        })
+    }
+
+    fn find_outcome(&self) -> Option<(u64, RecoveryOutcome)> {
+        let reader = self.controllers.leader.as_ref()?.read_status(self.get_local_time(Address::Controller)).ok()?;
+        let status = reader.get_recovery_plan(self.controllers.recovery_plan_id?).ok()?;
+        Some((status.plan_id, status.outcome?))
+    }
+
+    /// Recovers the volumes that have not healed, if a member has injected damage. Any other timeout is a violation.
+    /// Returns whether it recovered any, and lost no write unless a sole member's disk was damaged.
+    pub(super) fn recover_damaged_volumes(&mut self) -> Result<bool, Violation> {
+        let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
+        let mut is_recovered = false;
+        for name in unhealthy.map(|config| config.name.clone()).collect::<Vec<_>>() {
+            let config = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config;
+            let members = &config.members;
+            let last_server = config.iter_locations().last().map(|location| self.find_server(location));
+            if !members.iter().any(|member| self.servers[self.find_server(&member.location)].is_corrupted) {
+                continue;
+            }
+            let is_sole_member_damaged =
+                matches!(&members[..], [member] if self.is_replica_damaged(config, &member.location));
+            let plan = match self.recover_volume(&name)? {
+                None if is_sole_member_damaged => self.recover_volume_from(&name, last_server)?,
+                plan => plan,
+            };
+            let Some(plan) = plan else { continue };
+            if plan.write_loss != WriteLoss::None && !is_sole_member_damaged {
+                return Ok(false);
+            }
+            is_recovered = true;
+        }
+        Ok(is_recovered)
+    }
+
+    /// Damage elsewhere on its server does not count.
+    fn is_replica_damaged(&self, config: &VolumeConfig, location: &ReplicaLocation) -> bool {
+        let disk = self.servers[self.find_server(location)].get_disk(config.volume_id);
+        let ledger = &self.checker.ledgers[&config.volume_id];
+        let audit = Audit::open(disk.content.clone(), &self.config.store);
+        match audit.and_then(|mut audit| audit.compare_replica(location.replica_id, ledger)) {
+            Ok(_) => disk.iter_flipped_files().any(|file| {
+                !matches!(file, FileName::Index { .. })
+                    && file.get_replica_id().map(get_public_id) == Some(location.replica_id)
+            }),
+            Err(difference) => matches!(difference, Difference::Detected(_)),
+        }
+    }
+
+    /// Called at every commit of a recovery, and with `elected` at every election, before the election is checked.
+    pub(super) fn track_recovery(&mut self, config: &VolumeConfig, elected: Option<Position>) {
+        let Some(recovery) = &config.recovery else { return };
+        self.checker.snapshots.deleted_ids.extend(&recovery.damage.snapshot_ids);
+        let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
+        if ledger.is_loss_accepted && ledger.lost_before_epoch < recovery.epoch {
+            ledger.lost_before_epoch = recovery.epoch;
+            ledger.last_saved = Position::default();
+        }
+        if ledger.recovery.is_none_or(|(epoch, _)| epoch < recovery.epoch) {
+            ledger.recovery = Some((recovery.epoch, AttachmentGeneration(config.revision.0)));
+            ledger.recovered_lsn = None;
+        }
+        let (Some(last), None, Some((_, generation))) = (elected, ledger.recovered_lsn, ledger.recovery) else {
+            return;
+        };
+        ledger.recovered_lsn = Some(last.lsn);
+        let is_loss_accepted = ledger.is_loss_accepted;
+        if ledger.is_content_arbitrary {
+            self.adopt_content(config, last);
+        }
+        // With the writes that the survivor never received, the plan gives up the snapshots among them.
+        let snapshots = &self.get_cluster_state().get_volumes()[&config.volume_id].registry.snapshots;
+        let lost_snapshots = snapshots.iter().filter(|snapshot| is_loss_accepted && snapshot.lsn > last.lsn);
+        let lost_ids: Vec<_> = lost_snapshots.map(|snapshot| snapshot.id).collect();
+        self.checker.snapshots.deleted_ids.extend(lost_ids);
+        let Some(volume) = parse_volume_name(&config.name) else { return };
+        let mut model = self.get_ledger(config.volume_id).compute_model(last, &[]).expect("an elected log is flushed");
+        model.head.retain(|block, _| !recovery.damage.blocks.iter().any(|damaged| damaged.contains(block)));
+        self.history.record_rollback_start(volume, generation, Arc::new(model.head));
+    }
+
+    /// Restarts the reference model from whatever the survivor holds. All later replicas must equal that.
+    fn adopt_content(&mut self, config: &VolumeConfig, last: Position) {
+        self.count_state("forced_recoveries_of_unfinished_rebuilds");
+        let location = &config.members[0].location;
+        let audit = Audit::open(
+            self.servers[self.find_server(location)].get_disk(config.volume_id).content.clone(),
+            &self.config.store,
+        );
+        let blocks = audit.expect("the survivor's store is open").read_head(location.replica_id, last.lsn);
+        self.get_ledger(config.volume_id).image_id = None;
+        self.get_ledger(config.volume_id).origin = SnapshotImage { lsn: last.lsn, blocks: Arc::new(blocks) };
+    }
+}

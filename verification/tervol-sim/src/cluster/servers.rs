@@ -1,0 +1,436 @@
+//! Server processes and the faults of their disks.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use rand::prelude::*;
+use tervol_protocol::{BootId, DiskId, ReplicaId, Timestamp, VolumeId};
+use tervol_server::{Counters, ReplicaSnapshot, ServerError, ServerOptions};
+use tervol_storage::{DiskOperation, FileName, MemoryDisk, PAGE_SIZE, Store};
+
+use super::{Event, Input, Simulation, advance_node};
+use crate::audit::Audit;
+use crate::disk::{CAPACITY_BYTES, SimulatedDisk};
+use crate::disk_throttle::DiskThrottle;
+use crate::scheduler::sample_duration;
+use crate::server_process::ServerProcess;
+use crate::{Address, DiskSnapshot, Violation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CrashKind {
+    /// Connections are reset, and unflushed writes stay in the host's volatile cache.
+    Process,
+    /// The node falls silent, and unflushed writes are lost, torn or reordered.
+    PowerLoss,
+}
+
+pub(super) struct Server {
+    pub core: Option<ServerProcess>,
+    pub boot_id: BootId,
+    boot_count: u64,
+    /// Replaces that of the configuration.
+    failure_timeout: Option<Duration>,
+    /// By shard. They divide one disk.
+    pub disks: Vec<SimulatedDisk>,
+    /// `None` is unlimited.
+    capacity_bytes: Option<u64>,
+    pub throttle: DiskThrottle,
+    latency_factor: u32,
+    /// When the disk was last wiped or rolled back.
+    pub replacement_time: Option<Duration>,
+    /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
+    pub is_corrupted: bool,
+    /// All replicas were repaired after such a fault. A source may still have a lost table page that no replica reads.
+    pub was_repaired: bool,
+    /// The server never returns.
+    pub is_destroyed: bool,
+}
+
+impl Server {
+    pub fn new(shard_count: usize) -> Self {
+        Self {
+            core: None,
+            boot_id: BootId(0),
+            boot_count: 0,
+            failure_timeout: None,
+            disks: (0..shard_count).map(|_| SimulatedDisk::new()).collect(),
+            capacity_bytes: None,
+            throttle: DiskThrottle::default(),
+            latency_factor: 1,
+            replacement_time: None,
+            is_corrupted: false,
+            was_repaired: false,
+            is_destroyed: false,
+        }
+    }
+
+    /// A simulated server never changes its shard count.
+    pub fn get_shard(&self, volume_id: VolumeId) -> usize {
+        volume_id.get_shard_key().get_index() % self.disks.len()
+    }
+
+    pub fn get_disk(&self, volume_id: VolumeId) -> &SimulatedDisk {
+        &self.disks[self.get_shard(volume_id)]
+    }
+
+    pub fn find_store(&self, volume_id: VolumeId) -> Option<&Store> {
+        self.core.as_ref()?.iter_cores().nth(self.get_shard(volume_id))?.get_store()
+    }
+
+    /// Returns whether a write or flush of the current boot returned EIO.
+    pub fn has_disk_failed(&self) -> bool {
+        self.disks.iter().any(|disk| disk.has_failed)
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.disks.iter().map(|disk| disk.content.get_used_bytes()).sum()
+    }
+
+    /// Returns the files of `shard`, with the capacity that the other shards leave.
+    fn prepare_disk(&mut self, shard: usize) -> &mut SimulatedDisk {
+        let get_other_bytes = || self.get_used_bytes() - self.disks[shard].content.get_used_bytes();
+        let capacity_bytes =
+            self.capacity_bytes.map_or(CAPACITY_BYTES, |bytes| bytes.saturating_sub(get_other_bytes()));
+        self.disks[shard].content.set_capacity(capacity_bytes);
+        &mut self.disks[shard]
+    }
+}
+
+impl Simulation {
+    /// Does nothing if the server is running or destroyed.
+    pub fn start_server(&mut self, server: usize) {
+        if self.servers[server].core.is_some() || self.servers[server].is_destroyed {
+            return;
+        }
+        (0..self.servers[server].disks.len()).for_each(|shard| self.observe_recovered_records(server, shard));
+        let name = Address::Server(server).to_string();
+        let options = ServerOptions {
+            address: format!("{name}:7000"),
+            host: name.clone(),
+            rack: name.clone(),
+            name,
+            boot_id: BootId(self.random.random()),
+            new_disk_id: DiskId(self.random.random()),
+            failure_timeout: self.servers[server].failure_timeout.unwrap_or(self.config.failure_timeout),
+            store: self.config.store.clone(),
+            limits: self.config.replication_limits,
+            scrub: self.config.scrub,
+            shards: self.config.get_shard_options(server),
+        };
+        let state = &mut self.servers[server];
+        state.boot_id = options.boot_id;
+        state.core = Some(ServerProcess::new(options, self.config.batch_delay));
+        self.start_process(Address::Server(server));
+    }
+
+    /// Applies from the server's next start.
+    pub fn set_server_failure_timeout(&mut self, server: usize, failure_timeout: Duration) {
+        self.servers[server].failure_timeout = Some(failure_timeout);
+    }
+
+    /// A power loss also affects a server whose process is not running.
+    pub fn crash_server(&mut self, server: usize, kind: CrashKind) {
+        let state = &mut self.servers[server];
+        let has_failed = state.has_disk_failed();
+        let kind = if has_failed { CrashKind::PowerLoss } else { kind };
+        for disk in &mut state.disks {
+            disk.has_write_error &= !has_failed;
+            disk.interrupt_requests(&mut self.random);
+            if kind == CrashKind::PowerLoss {
+                disk.content.crash(self.random.random());
+            }
+        }
+        if let Some(core) = state.core.take() {
+            state.boot_count += 1;
+            self.statistics.add_counters("server", &core.get_counters());
+            self.stop_process(Address::Server(server), kind);
+        }
+    }
+
+    pub fn restart_server(&mut self, server: usize, kind: CrashKind) {
+        self.crash_server(server, kind);
+        self.start_server(server);
+    }
+
+    /// Stops the server for good.
+    pub fn destroy_server(&mut self, server: usize) {
+        self.wipe_disk(server);
+        self.servers[server].is_destroyed = true;
+    }
+
+    /// The counters of the running process.
+    pub fn get_server_counters(&self, server: usize) -> Counters {
+        self.servers[server].core.as_ref().map(ServerProcess::get_counters).unwrap_or_default()
+    }
+
+    /// Returns `None` unless the server runs a replica of `volume`.
+    pub fn inspect_replica(&self, server: usize, volume: usize) -> Option<ReplicaSnapshot> {
+        let volume_id = self.get_volume_config(volume).volume_id;
+        let replicas = self.servers[server].core.as_ref()?.inspect_replicas();
+        replicas.into_iter().find(|replica| replica.header.volume_id == volume_id)
+    }
+
+    /// The replica that the committed config assigns to the server.
+    pub fn find_replica_id(&self, server: usize, volume: usize) -> Option<ReplicaId> {
+        let mut locations = self.get_volume_config(volume).iter_locations();
+        locations.find(|location| self.find_server(location) == server).map(|location| location.replica_id)
+    }
+
+    /// Copies the flushed content of the disk.
+    pub fn snapshot_disk(&self, server: usize) -> DiskSnapshot {
+        let mut contents: Vec<_> = self.servers[server].disks.iter().map(|disk| disk.content.clone()).collect();
+        contents.iter_mut().for_each(MemoryDisk::discard_unflushed_changes);
+        DiskSnapshot { contents, is_corrupted: self.servers[server].is_corrupted }
+    }
+
+    /// Kills the server and replaces its data directory.
+    pub fn restore_disk(&mut self, server: usize, snapshot: &DiskSnapshot) {
+        self.crash_server(server, CrashKind::Process);
+        trace!(self, "FAULT replace the disk of server-{server}");
+        let state = &mut self.servers[server];
+        for (disk, content) in state.disks.iter_mut().zip(&snapshot.contents) {
+            disk.content = content.clone();
+            disk.flipped_offsets.clear();
+        }
+        state.replacement_time = Some(self.now);
+        state.capacity_bytes = None;
+        state.is_corrupted |= snapshot.is_corrupted;
+    }
+
+    /// Kills the server and empties its data directory.
+    pub fn wipe_disk(&mut self, server: usize) {
+        let contents = vec![MemoryDisk::new(CAPACITY_BYTES); self.servers[server].disks.len()];
+        self.restore_disk(server, &DiskSnapshot { contents, is_corrupted: false });
+    }
+
+    /// Returns whether the controllers' committed record proves that `snapshot` is old, even after further restarts.
+    pub(crate) fn is_rollback_detectable(&self, server: usize, snapshot: &DiskSnapshot) -> bool {
+        (0..).zip(&snapshot.contents).any(|(shard, content)| self.is_shard_rollback_detectable(server, shard, content))
+    }
+
+    fn is_shard_rollback_detectable(&self, server: usize, shard: usize, content: &MemoryDisk) -> bool {
+        const MARGIN_BYTES: u64 = 16 * PAGE_SIZE as u64;
+        let name = Address::Server(server).to_string();
+        let Ok(Audit { recovery, .. }) = Audit::open(content.clone(), &self.config.store) else {
+            return false;
+        };
+        self.get_cluster_state().get_servers().values().map(|record| &record.registration).any(|recorded| {
+            recorded.name == name
+                && (!recovery.recent_boot_ids.contains(&recorded.boot_id)
+                    || recovery.wal_position + MARGIN_BYTES < recorded.wal_positions.get_position(shard))
+        })
+    }
+
+    /// Requests that match `predicate` do not complete until [`Self::resume_disk`], and a crash discards them.
+    pub fn stall_disk(&mut self, server: usize, predicate: impl Fn(&DiskOperation) -> bool + 'static) {
+        trace!(self, "FAULT stall the disk of server-{server}");
+        let predicate = std::rc::Rc::new(predicate);
+        self.servers[server].disks.iter_mut().for_each(|disk| disk.stall_predicate = Some(predicate.clone()));
+    }
+
+    /// Ends a stall or a slowdown.
+    pub fn resume_disk(&mut self, server: usize) {
+        trace!(self, "FAULT resume the disk of server-{server}");
+        self.servers[server].latency_factor = 1;
+        for shard in 0..self.servers[server].disks.len() {
+            let disk = &mut self.servers[server].disks[shard];
+            disk.stall_predicate = None;
+            for request_id in std::mem::take(&mut disk.stalled_requests) {
+                self.schedule_disk_completion(server, shard, request_id, self.now);
+            }
+        }
+    }
+
+    pub fn slow_disk(&mut self, server: usize, latency_factor: u32) {
+        trace!(self, "FAULT slow the disk of server-{server} by latency_factor={latency_factor}");
+        self.servers[server].latency_factor = latency_factor;
+    }
+
+    /// Leaves `free_bytes` on the disk, or unlimited space.
+    pub fn set_free_space(&mut self, server: usize, free_bytes: Option<u64>) {
+        trace!(self, "FAULT server-{server} has free_bytes={free_bytes:?}");
+        self.checker.is_no_space_allowed |= free_bytes.is_some();
+        let state = &mut self.servers[server];
+        state.capacity_bytes = free_bytes.map(|free_bytes| state.get_used_bytes() + free_bytes);
+    }
+
+    /// The next write or flush returns EIO. The server must then exit, and loses its unflushed writes.
+    pub fn fail_next_write(&mut self, server: usize) {
+        trace!(self, "FAULT the next write of server-{server} fails");
+        self.servers[server].disks.iter_mut().for_each(|disk| disk.has_write_error = true);
+    }
+
+    pub fn fail_next_reads(&mut self, server: usize, read_count: u32) {
+        trace!(self, "FAULT the next read_count={read_count} reads of server-{server} fail");
+        self.servers[server].disks.iter_mut().for_each(|disk| disk.read_error_count = read_count);
+        self.servers[server].is_corrupted = true;
+    }
+
+    /// Flips a bit of `block` in the data file. Returns false if the block has not been written there yet.
+    ///
+    /// The checks do not tolerate this damage: promoting or auditing the replica before its repair is a violation.
+    pub fn corrupt_block(&mut self, server: usize, volume: usize, block: u64) -> bool {
+        let Some(replica_id) = self.find_replica_id(server, volume) else { return false };
+        trace!(self, "FAULT corrupt block={block} of server-{server}");
+        let volume_id = self.get_volume_config(volume).volume_id;
+        let state = &mut self.servers[server];
+        // Only the running store knows what a rebuild has written since the last checkpoint.
+        let lookup = state.find_store(volume_id).map(|store| store.locate_block(replica_id, block));
+        let shard = state.get_shard(volume_id);
+        let content = &mut state.disks[shard].content;
+        let location = match lookup.map(|lookup| std::pin::pin!(lookup).poll(&mut Context::from_waker(Waker::noop()))) {
+            Some(Poll::Ready(location)) => location,
+            _ => Audit::open(content.clone(), &self.config.store)
+                .ok()
+                .and_then(|mut audit| audit.locate_block(replica_id, block)),
+        };
+        location.is_some_and(|(file, offset)| content.flip_bit(file, offset + 100, 3))
+    }
+
+    /// Flips a bit in every page of a replica's block table. Returns false if it has none yet.
+    pub fn corrupt_table(&mut self, server: usize, volume: usize) -> bool {
+        let Some(replica_id) = self.find_replica_id(server, volume) else { return false };
+        trace!(self, "FAULT corrupt the table of server-{server}");
+        let shard = self.servers[server].get_shard(self.get_volume_config(volume).volume_id);
+        let state = &mut self.servers[server];
+        let file = FileName::Table { replica_id };
+        state.is_corrupted = true;
+        let offsets = state.disks[shard].content.list_pages(file);
+        offsets.iter().for_each(|offset| _ = state.disks[shard].content.flip_bit(file, offset + 20, 3));
+        !offsets.is_empty()
+    }
+
+    /// Makes the checks tolerate damage on the server's disk.
+    pub fn tolerate_corruption(&mut self, server: usize) {
+        self.servers[server].is_corrupted = true;
+    }
+
+    /// Flips a bit in a random file, except in the last WAL batches, where damage is an undetectable rollback.
+    pub fn corrupt_random_page(&mut self, server: usize) {
+        let disks = &mut self.servers[server].disks;
+        let list_files = |shard: usize| disks[shard].content.list_files().into_iter().map(move |file| (shard, file));
+        let files: Vec<_> = (0..disks.len()).flat_map(list_files).collect();
+        let Some(&(shard, file)) = files.choose(&mut self.random) else { return };
+        let disk = &mut disks[shard];
+        let Some(&page_offset) = disk.content.list_pages(file).choose(&mut self.random) else { return };
+        // Headers and short structures are at the start of a page.
+        let length = if self.random.random() { 64 } else { PAGE_SIZE as u64 };
+        let offset = page_offset + self.random.random_range(0..length);
+        if file != FileName::Wal || !disk.is_unwitnessed(offset) {
+            disk.content.flip_bit(file, offset, self.random.random());
+            disk.flipped_offsets.extend(file.get_replica_id().map(|_| (file, offset)));
+            self.servers[server].is_corrupted = true;
+            trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
+        }
+    }
+
+    fn schedule_disk_completion(&mut self, server: usize, shard: usize, request_id: u64, service_time: Duration) {
+        let Server { boot_count, latency_factor, .. } = self.servers[server];
+        let typical = self.config.disk_latency * latency_factor;
+        let max = typical * if self.random.random_bool(0.05) { 16 } else { 2 };
+        let time = service_time + sample_duration(&mut self.random, typical / 2, max);
+        self.scheduler.schedule_event(time, Event::DiskCompletion { server, shard, boot_count, request_id });
+    }
+
+    pub(super) fn complete_disk_request(&mut self, server: usize, shard: usize, boot_count: u64, request_id: u64) {
+        let state = &mut self.servers[server];
+        if state.boot_count == boot_count
+            && let Some(completion) = state.prepare_disk(shard).complete_request(request_id)
+        {
+            trace!(
+                self,
+                "disk server-{server} shard={shard} completes request={request_id} error={:?}",
+                completion.result.as_ref().err()
+            );
+            state.core.as_mut().expect("a crash ends the boot").complete_disk_request(shard, completion);
+            self.schedule_batch(Address::Server(server));
+        }
+    }
+
+    pub(super) fn advance_server(
+        &mut self,
+        server: usize,
+        now: Timestamp,
+        inputs: VecDeque<Input>,
+    ) -> Option<Timestamp> {
+        let (deadline, outputs) = advance_node(self.servers[server].core.as_mut()?, now, &self.node_ids, inputs);
+        self.sample_segments(server);
+        while let Some((shard, request)) = self.servers[server].core.as_ref()?.poll_disk_request() {
+            trace!(
+                self,
+                "disk server-{server} shard={shard} starts request={} {}",
+                request.id,
+                describe_operation(&request.operation)
+            );
+            let throttle = &mut self.servers[server].throttle;
+            let service_time = self
+                .config
+                .disk_limits
+                .map_or(self.now, |limits| throttle.enqueue_operation(self.now, limits, &request.operation));
+            let request_id = request.id;
+            let mut records = Vec::new();
+            let disk = self.servers[server].prepare_disk(shard);
+            disk.submit_request(&mut self.random, request, |replica_id, record| {
+                records.push((replica_id, record.clone()))
+            });
+            records.iter().for_each(|(replica_id, record)| self.observe_record(*replica_id, record));
+            self.schedule_disk_completion(server, shard, request_id, service_time);
+        }
+        self.send_outputs(Address::Server(server), outputs);
+        self.check_log_bound(server);
+        if self.servers[server].core.as_ref()?.get_fatal_error().is_some() {
+            self.handle_exit(server);
+            return None;
+        }
+        Some(deadline)
+    }
+
+    /// Acts as the supervisor, which restarts the server, and as the operator, who replaces a disk that cannot be opened.
+    fn handle_exit(&mut self, server: usize) {
+        let state = &self.servers[server];
+        let Some(error) = state.core.as_ref().and_then(ServerProcess::get_fatal_error) else { return };
+        trace!(self, "FAULT server-{server} exits: {error}");
+        let is_open_error = matches!(error, ServerError::Open(_));
+        let is_out_of_space = matches!(error, ServerError::Open(error) if error.is_out_of_space());
+        if state.has_disk_failed() || is_out_of_space {
+            self.count_state("exits_after_io_error");
+            self.crash_server(server, CrashKind::Process);
+        } else if is_open_error && state.is_corrupted {
+            self.crash_server(server, CrashKind::Process);
+            // Read errors pass, but flipped bits stay.
+            if self.servers[server]
+                .disks
+                .iter()
+                .any(|disk| Audit::open(disk.content.clone(), &self.config.store).is_err())
+            {
+                self.count_state("unopenable_disks");
+                self.wipe_disk(server);
+            }
+        } else {
+            self.report_violation(Violation::UnexpectedExit { server, error: error.to_string() });
+        }
+        let delay = sample_duration(&mut self.random, self.config.failure_timeout / 4, self.config.failure_timeout * 4);
+        let boot_count = self.servers[server].boot_count;
+        self.scheduler.schedule_event(self.now + delay, Event::Restart { server, boot_count });
+    }
+
+    pub(super) fn restart_exited_server(&mut self, server: usize, boot_count: u64) {
+        if self.servers[server].boot_count == boot_count {
+            self.start_server(server);
+        }
+    }
+}
+
+fn describe_operation(operation: &DiskOperation) -> String {
+    match operation {
+        DiskOperation::Read { file, offset, length } => format!("read {file} offset={offset} length={length}"),
+        DiskOperation::Write { file, offset, data, .. } => {
+            format!("write {file} offset={offset} length={}", data.len())
+        }
+        DiskOperation::PunchHole { file, offset, length } => format!("punch {file} offset={offset} length={length}"),
+        DiskOperation::Flush { file } => format!("flush {file}"),
+        DiskOperation::Remove { file } => format!("remove {file}"),
+        _ => "other".to_owned(),
+    }
+}

@@ -1,0 +1,220 @@
+//! Snapshot requests, and the checks at the commit of each snapshot operation and clone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tervol_controller::api::{CloneRequest, SnapshotRequest};
+use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, SnapshotRecord};
+use tervol_protocol::{
+    AttachmentGeneration, Epoch, ReplicaId, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation,
+    SnapshotReport, VolumeConfig, VolumeId,
+};
+
+use super::{Server, Simulation, get_volume_name, parse_volume_name};
+use crate::Violation;
+use crate::audit::Audit;
+use crate::ledger::SnapshotImage;
+
+#[derive(Default)]
+pub(super) struct SnapshotChecker {
+    /// Every snapshot that was ever saved, by the reference model.
+    pub images: BTreeMap<SnapshotId, SnapshotImage>,
+    /// The snapshots whose deletion has started.
+    pub deleted_ids: BTreeSet<SnapshotId>,
+    /// The source of each clone, deleted or not.
+    pub source_ids: BTreeMap<VolumeId, VolumeId>,
+    started_tokens: BTreeSet<u64>,
+    /// The history's tick at the start of each operation.
+    start_ticks: BTreeMap<Revision, u64>,
+    reported_operations: BTreeSet<(Epoch, Revision)>,
+    token_count: u64,
+}
+
+impl Simulation {
+    pub fn list_snapshots(&self, volume: usize) -> &[SnapshotRecord] {
+        self.get_cluster_state().find_volume(&get_volume_name(volume)).map_or(&[], |record| &record.registry.snapshots)
+    }
+
+    /// Builds a request with a new token. Submitting it several times must have the effect of submitting it once.
+    pub fn build_snapshot_request(&mut self, volume: usize, kind: SnapshotCommandKind, name: &str) -> AdminRequest {
+        let request =
+            SnapshotRequest { name: name.into(), content_id: None, idempotency_token: Some(self.allocate_token()) };
+        AdminRequest::ChangeSnapshots { name: get_volume_name(volume), kind, request }
+    }
+
+    /// Returns the number that the clone will have, and the request that creates it.
+    pub fn build_clone_request(&mut self, source: usize, snapshot: &str) -> (usize, AdminRequest) {
+        let volume = self.add_guest();
+        let idempotency_token = Some(self.allocate_token());
+        let request = CloneRequest { name: get_volume_name(volume), snapshot: snapshot.into(), idempotency_token };
+        (volume, AdminRequest::CloneVolume { source_name: get_volume_name(source), request })
+    }
+
+    /// A clone can inherit a lost page that a repair has replaced. So can a source that was rebuilt from a clone's files.
+    pub(super) fn may_inherit_damage(&self, server: &Server, replica_id: ReplicaId) -> bool {
+        let is_clone = self.checker.snapshots.source_ids.contains_key(&self.checker.volume_ids[&replica_id]);
+        let open_audit =
+            || Audit::open_flushed(&server.get_disk(self.checker.volume_ids[&replica_id]).content, &self.config.store);
+        server.was_repaired && (is_clone || open_audit().is_ok_and(|audit| audit.has_source(replica_id)))
+    }
+
+    pub fn has_shared_files(&self, location: &tervol_protocol::ReplicaLocation) -> bool {
+        self.list_file_owners(location).len() > 1
+    }
+
+    fn allocate_token(&mut self) -> u64 {
+        self.checker.snapshots.token_count += 1;
+        self.checker.snapshots.token_count
+    }
+
+    /// Requests an operation and waits until it has ended.
+    pub fn change_snapshots(&mut self, volume: usize, kind: SnapshotCommandKind, name: &str) -> Result<(), Violation> {
+        let request = self.build_snapshot_request(volume, kind, name);
+        let token = self.checker.snapshots.token_count;
+        self.submit_admin_request(request);
+        self.wait_until(self.config.failure_timeout * 20, &format!("the {kind} {name} ends"), |simulation| {
+            let record = simulation.get_cluster_state().find_volume(&get_volume_name(volume));
+            record.is_some_and(|record| record.registry.has_completed(token))
+        })
+    }
+
+    /// Waits until the clone has a primary, and returns its number.
+    pub fn clone_volume(&mut self, source: usize, snapshot: &str) -> Result<usize, Violation> {
+        let (volume, request) = self.build_clone_request(source, snapshot);
+        self.submit_admin_request(request);
+        self.wait_until(self.config.failure_timeout * 20, "the clone has a primary", |simulation| {
+            simulation.is_volume_usable(volume)
+        })?;
+        Ok(volume)
+    }
+
+    /// A report promises what the acknowledgment of a write does.
+    pub(super) fn check_snapshot_report(&mut self, report: &SnapshotReport) -> Result<(), Violation> {
+        let position = self.get_ledger(report.volume_id).find_last_snapshot_record(report.epoch);
+        let is_first = self.checker.snapshots.reported_operations.insert((report.epoch, report.operation_id));
+        position.filter(|_| is_first).map_or(Ok(()), |position| self.check_acknowledgment(report.volume_id, position))
+    }
+
+    pub(super) fn check_snapshot_change(
+        &mut self,
+        command: &Command,
+        previous: Option<&VolumeConfig>,
+        config: &VolumeConfig,
+    ) -> Result<(), Violation> {
+        let (volume_id, Some(volume)) = (config.volume_id, parse_volume_name(&config.name)) else { return Ok(()) };
+        if previous.is_some_and(|previous| previous.sharing != config.sharing) {
+            match (config.sharing, command) {
+                (Sharing::OrphanedImage, _) => self.count_state("orphaned_images"),
+                (Sharing::NoImage, Command::RecordCloneReport { .. }) => self.count_state("overwritten_images"),
+                (Sharing::NoImage, _) => self.count_state("released_images"),
+                _ => {}
+            }
+        }
+        match (command, previous.and_then(|previous| previous.snapshot_operation), config.snapshot_operation) {
+            (Command::StartSnapshotOperation { command, .. }, _, Some(operation)) => {
+                let is_new_token = self.checker.snapshots.started_tokens.insert(command.token);
+                if !is_new_token {
+                    return Err(Violation::RequestRepeated { token: command.token });
+                }
+                self.record_operation_start(volume, operation);
+            }
+            (Command::FinishSnapshotOperation(report), Some(operation), None) => {
+                self.count_circumstances("snapshot_operations", config);
+                return self.check_operation_end(volume, operation, report);
+            }
+            // A reversible rollback has created its hidden snapshot.
+            (Command::FinishSnapshotOperation(report), Some(creation), Some(rollback)) if creation != rollback => {
+                self.count_state("reversible_rollbacks");
+                self.check_operation_end(volume, creation, report)?;
+                self.record_operation_start(volume, rollback);
+            }
+            (Command::Purge { .. }, None, Some(deletion)) => self.record_operation_start(volume, deletion),
+            (Command::CloneVolume(command), ..) => {
+                self.count_circumstances(
+                    "clones",
+                    &self.get_cluster_state().get_volumes()[&command.origin.volume_id].config.clone(),
+                );
+                let origin = self.checker.snapshots.images[&command.origin.snapshot_id].clone();
+                self.checker.snapshots.source_ids.insert(volume_id, command.origin.volume_id);
+                self.history.record_origin(volume, origin.blocks.clone());
+                self.get_ledger(volume_id).origin = origin;
+                self.get_ledger(volume_id).image_id = Some(command.origin.snapshot_id.to_image_id());
+            }
+            (Command::Elect { .. }, Some(_), _) => self.count_state("elections_during_snapshot_operations"),
+            (Command::Elect { .. }, ..) if config.origin.is_some() => self.start_burst(8),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn count_circumstances(&mut self, name: &str, config: &VolumeConfig) {
+        let is_rebuilding = config.learners.iter().any(|learner| learner.session_id.is_some());
+        let is_down = config.iter_locations().any(|location| self.servers[self.find_server(location)].core.is_none());
+        self.statistics.add_count(&format!("{name}_during_rebuilds"), is_rebuilding.into());
+        self.statistics.add_count(&format!("{name}_with_replica_down"), is_down.into());
+    }
+
+    fn record_operation_start(&mut self, volume: usize, operation: SnapshotOperation) {
+        let checker = &mut self.checker.snapshots;
+        checker.start_ticks.insert(operation.id, self.history.allocate_tick());
+        match operation.action {
+            SnapshotAction::Delete(id) => drop(checker.deleted_ids.insert(id)),
+            SnapshotAction::Rollback(id) => {
+                let blocks = checker.images[&id].blocks.clone();
+                self.history.record_rollback_start(volume, AttachmentGeneration(operation.id.0), blocks);
+            }
+            SnapshotAction::Create(_) | SnapshotAction::Synchronize => {}
+        }
+    }
+
+    fn check_operation_end(
+        &mut self,
+        volume: usize,
+        operation: SnapshotOperation,
+        report: &SnapshotReport,
+    ) -> Result<(), Violation> {
+        let volume_id: VolumeId = report.volume_id;
+        let ledger = self.get_ledger(volume_id);
+        let Some(position) = ledger.find_last_snapshot_record(report.epoch) else { return Ok(()) };
+        let mut model = ledger.compute_model(position, &[]).expect("the log before a saved record was written");
+        model.snapshots.retain(|id, _| !id.is_image());
+        let expected: Vec<_> = model.snapshots.iter().map(|(id, image)| (*id, image.lsn)).collect();
+        let reported: Vec<_> = report.snapshots.iter().map(|snapshot| (snapshot.id, snapshot.lsn)).collect();
+        if reported != expected {
+            let difference = format!("snapshots={reported:?} expected_snapshots={expected:?}");
+            return Err(Violation::SnapshotDiffers { volume, difference });
+        }
+        let generation = AttachmentGeneration(operation.id.0);
+        // An operation that a forced recovery has overtaken applies to the recovered content.
+        let ledger = &self.checker.ledgers[&volume_id];
+        let find_recovery = |lsn| {
+            let is_later = ledger.recovery.is_some_and(|(epoch, _)| epoch <= ledger.find_position(position, lsn).epoch);
+            self.history.find_last_restart(volume).filter(|restart| is_later && *restart > generation)
+        };
+        match operation.action {
+            SnapshotAction::Create(id) => {
+                let image = model.snapshots.remove(&id).expect("the report equals the model");
+                let start_tick = self.checker.snapshots.start_ticks[&operation.id];
+                let generation = find_recovery(image.lsn).unwrap_or(generation);
+                self.history.record_snapshot(volume, generation, start_tick, Arc::clone(&image.blocks));
+                self.checker.snapshots.images.insert(id, image);
+            }
+            SnapshotAction::Rollback(_) => {
+                if let Some(recovery_generation) = find_recovery(position.lsn) {
+                    self.history.record_rollback_start(volume, recovery_generation, Arc::new(model.head));
+                }
+                self.history.record_rollback_end(volume, generation);
+            }
+            SnapshotAction::Delete(_) | SnapshotAction::Synchronize => {}
+        }
+        Ok(())
+    }
+
+    /// Counts the deletions of a volume that a clone outlives.
+    pub(super) fn record_volume_deletion(&mut self, command: &Command, volume_id: VolumeId) {
+        let mut origins = self.get_cluster_state().get_volumes().values().filter_map(|record| record.config.origin);
+        let has_clone = origins.any(|origin| origin.volume_id == volume_id);
+        self.statistics.add_count("deleted_clone_sources", has_clone.into());
+        self.statistics.add_count("abandoned_clones", matches!(command, Command::AbandonClone { .. }).into());
+    }
+}

@@ -1,0 +1,266 @@
+//! The files of one shard: requests in flight, injected errors, and which log records are flushed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tervol_protocol::{Position, Record, ReplicaId};
+use tervol_storage::{
+    DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName, MemoryDisk, PAGE_SIZE, WalEntry, decode_wal_frame,
+};
+
+pub(crate) const CAPACITY_BYTES: u64 = 1 << 50;
+/// A batch is witnessed by the fourth after it, and one write in two may be the wrapped part of a batch.
+const UNWITNESSED_WRITE_COUNT: usize = 10;
+
+/// A copy of a server's data directory.
+#[derive(Clone)]
+pub struct DiskSnapshot {
+    /// By shard.
+    pub(crate) contents: Vec<MemoryDisk>,
+    pub(crate) is_corrupted: bool,
+}
+
+impl DiskSnapshot {
+    pub fn has_replica_files(&self, replica_id: ReplicaId) -> bool {
+        let mut files = self.contents.iter().flat_map(MemoryDisk::list_files);
+        files.any(|file| file.get_replica_id().map(get_public_id) == Some(replica_id))
+    }
+
+    /// Takes the files of `shard` from `other`.
+    pub fn replace_shard(mut self, shard: usize, other: &Self) -> Self {
+        self.contents[shard] = other.contents[shard].clone();
+        self.is_corrupted |= other.is_corrupted;
+        self
+    }
+}
+
+enum InFlight {
+    Submitted(DiskRequest),
+    /// Took effect at submission; only the completion is outstanding.
+    Executed(DiskCompletion),
+}
+
+struct WalWrite {
+    request_id: u64,
+    entries: Vec<(ReplicaId, WalEntry)>,
+    is_flushed: bool,
+}
+
+/// The store sets high bits in the ID of a replica's files and WAL entries while its predecessor still uses that ID.
+pub(crate) fn get_public_id(stored_id: ReplicaId) -> ReplicaId {
+    ReplicaId(stored_id.0 % tervol_protocol::Revision::from_generation(tervol_protocol::MAX_GENERATION + 2).0)
+}
+
+pub(crate) type StallPredicate = std::rc::Rc<dyn Fn(&DiskOperation) -> bool>;
+
+pub(crate) struct SimulatedDisk {
+    pub content: MemoryDisk,
+    in_flight: BTreeMap<u64, InFlight>,
+    pub stall_predicate: Option<StallPredicate>,
+    pub stalled_requests: Vec<u64>,
+    /// The next write or flush returns EIO.
+    pub has_write_error: bool,
+    /// This many of the next reads return EIO.
+    pub read_error_count: u32,
+    /// A write or flush of the current boot returned EIO.
+    pub has_failed: bool,
+    /// Flipped bits in the files of replicas, until their pages are replaced. A recovery may not read those pages: in
+    /// an index, it skips the frame of a group without data, and what a running checkpoint has appended.
+    pub flipped_offsets: Vec<(FileName, u64)>,
+    wal_writes: VecDeque<WalWrite>,
+    /// The first part of a batch that continues at the start of the ring.
+    wrapped_part: Option<Bytes>,
+    recent_wal_ranges: VecDeque<Range<u64>>,
+    /// Per replica, the records that were flushed with all batches before them, and not truncated since.
+    flushed_positions: BTreeMap<ReplicaId, Vec<Position>>,
+    /// Per replica, the ID in its last flushed creation or record.
+    stored_ids: BTreeMap<ReplicaId, ReplicaId>,
+}
+
+impl SimulatedDisk {
+    pub fn new() -> Self {
+        Self {
+            content: MemoryDisk::new(CAPACITY_BYTES),
+            in_flight: BTreeMap::new(),
+            stall_predicate: None,
+            stalled_requests: Vec::new(),
+            has_write_error: false,
+            read_error_count: 0,
+            has_failed: false,
+            flipped_offsets: Vec::new(),
+            wal_writes: VecDeque::new(),
+            wrapped_part: None,
+            recent_wal_ranges: VecDeque::new(),
+            flushed_positions: BTreeMap::new(),
+            stored_ids: BTreeMap::new(),
+        }
+    }
+
+    pub fn iter_flipped_files(&self) -> impl Iterator<Item = FileName> {
+        self.flipped_offsets.iter().map(|(file, _)| *file)
+    }
+
+    pub fn has_flushed(&self, replica_id: ReplicaId, position: Position) -> bool {
+        self.flushed_positions
+            .get(&replica_id)
+            .is_some_and(|positions| positions.iter().rev().any(|other| *other == position))
+    }
+
+    pub fn record_flushed(&mut self, replica_id: ReplicaId, position: Position) {
+        self.flushed_positions.entry(replica_id).or_default().push(position);
+    }
+
+    /// Returns whether damage at `offset` of the WAL could be mistaken for a torn write.
+    pub fn is_unwitnessed(&self, offset: u64) -> bool {
+        self.recent_wal_ranges.iter().any(|range| range.contains(&offset))
+    }
+
+    /// Accepts `request`, and passes the log records that it writes to `observe_record`.
+    pub fn submit_request(
+        &mut self,
+        random: &mut SmallRng,
+        request: DiskRequest,
+        mut observe_record: impl FnMut(ReplicaId, &Arc<Record>),
+    ) {
+        let request_id = request.id;
+        if let DiskOperation::Write { file: FileName::Wal, offset, data, is_durable: true } = &request.operation {
+            let mut entries = self.decode_wal_write(*offset, data);
+            // Its data is not durable. Unless a flipped bit may be the cause, it must not count as flushed.
+            entries.retain(|(_, entry)| {
+                !matches!(entry, WalEntry::AppendRedirected(_))
+                    || self.iter_flipped_files().any(|file| matches!(file, FileName::Data { .. }))
+            });
+            for (replica_id, entry) in &entries {
+                if let WalEntry::Append(record) = entry {
+                    observe_record(get_public_id(*replica_id), record);
+                }
+            }
+            // Of a wrapped batch, the second part takes the first one's turn.
+            match self.wal_writes.iter_mut().find(|write| write.request_id == u64::MAX).filter(|_| *offset == 0) {
+                Some(write) => (write.request_id, write.entries) = (request_id, entries),
+                None => {
+                    let is_wrapped = self.wrapped_part.as_ref().is_some_and(|part| part.as_ptr() == data.as_ptr());
+                    let request_id = if is_wrapped { u64::MAX } else { request_id };
+                    self.wal_writes.push_back(WalWrite { request_id, entries, is_flushed: false });
+                }
+            }
+        }
+        // A durable write takes effect as late as possible. Others race: a flush may miss what completes after it starts.
+        let is_durable_write = matches!(request.operation, DiskOperation::Write { is_durable: true, .. });
+        let state = match !is_durable_write && !self.is_stalled(&request) && random.random() {
+            true => InFlight::Executed(self.execute_request(request)),
+            false => InFlight::Submitted(request),
+        };
+        self.in_flight.insert(request_id, state);
+    }
+
+    fn decode_wal_write(&mut self, offset: u64, data: &Bytes) -> Vec<(ReplicaId, WalEntry)> {
+        if let Some(first_part) = self.wrapped_part.take_if(|_| offset == 0) {
+            return decode_wal_frame(&[&first_part[..], data].concat(), &self.content)
+                .expect("two parts form a WAL frame");
+        }
+        decode_wal_frame(data, &self.content).unwrap_or_else(|| {
+            self.wrapped_part = Some(data.clone());
+            Vec::new()
+        })
+    }
+
+    fn is_stalled(&self, request: &DiskRequest) -> bool {
+        self.stall_predicate.as_ref().is_some_and(|predicate| predicate(&request.operation))
+    }
+
+    /// Returns `None` if the request stalls, which adds it to `stalled_requests`.
+    pub fn complete_request(&mut self, request_id: u64) -> Option<DiskCompletion> {
+        match self.in_flight.remove(&request_id)? {
+            InFlight::Executed(completion) => Some(completion),
+            InFlight::Submitted(request) if self.is_stalled(&request) => {
+                self.in_flight.insert(request_id, InFlight::Submitted(request));
+                self.stalled_requests.push(request_id);
+                None
+            }
+            InFlight::Submitted(request) => Some(self.execute_request(request)),
+        }
+    }
+
+    fn execute_request(&mut self, request: DiskRequest) -> DiskCompletion {
+        let id = request.id;
+        let create_error = || DiskCompletion { id, result: Err(io::Error::from_raw_os_error(5)) };
+        match &request.operation {
+            DiskOperation::Write { .. } | DiskOperation::Flush { .. } if self.has_write_error => {
+                self.has_write_error = false;
+                self.has_failed = true;
+                self.content.interrupt(request);
+                return create_error();
+            }
+            DiskOperation::Read { .. } if self.read_error_count > 0 => {
+                self.read_error_count -= 1;
+                return create_error();
+            }
+            DiskOperation::Write { file: FileName::Wal, offset, data, is_durable: true } => {
+                self.recent_wal_ranges.push_front(*offset..offset + data.len().next_multiple_of(PAGE_SIZE) as u64);
+                self.recent_wal_ranges.truncate(UNWITNESSED_WRITE_COUNT);
+            }
+            _ => {}
+        }
+        let replaced_bytes = match &request.operation {
+            DiskOperation::Write { offset, data, .. } => *offset..offset + data.len() as u64,
+            DiskOperation::PunchHole { offset, length, .. } => *offset..offset + length,
+            DiskOperation::Remove { .. } => 0..u64::MAX,
+            _ => 0..0,
+        };
+        self.flipped_offsets
+            .retain(|(file, offset)| Some(*file) != request.operation.get_file() || !replaced_bytes.contains(offset));
+        let completion = self.content.execute(request);
+        if let Ok(DiskOutput::Done) = completion.result
+            && let Some(write) = self.wal_writes.iter_mut().find(|write| write.request_id == id)
+        {
+            write.is_flushed = true;
+            self.apply_flushed_batches();
+        }
+        completion
+    }
+
+    fn apply_flushed_batches(&mut self) {
+        while let Some(write) = self.wal_writes.pop_front_if(|write| write.is_flushed) {
+            for (stored_id, entry) in write.entries {
+                let replica_id = get_public_id(stored_id);
+                if matches!(entry, WalEntry::Create(_) | WalEntry::Append(_) | WalEntry::AppendRedirected(_)) {
+                    self.stored_ids.insert(replica_id, stored_id);
+                }
+                // The deletion of a quarantined replica does not affect the log of its successor.
+                if self.stored_ids.get(&replica_id).is_some_and(|current_id| *current_id != stored_id) {
+                    continue;
+                }
+                let positions = self.flushed_positions.entry(replica_id).or_default();
+                match entry {
+                    WalEntry::Append(record) => positions.push(record.position),
+                    WalEntry::AppendRedirected(write) => positions.push(write.position),
+                    WalEntry::Truncate { last_lsn } => positions.retain(|position| position.lsn <= last_lsn),
+                    WalEntry::Reset | WalEntry::Delete | WalEntry::Retire => positions.clear(),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Each write in flight may or may not reach the volatile cache.
+    pub fn interrupt_requests(&mut self, random: &mut SmallRng) {
+        for state in std::mem::take(&mut self.in_flight).into_values() {
+            if let InFlight::Submitted(request) = state
+                && !self.is_stalled(&request)
+                && random.random()
+            {
+                self.content.interrupt(request);
+            }
+        }
+        self.stalled_requests.clear();
+        self.wal_writes.clear();
+        self.wrapped_part = None;
+        self.has_failed = false;
+    }
+}

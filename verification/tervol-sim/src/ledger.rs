@@ -1,0 +1,131 @@
+//! The reference model of a volume: every record that any disk was asked to write, and the blocks that a log implies.
+//!
+//! It shares no logic with the storage engine or the rebuild, and uses no digest or checksum.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody, SnapshotId};
+
+/// The blocks that hold data, with the LSN that wrote each.
+pub(crate) type Image = BTreeMap<u64, (Lsn, Bytes)>;
+
+pub(crate) fn get_image_bytes(image: &Image, blocks: Range<u64>) -> Vec<u8> {
+    let get_block = |block| image.get(&block).map_or(&[0; BLOCK_SIZE][..], |(_, data)| data);
+    blocks.map(get_block).collect::<Vec<_>>().concat()
+}
+
+/// A full copy, where the store shares versions.
+#[derive(Clone, Default)]
+pub(crate) struct SnapshotImage {
+    pub lsn: Lsn,
+    pub blocks: Arc<Image>,
+}
+
+#[derive(Default)]
+pub(crate) struct Model {
+    pub head: Image,
+    pub snapshots: BTreeMap<SnapshotId, SnapshotImage>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    records: FxHashMap<Position, Arc<Record>>,
+    /// Per epoch, the end of its primary's log at the election.
+    predecessors: BTreeMap<Epoch, Position>,
+    /// The acknowledged write with the highest LSN.
+    pub last_saved: Position,
+    /// Whether the last recovery plan stated that acknowledged writes may be lost.
+    pub is_loss_accepted: bool,
+    /// The acknowledgments of earlier epochs promise nothing, because such a plan was executed.
+    pub lost_before_epoch: Epoch,
+    /// The epoch of the last forced recovery and a generation above those that it fenced.
+    pub recovery: Option<(Epoch, tervol_protocol::AttachmentGeneration)>,
+    /// The end of the log that it kept. `None` until its election.
+    pub recovered_lsn: Option<Lsn>,
+    /// Whether it kept an unfinished rebuild, whose content no log explains.
+    pub is_content_arbitrary: bool,
+    /// What the log starts from: empty, unless the volume is a clone.
+    pub origin: SnapshotImage,
+    /// The hidden snapshot in which a clone starts with `origin`.
+    pub image_id: Option<SnapshotId>,
+    /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.
+    snapshot_lsns: BTreeMap<Epoch, Lsn>,
+}
+
+impl Ledger {
+    /// Returns false if a different record has the same position.
+    pub fn insert_record(&mut self, record: &Arc<Record>) -> bool {
+        if let RecordBody::CreateSnapshot { id } | RecordBody::DeleteSnapshot { id } | RecordBody::Rollback { id } =
+            record.body
+            && !id.is_image()
+        {
+            let lsn = self.snapshot_lsns.entry(record.position.epoch).or_default();
+            *lsn = record.position.lsn.max(*lsn);
+        }
+        record.body == RecordBody::Omitted
+            || self.records.entry(record.position).or_insert_with(|| record.clone()) == record
+    }
+
+    pub fn is_written_after(&self, block: u64, lsn: Lsn) -> bool {
+        let mut writes = self.records.values().filter(|record| matches!(record.body, RecordBody::Write { .. }));
+        writes.any(|record| record.position.lsn > lsn && record.overlaps_blocks(&(block..block + 1)))
+    }
+
+    pub fn find_last_snapshot_record(&self, epoch: Epoch) -> Option<Position> {
+        self.snapshot_lsns.get(&epoch).map(|&lsn| Position { epoch, lsn })
+    }
+
+    pub fn record_election(&mut self, epoch: Epoch, predecessor: Position) {
+        self.predecessors.insert(epoch, predecessor);
+    }
+
+    pub fn find_last_election(&self) -> Option<(Epoch, Position)> {
+        self.predecessors.last_key_value().map(|(epoch, predecessor)| (*epoch, *predecessor))
+    }
+
+    /// Returns the position of `lsn` in the log that ends at `last`.
+    pub fn find_position(&self, last: Position, lsn: Lsn) -> Position {
+        let mut epoch = last.epoch;
+        while let Some(predecessor) = self.predecessors.get(&epoch).filter(|predecessor| lsn <= predecessor.lsn) {
+            epoch = predecessor.epoch;
+        }
+        Position { epoch, lsn }
+    }
+
+    pub fn is_in_log(&self, position: Position, last: Position) -> bool {
+        position.lsn == Lsn(0) || position.lsn <= last.lsn && self.find_position(last, position.lsn) == position
+    }
+
+    /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
+    /// `tail` may add records that a checkpoint saved before they reached the WAL.
+    pub fn compute_model(&self, last: Position, tail: &[Arc<Record>]) -> Result<Model, Position> {
+        let mut image = Image::clone(&self.origin.blocks);
+        let mut snapshots = BTreeMap::from_iter(self.image_id.map(|id| (id, self.origin.clone())));
+        for lsn in (self.origin.lsn.0 + 1..=last.lsn.0).map(Lsn) {
+            let position = self.find_position(last, lsn);
+            let record = self.records.get(&position).or_else(|| tail.iter().find(|record| record.position == position));
+            match &record.ok_or(position)?.body {
+                RecordBody::Write { first_block, payload } => {
+                    let blocks = payload.data.chunks(BLOCK_SIZE).map(|block| (lsn, payload.data.slice_ref(block)));
+                    image.extend((*first_block..).zip(blocks));
+                }
+                RecordBody::Trim { blocks } => {
+                    blocks.iter().for_each(|range| image.extract_if(range.clone(), |_, _| true).for_each(drop));
+                }
+                RecordBody::CreateSnapshot { id } => {
+                    snapshots.entry(*id).or_insert_with(|| SnapshotImage { lsn, blocks: Arc::new(image.clone()) });
+                }
+                RecordBody::DeleteSnapshot { id } => drop(snapshots.remove(id)),
+                RecordBody::Rollback { id } if let Some(snapshot) = snapshots.get(id) => {
+                    image = Image::clone(&snapshot.blocks)
+                }
+                _ => {}
+            }
+        }
+        Ok(Model { head: image, snapshots })
+    }
+}

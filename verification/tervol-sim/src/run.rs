@@ -1,0 +1,27 @@
+//! One complete run, and the counts of the states that runs reach.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::random_faults::FaultInjector;
+use crate::{Simulation, SimulationConfig, Statistics, Violation};
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct RunReport {
+    pub statistics: Statistics,
+    /// Equal for two runs only if they had the same events at the same times.
+    pub fingerprint: u64,
+}
+
+/// Runs a random workload under the random faults of `config.seed`, then ends the faults and runs the final checks.
+pub fn run_seed(config: SimulationConfig) -> Result<RunReport, Violation> {
+    let run = || {
+        let mut simulation = Simulation::start(config)?;
+        simulation.start_workload();
+        FaultInjector::new(&mut simulation).run()?;
+        Ok(RunReport { statistics: simulation.finish()?, fingerprint: simulation.get_fingerprint() })
+    };
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Err(Violation::Panic { message: message.unwrap_or("unknown").to_owned() })
+    })
+}

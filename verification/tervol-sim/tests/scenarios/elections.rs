@@ -1,0 +1,132 @@
+//! Elections and membership with too few usable members, and the logs that a failover leaves behind.
+
+use tervol_protocol::{ControlRequest, FollowerMessage, Message};
+use tervol_sim::{Address, CrashKind, LinkFault, MessageKind, RuleAction, SimulationConfig};
+use tervol_storage::{DiskOperation, FileName};
+
+use crate::support::*;
+
+define_tests!(
+    rebuild_from_sole_survivor,
+    rebuild_backup_behind_retained_log,
+    reelect_primary_without_backups,
+    end_epoch_when_primary_restarts,
+    truncate_tail_of_deposed_primary,
+    follow_handovers_without_the_controllers,
+);
+
+/// C is evicted, then B dies. The proof's records can commit only after A has shrunk the set to itself.
+fn rebuild_from_sole_survivor(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.destroy_server(c);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_members(0).len() == 2)?;
+    simulation.destroy_server(b);
+    let write = simulation.submit_write(client, get_block_bytes(1));
+
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    assert_eq!(simulation.get_result(write), None, "one member cannot save a write");
+    simulation.wait_for_success(TIMEOUT, write)?;
+    simulation.finish().map(drop)
+}
+
+/// A dies while C, still a member, lags behind the oldest record that B retains.
+fn rebuild_backup_behind_retained_log(seed: u64) -> Outcome {
+    let mut config = SimulationConfig::new(seed);
+    config.replication_limits.volume_retention_bytes = 128 << 10;
+    config.replication_limits.window_bytes = 32 << 10;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    let rules =
+        [simulation.drop_appends_to(c), simulation.intercept_kind(RuleAction::Drop, MessageKind::EvictionProposal)];
+    simulation.write_blocks(client, 0..64)?;
+    assert_eq!(simulation.list_members(0).len(), 3);
+    simulation.destroy_server(a);
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+
+    assert_eq!(simulation.wait_for_election()?, b);
+    let refusal = simulation.wait_for_message(TIMEOUT, |envelope| {
+        matches!(&envelope.message, Message::Follower(fenced) if fenced.body == FollowerMessage::RebuildRequired)
+    })?;
+    assert_eq!(refusal.source, Address::Server(c));
+    simulation.wait_until(TIMEOUT, "B is the only member", |simulation| simulation.list_members(0) == [b])?;
+    simulation.finish().map(drop)
+}
+
+/// B and C die and the epoch advances. The report of A, which has not restarted, must suffice.
+fn reelect_primary_without_backups(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    simulation.crash_server(b, CrashKind::PowerLoss);
+    simulation.crash_server(c, CrashKind::PowerLoss);
+    let write = simulation.submit_write(client, get_block_bytes(1));
+    // A primary that only waits for its backups answers pings, so the gateway needs a fault to report silence.
+    simulation.cut_link(Address::Server(a), Address::Gateway(0), LinkFault::Drop);
+
+    assert_eq!(simulation.wait_for_election()?, a);
+    assert_eq!((simulation.get_count("elections_by_one_report"), simulation.list_members(0).len()), (1, 3));
+    assert_eq!(simulation.get_result(write), None);
+    simulation.end_faults();
+    simulation.wait_for_success(TIMEOUT, write)?;
+    simulation.finish().map(drop)
+}
+
+/// A sends a record to B, loses it in a power loss, and restarts before anyone has suspected it.
+fn end_epoch_when_primary_restarts(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.add_rule(RuleAction::Drop, |envelope| {
+        matches!(&envelope.message, Message::ControlRequest(request) if matches!(**request, ControlRequest::SuspectPrimary { .. }))
+    });
+    let append_rule = simulation.drop_appends_to(c);
+    simulation.stall_disk(a, |operation| matches!(operation, DiskOperation::Write { file: FileName::Wal, .. }));
+    let lsn = simulation.get_last_lsn(a).next();
+    simulation.submit_write(client, get_block_bytes(1));
+    simulation
+        .wait_until(TIMEOUT, "B flushes the record", |simulation| simulation.get_replica(b).durable_lsn == lsn)?;
+    let epoch = simulation.get_replica(b).last_position.epoch;
+
+    simulation.crash_server(a, CrashKind::PowerLoss);
+    simulation.resume_disk(a);
+    simulation.restart_gateway();
+    simulation.disable_rule(append_rule);
+    simulation.start_server(a);
+    simulation.wait_until(TIMEOUT, "A runs its replica", |simulation| simulation.inspect_replica(a, 0).is_some())?;
+    let restarted = simulation.get_replica(a);
+    assert!(restarted.last_position.lsn < lsn, "A kept the record");
+    assert!(restarted.header.sealed_epoch > epoch && restarted.primary_report.is_none());
+
+    let client = simulation.attach_volume(0, 0, true)?;
+    let expected = simulation.write_block(client, 1)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// A alone holds a record when it restarts, and follows the next primary as a backup.
+pub fn truncate_tail_of_deposed_primary(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_cluster(SimulationConfig::new(seed))?;
+    let append_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Append);
+    simulation.submit_write(client, get_block_bytes(1));
+    simulation.run_for(SETTLE_DURATION)?;
+    assert_eq!(simulation.get_replica(a).durable_lsn, simulation.get_last_lsn(b).next());
+    simulation.restart_gateway();
+    simulation.restart_server(a, CrashKind::Process);
+    simulation.disable_rule(append_rule);
+
+    assert_ne!(simulation.wait_for_election()?, a);
+    let statistics = simulation.finish()?;
+    assert_eq!(
+        (statistics.get_count("server.log_truncations"), statistics.get_count("server.rebuilds_started")),
+        (1, 0)
+    );
+    Ok(())
+}
+
+/// The balancer may move a primary at any time, also while its gateway is cut off from the controllers.
+fn follow_handovers_without_the_controllers(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.cut_both_directions(Address::Controller, Address::Gateway(0));
+    for server in [b, c] {
+        simulation.move_primary(server)?;
+        simulation.write_block(client, 0)?;
+        simulation.wait_until_healthy(TIMEOUT)?;
+    }
+    simulation.finish().map(drop)
+}

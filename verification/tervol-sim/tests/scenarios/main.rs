@@ -1,0 +1,46 @@
+//! Scripted fault sequences on the production logic. `docs/development/simulator.md` has the commands.
+//!
+//! A scenario returns what the simulator's checks report, and panics if it did not reach its sequence.
+
+/// Defines the tests that run each scenario without mutations.
+macro_rules! define_tests {
+    ($($scenario:ident),* $(,)?) => {
+        mod tests {
+            $(
+                #[test]
+                fn $scenario() {
+                    for seed in crate::support::list_seeds() {
+                        super::$scenario(seed).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+                    }
+                }
+            )*
+        }
+    };
+}
+
+mod clones;
+mod controller_recovery;
+mod elections;
+mod failure_detection;
+mod fencing;
+mod gateway_shards;
+mod healing_timeout;
+mod learner_log;
+mod log_bound;
+mod moves;
+#[cfg(feature = "mutations")]
+mod mutations;
+mod old_disks;
+mod overload;
+mod progress;
+mod proof;
+mod read_probes;
+mod recovery;
+mod regressions;
+mod repairs;
+mod slow_servers;
+mod small_disks;
+mod snapshots;
+mod stale_sessions;
+mod support;
+mod writes;

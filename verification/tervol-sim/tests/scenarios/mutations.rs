@@ -1,0 +1,109 @@
+//! Removes one safety rule at a time and expects a specific violation. See `docs/development/simulator.md`.
+
+use tervol_protocol::mutation::{Mutation, set_mutations};
+use tervol_sim::Violation::*;
+
+use crate::support::{Outcome, list_seeds};
+use crate::{elections, fencing, old_disks, proof, read_probes, snapshots, stale_sessions, writes};
+
+/// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
+/// after `besides` are enabled in both runs.
+macro_rules! assert_caught {
+    ($mutation:ident $(besides $other:ident)?, $scenario:path, $violation:pat) => {
+        for seed in list_seeds() {
+            assert_eq!(run_mutated(&[$(Mutation::$other)?], $scenario, seed), Ok(()), "seed={seed}");
+            let outcome = run_mutated(&[Mutation::$mutation, $(Mutation::$other)?], $scenario, seed);
+            assert!(matches!(outcome, Err($violation)), "seed={seed} outcome={outcome:?}");
+        }
+    };
+}
+
+/// Defines one test per mutation. A variant without an entry does not compile.
+macro_rules! define_mutation_tests {
+    ($($test:ident: $mutation:ident { $($(besides $other:ident:)? ($scenario:path, $violation:pat);)+ })*) => {
+        const _: fn(Mutation) = |mutation| match mutation {
+            $(Mutation::$mutation => {})*
+
+        };
+        $(
+            #[test]
+            fn $test() {
+                $(assert_caught!($mutation $(besides $other)?, $scenario, $violation);)+
+            }
+        )*
+    };
+}
+
+fn run_mutated(mutations: &[Mutation], scenario: fn(u64) -> Outcome, seed: u64) -> Outcome {
+    set_mutations(mutations);
+    let outcome = scenario(seed);
+    set_mutations(&[]);
+    outcome
+}
+
+define_mutation_tests! {
+    remove_epoch_check: SkipEpochCheck {
+        (fencing::refuse_append_after_seal, SavedWriteLost { .. });
+    }
+    remove_learner_session_check: SkipLearnerSessionCheck {
+        (stale_sessions::ignore_old_verification_at_learner, ReplicaDiffers { occasion: "in its proof", .. });
+        besides SkipDigestComparison:
+        (stale_sessions::ignore_old_verification_at_learner, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_primary_session_check: SkipPrimarySessionCheck {
+        (stale_sessions::ignore_old_completion_at_primary, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_controller_session_check: SkipControllerSessionCheck {
+        (stale_sessions::ignore_old_session_after_failover, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_hedge_catch_up: SkipHedgeCatchUp {
+        (read_probes::hedge_a_read_of_the_last_write, NotLinearizable { .. });
+    }
+    remove_merge_rule: SkipMergeRule {
+        (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });
+        besides SkipDigestComparison:
+        (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_flush_before_acknowledgment: AcknowledgeBeforeFlush {
+        (writes::wait_for_second_flush, NotDurable { .. });
+    }
+    remove_joint_membership: SkipJointMembership {
+        (fencing::ignore_probe_reply_from_evicted_backup, FencedOperationSucceeded { .. });
+    }
+    remove_read_confirmation: SkipReadConfirmation {
+        (fencing::withhold_read_of_deposed_primary, FencedOperationSucceeded { .. });
+    }
+    remove_tail_truncation: SkipTailTruncation {
+        (elections::truncate_tail_of_deposed_primary, ReplicaDiffers { .. });
+    }
+    remove_attachment_fencing: SkipAttachmentFencing {
+        (fencing::refuse_write_of_replaced_gateway, FencedOperationSucceeded { .. });
+    }
+    remove_old_disk_check: SkipOldDiskCheck {
+        (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });
+    }
+    remove_coalescing_barrier: CoalesceAcrossSnapshot {
+        (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "in its proof", .. });
+        besides SkipDigestComparison:
+        (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_save_before_snapshot_report: ReportSnapshotBeforeSave {
+        (snapshots::report_snapshot_only_when_saved, NotDurable { .. } | SnapshotDiffers { .. });
+    }
+    remove_rollback_fencing: SkipRollbackFencing {
+        (snapshots::drop_queued_write_at_rollback, NotLinearizable { .. });
+    }
+    remove_attachment_delay: AttachDuringRollback {
+        (snapshots::delay_attachment_until_rollback_ends, NotLinearizable { .. });
+    }
+    remove_repair_delay: MergeRepairFromLaterState {
+        (snapshots::hold_repair_until_log_catches_up, ReplicaDiffers { .. });
+    }
+    remove_digest_comparison: SkipDigestComparison {
+        (proof::refuse_learner_with_flipped_bit, ReplicaDiffers { occasion: "at its promotion", .. });
+        (
+            proof::refuse_learner_with_wrong_block_and_matching_checksum,
+            ReplicaDiffers { occasion: "at its promotion", .. }
+        );
+    }
+}

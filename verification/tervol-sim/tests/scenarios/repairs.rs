@@ -1,0 +1,157 @@
+//! Damaged blocks are found and repaired, whatever else happens meanwhile.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tervol_controller::SnapshotCommandKind;
+use tervol_protocol::BLOCKS_PER_REGION;
+use tervol_server::ScrubOptions;
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_storage::{DiskOperation, FileName};
+
+use crate::support::*;
+
+define_tests!(
+    repair_snapshot_version_of_block_overwritten_meanwhile,
+    repair_lost_stamps_before_pending_write,
+    repair_replicas_with_interleaved_damage,
+    repair_more_ranges_than_the_queue_holds,
+    scrub_replica_after_its_catch_up,
+    back_off_unanswered_repair,
+    pause_requests_while_repair_writes_are_pending,
+);
+
+/// Only the first pass starts before the scenario ends.
+fn configure_one_scrub(seed: u64, initial_delay: Duration) -> SimulationConfig {
+    let scrub = ScrubOptions { initial_delay, ..ScrubOptions::default() };
+    SimulationConfig { scrub, server_count: 3, volume_bytes: 64 << 20, ..SimulationConfig::new(seed) }
+}
+
+/// Waits for a checkpoint first. The final audit fails unless the blocks are repaired.
+fn corrupt_blocks(simulation: &mut Simulation, server: usize, blocks: &[u64]) -> Outcome {
+    simulation.run_for(Duration::from_secs(5))?;
+    blocks.iter().for_each(|block| assert!(simulation.corrupt_block(server, 0, *block), "block={block}"));
+    Ok(())
+}
+
+fn finish_after_scrub(mut simulation: Simulation) -> Outcome {
+    simulation.run_for(TIMEOUT)?;
+    simulation.finish().map(drop)
+}
+
+fn repair_snapshot_version_of_block_overwritten_meanwhile(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 2))?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "first")?;
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.get_kind() == MessageKind::Repair && envelope.destination == Address::Server(b)
+    });
+    simulation.wait_for_held_message(rule)?;
+    // The audit of an acknowledgment does not count a damaged replica, so A and C save the write first.
+    let append_rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.get_kind() == MessageKind::Append && envelope.destination == Address::Server(b)
+    });
+    simulation.write_block(client, 0)?;
+    simulation.release_messages(append_rule);
+    simulation.run_for(SETTLE_DURATION / 3)?;
+    simulation.release_messages(rule);
+    finish_after_scrub(simulation)
+}
+
+/// A busy block always has a write that is logged but not applied.
+fn repair_lost_stamps_before_pending_write(seed: u64) -> Outcome {
+    let mut config = configure_one_scrub(seed, TIMEOUT / 2);
+    config.store.replica_delta_limit = 1;
+    config.store.cache_bytes = 0;
+    let (mut simulation, client, [a, ..]) = start_cluster(config)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(simulation.corrupt_table(a, 0));
+    let repair_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::Repair);
+    simulation.wait_for_held_message(repair_rule)?;
+    let append_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::Append);
+    simulation.submit_write(client, get_block_bytes(0));
+    simulation.run_for(SETTLE_DURATION / 10)?;
+    simulation.release_messages(repair_rule);
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(simulation.corrupt_block(a, 0, 0), "the location of block=0 is still lost");
+    simulation.release_messages(append_rule);
+    finish_after_scrub(simulation)
+}
+
+/// Each replica's damaged range includes a damaged block of both peers.
+fn repair_replicas_with_interleaved_damage(seed: u64) -> Outcome {
+    let (mut simulation, client, servers) = start_cluster(configure_one_scrub(seed, TIMEOUT / 2))?;
+    simulation.write_blocks(client, 0..6)?;
+    for (block, server) in (0..).zip(servers) {
+        corrupt_blocks(&mut simulation, server, &[block, block + 3])?;
+    }
+    finish_after_scrub(simulation)
+}
+
+fn repair_more_ranges_than_the_queue_holds(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 2))?;
+    let blocks: Vec<_> = (0..40).map(|region| region * BLOCKS_PER_REGION).collect();
+    simulation.write_blocks(client, blocks.clone())?;
+    corrupt_blocks(&mut simulation, b, &blocks)?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
+    simulation.run_for(TIMEOUT)?;
+    simulation.disable_rule(rule);
+    finish_after_scrub(simulation)
+}
+
+/// B is a learner when its pass starts, and its catch-up does not read the damaged region.
+fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 3))?;
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    simulation.tolerate_corruption(b);
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::RebuildStarted);
+    simulation.start_server(b);
+    simulation.run_for(TIMEOUT / 2)?;
+    simulation.disable_rule(rule);
+    simulation
+        .wait_until(TIMEOUT, "B repairs the block", |simulation| simulation.get_server_counters(b).repairs > 0)?;
+    simulation.finish().map(drop)
+}
+
+fn back_off_unanswered_repair(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 2))?;
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        let is_repair = envelope.get_kind() == MessageKind::Repair;
+        counter.update(|count| count + usize::from(is_repair));
+        is_repair
+    });
+    simulation.wait_until(TIMEOUT, "B requests a repair", |_| request_count.get() > 0)?;
+    simulation.run_for(TIMEOUT)?;
+    // Two peers, each with six requests in the first 6.2 s and then one per 5 s.
+    assert!((20..=36).contains(&request_count.get()), "request_count={}", request_count.get());
+    simulation.disable_rule(rule);
+    finish_after_scrub(simulation)
+}
+
+fn pause_requests_while_repair_writes_are_pending(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 2))?;
+    let blocks: Vec<_> = (0..60).map(|region| region * BLOCKS_PER_REGION).collect();
+    simulation.write_blocks(client, blocks.clone())?;
+    corrupt_blocks(&mut simulation, b, &blocks)?;
+    let rule = simulation.add_rule(RuleAction::Copy, move |envelope| {
+        envelope.get_kind() == MessageKind::Repair && envelope.source == Address::Server(b)
+    });
+    simulation.move_primary(b)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.stall_disk(b, |operation| matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, .. }));
+    for block in blocks {
+        simulation.submit_read(client, get_block_bytes(block));
+        simulation.run_for(SETTLE_DURATION / 60)?;
+    }
+    // Each repair asks two peers.
+    assert_eq!(simulation.get_held_messages(rule).len(), 2 * 32);
+    simulation.disable_rule(rule);
+    simulation.resume_disk(b);
+    finish_after_scrub(simulation)
+}

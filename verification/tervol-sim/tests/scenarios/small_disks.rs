@@ -1,0 +1,107 @@
+//! Disks that are full, or too small for a rebuild.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tervol_controller::api::ServerMode;
+use tervol_protocol::BLOCK_BYTES;
+use tervol_sim::{Client, Simulation, SimulationConfig};
+
+use crate::support::*;
+
+define_tests!(
+    write_past_full_member,
+    wait_for_room_to_rebuild,
+    wait_for_room_to_drain,
+    deliver_trims_to_evicted_full_replica,
+    leave_filling_server
+);
+
+const DATA_BYTES: u64 = 1 << 20;
+const WRITE_BYTES: u64 = 4 * BLOCK_BYTES;
+const OBSERVATION_DURATION: Duration = Duration::from_secs(20);
+
+fn start_small_cluster(seed: u64, server_count: usize) -> Outcome<(Simulation, Client, [usize; 3])> {
+    start_cluster(SimulationConfig { server_count, audit_probability: 0.01, ..SimulationConfig::new(seed) })
+}
+
+/// Fails if a write does.
+fn write_range(simulation: &mut Simulation, client: Client, bytes: Range<u64>) -> Outcome {
+    for offset in bytes.step_by(WRITE_BYTES as usize) {
+        simulation.write_bytes(client, offset..offset + WRITE_BYTES)?;
+        simulation.run_for(Duration::from_millis(50))?;
+    }
+    simulation.run_for(Duration::from_secs(5))
+}
+
+/// Leaves `usable_bytes` before the server is full.
+fn limit_free_space(simulation: &mut Simulation, server: usize, usable_bytes: i64) {
+    let store = &simulation.get_config().store;
+    simulation.set_free_space(server, (store.wal_bytes + store.reserve_margin_bytes).checked_add_signed(usable_bytes));
+}
+
+fn find_spare(members: [usize; 3]) -> usize {
+    (0..4).find(|server| !members.contains(server)).expect("there are four servers")
+}
+
+fn write_past_full_member(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 3)?;
+    let full_server = members[seed as usize % 3];
+    simulation.set_free_space(full_server, Some(0));
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    assert_eq!(simulation.list_learners(0), [full_server]);
+    simulation.finish().map(drop)
+}
+
+fn check_wait_for_free_space(seed: u64, lose_backup: fn(&mut Simulation, usize)) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 4)?;
+    let spare = find_spare(members);
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    limit_free_space(&mut simulation, spare, DATA_BYTES as i64 / 2);
+    simulation.run_for(Duration::from_secs(2))?;
+    lose_backup(&mut simulation, members[1]);
+    simulation.run_for(OBSERVATION_DURATION)?;
+    simulation.write_block(client, 1)?;
+    assert_eq!(simulation.get_count("controller.learner_placed"), 0);
+    limit_free_space(&mut simulation, spare, 2 * DATA_BYTES as i64);
+    simulation.wait_for_promotion(spare)?;
+    assert_eq!(simulation.get_count("controller.learner_placed"), 1);
+    simulation.finish().map(drop)
+}
+
+fn wait_for_room_to_rebuild(seed: u64) -> Outcome {
+    check_wait_for_free_space(seed, Simulation::destroy_server)
+}
+
+fn wait_for_room_to_drain(seed: u64) -> Outcome {
+    check_wait_for_free_space(seed, |simulation, server| {
+        assert!(simulation.request_server_mode(server, ServerMode::Draining))
+    })
+}
+
+fn deliver_trims_to_evicted_full_replica(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_small_cluster(seed, 3)?;
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    limit_free_space(&mut simulation, b, -(DATA_BYTES as i64) / 8);
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    assert_eq!(simulation.list_learners(0), [b]);
+    let trim = simulation.submit_trim(client, 0..DATA_BYTES);
+    simulation.wait_for_success(TIMEOUT, trim)?;
+    simulation.wait_for_promotion(b)?;
+    simulation.run_for(OBSERVATION_DURATION)?;
+    write_range(&mut simulation, client, 0..WRITE_BYTES)?;
+    assert_eq!(simulation.get_count("controller.eviction"), 1);
+    simulation.finish().map(drop)
+}
+
+fn leave_filling_server(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 4)?;
+    let filling_server = members[seed as usize % 3];
+    limit_free_space(&mut simulation, filling_server, DATA_BYTES as i64 / 4);
+    for offset in (0..DATA_BYTES / 2).step_by(WRITE_BYTES as usize) {
+        write_range(&mut simulation, client, offset..offset + WRITE_BYTES)?;
+    }
+    assert!(!simulation.list_members(0).contains(&filling_server));
+    assert_eq!((simulation.get_count("controller.retirement"), simulation.get_count("controller.eviction")), (1, 0));
+    simulation.finish().map(drop)
+}
