@@ -1,0 +1,59 @@
+//! Expected failures: the tests of the bugs under "Known issues" in the README.
+
+use std::panic::{self, AssertUnwindSafe};
+
+use anyhow::Result;
+
+/// Runs `test`, and accepts an error or a panic only if its message contains `expected_symptom`.
+///
+/// An unexpected pass is reported on the standard error, and is not a failure.
+pub fn expect_known_failure(expected_symptom: &str, test: impl FnOnce() -> Result<()>) -> Result<()> {
+    assert!(!expected_symptom.is_empty(), "an empty expected_symptom would accept every failure");
+    let verdict = if detect_symptom(expected_symptom, test)? { "expected failure" } else { "UNEXPECTED PASS" };
+    let test_name = std::thread::current().name().unwrap_or_default().to_owned();
+    let line = format!("{verdict}: test={test_name} expected_symptom={expected_symptom:?}\n");
+    // The test runner captures `eprintln!` of a passing test, but not a direct write.
+    Ok(std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes())?)
+}
+
+/// Returns `false` if `test` passes, and propagates every failure other than `expected_symptom`.
+fn detect_symptom(expected_symptom: &str, test: impl FnOnce() -> Result<()>) -> Result<bool> {
+    match panic::catch_unwind(AssertUnwindSafe(test)) {
+        Ok(Ok(())) => Ok(false),
+        Ok(Err(error)) if format!("{error:#}").contains(expected_symptom) => Ok(true),
+        Ok(Err(error)) => Err(error),
+        Err(payload) => {
+            let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+            if !message.is_some_and(|message| message.contains(expected_symptom)) {
+                panic::resume_unwind(payload);
+            }
+            Ok(true)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::{anyhow, bail};
+
+    use super::*;
+
+    #[test]
+    fn accept_the_expected_symptom_and_a_pass() {
+        assert!(detect_symptom("stale read", || Err(anyhow!("a stale read").context("block 7"))).unwrap());
+        assert!(detect_symptom("stale read", || panic!("stale read")).unwrap());
+        assert!(detect_symptom("stale read", || panic::panic_any("stale read of block 7".to_owned())).unwrap());
+        assert!(!detect_symptom("stale read", || Ok(())).unwrap());
+    }
+
+    #[test]
+    fn propagate_another_error() {
+        assert!(detect_symptom("stale read", || bail!("timeout")).is_err());
+    }
+
+    #[test]
+    #[should_panic(expected = "timeout")]
+    fn propagate_another_panic() {
+        let _ = detect_symptom("stale read", || panic!("timeout"));
+    }
+}
