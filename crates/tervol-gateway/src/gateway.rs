@@ -1,6 +1,7 @@
 //! The gateway's state machine: its clients, and the routing of their requests to attached volumes.
 
 mod commands;
+pub(crate) mod pinned_name;
 pub(crate) mod saved_state;
 pub(crate) mod shards;
 mod writers;

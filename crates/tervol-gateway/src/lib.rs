@@ -22,6 +22,7 @@ pub mod runtime;
 mod timeouts;
 
 pub use counters::Counters;
+pub use gateway::pinned_name::format_pinned_name;
 pub use gateway::shards::select_shard;
 pub use gateway::{GatewayCore, GatewayOptions};
 pub use guest::*;

@@ -77,6 +77,10 @@ pub enum ApiError {
     TooManyRollbacks { volume: String, interval_limit: usize },
     #[error("volume {name:?} is incomplete: wait for its import, or delete or roll back the volume")]
     VolumeIncomplete { name: String },
+    #[error("the import does not hold volume {name:?}, which was detached, rolled back, recovered or replaced")]
+    ImportSuperseded { name: String },
+    #[error("the import of volume {name:?} has finished")]
+    ImportFinished { name: String },
     #[error("gateway {gateway:?} has no grant {pattern:?}")]
     UnknownGrant { gateway: String, pattern: String },
     #[error("the controllers know no {role} named {name:?}: check the name and role, or force the revocation")]
@@ -148,6 +152,8 @@ impl ApiError {
             | Self::ControllerRecoveryRefused { .. }
             | Self::VolumeInUse { .. }
             | Self::VolumeIncomplete { .. }
+            | Self::ImportSuperseded { .. }
+            | Self::ImportFinished { .. }
             | Self::AttachedElsewhere { .. }
             | Self::NoHandoffSource { .. }
             | Self::HandoffPending { .. }

@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod controller_recovery;
+mod imports;
 mod retention;
 mod servers;
 mod snapshots;

@@ -15,17 +15,7 @@ impl ApiClient {
 
     /// Returns when the snapshot is durable on two replicas.
     pub async fn create_snapshot(&self, volume: &str, name: &str) -> Result<SnapshotStatus, ClientError> {
-        self.post_snapshot_request(volume, "/snapshots", name, None).await
-    }
-
-    /// Like `create_snapshot`, for a volume whose content equals that of the snapshot with `content_id`.
-    pub async fn create_snapshot_copy(
-        &self,
-        volume: &str,
-        name: &str,
-        content_id: u64,
-    ) -> Result<SnapshotStatus, ClientError> {
-        self.post_snapshot_request(volume, "/snapshots", name, Some(content_id)).await
+        self.post_snapshot_request(volume, "/snapshots", name).await
     }
 
     pub async fn delete_snapshot(&self, volume: &str, name: &str) -> Result<(), ClientError> {
@@ -37,7 +27,7 @@ impl ApiClient {
 
     /// With `is_purged`, it cannot be undone.
     pub async fn roll_back_volume(&self, volume: &str, snapshot: &str, is_purged: bool) -> Result<(), ClientError> {
-        self.post_snapshot_request(volume, &format!("/rollbacks?is_purged={is_purged}"), snapshot, None).await
+        self.post_snapshot_request(volume, &format!("/rollbacks?is_purged={is_purged}"), snapshot).await
     }
 
     /// Returns when the volume called `name` has a primary.
@@ -52,9 +42,8 @@ impl ApiClient {
         volume: &str,
         suffix: &str,
         name: &str,
-        content_id: Option<u64>,
     ) -> Result<T, ClientError> {
-        let body = SnapshotRequest { name: name.into(), content_id, idempotency_token: Some(rand::random()) };
+        let body = SnapshotRequest { name: name.into(), content_id: None, idempotency_token: Some(rand::random()) };
         self.send_request(Method::POST, &format_volume_path(volume, suffix)?, |request| request.json(&body)).await
     }
 }

@@ -43,19 +43,6 @@ impl ApiClient {
         self.send_request(Method::DELETE, &format_volume_path(name, "/parent")?, |request| request).await
     }
 
-    pub async fn start_import(&self, name: &str, import_token: u64) -> UpdateResult {
-        self.change_import(Method::PUT, name, import_token).await
-    }
-
-    pub async fn finish_import(&self, name: &str, import_token: u64) -> UpdateResult {
-        self.change_import(Method::DELETE, name, import_token).await
-    }
-
-    async fn change_import(&self, method: Method, name: &str, import_token: u64) -> UpdateResult {
-        let path = format_volume_path(name, &format!("/imports/{import_token}"))?;
-        self.send_request(method, &path, |request| request).await
-    }
-
     pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
         self.put_volume_resource(name, "/attachment", AttachRequest { gateway: gateway.into(), is_forced }).await
     }

@@ -1,6 +1,7 @@
 //! Operator requests. Each one repeats its next step until the committed state shows the result.
 
 mod goal;
+mod import;
 mod request;
 
 use std::collections::BTreeMap;

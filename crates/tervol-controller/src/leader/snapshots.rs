@@ -48,15 +48,30 @@ impl SnapshotGoal {
             }
             Ok(false) => Ok(Step::Wait),
             Err(ApiError::VolumeAttached { .. }) if now < detach_deadline => Ok(Step::Wait),
-            Err(ApiError::TooManySnapshots { .. } | ApiError::RollbackNotReversible { .. })
-                if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT
-                    && let Some(oldest) = record.iter_retained_items().next()
-                    && oldest.snapshot.is_some_and(|snapshot| snapshot.name != command.snapshot_name) =>
-            {
-                Ok(choose_purge_step(state, &oldest, PurgeCause::SnapshotLimit))
+            Err(error) => {
+                let kept_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id.0);
+                purge_for_snapshot_limit(state, record, error, kept_id)
             }
-            Err(error) => Err(error),
         }
+    }
+}
+
+/// Purges the oldest retained rollback if that resolves `error`, unless its snapshot has the ID `kept_id`.
+pub(super) fn purge_for_snapshot_limit(
+    state: &ClusterState,
+    record: &VolumeRecord,
+    error: ApiError,
+    kept_id: Option<u64>,
+) -> Result<Step, ApiError> {
+    match error {
+        ApiError::TooManySnapshots { .. } | ApiError::RollbackNotReversible { .. }
+            if record.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT
+                && let Some(oldest) = record.iter_retained_items().next()
+                && oldest.snapshot.is_some_and(|snapshot| Some(snapshot.id.0) != kept_id) =>
+        {
+            Ok(choose_purge_step(state, &oldest, PurgeCause::SnapshotLimit))
+        }
+        error => Err(error),
     }
 }
 

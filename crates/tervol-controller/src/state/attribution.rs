@@ -21,7 +21,10 @@ pub(super) type DeferredActors = BTreeMap<(VolumeId, DeferredRequest), String>;
 impl DeferredRequest {
     fn find_started(command: &Command) -> Option<(VolumeId, Self)> {
         match *command {
-            Command::StartSnapshotOperation { volume_id, .. } => Some((volume_id, Self::Snapshot)),
+            Command::StartSnapshotOperation { volume_id, .. }
+            | Command::UpdateVolume { volume_id, update: VolumeUpdate::Import(_), .. } => {
+                Some((volume_id, Self::Snapshot))
+            }
             Command::UpdateVolume { volume_id, update: VolumeUpdate::Resize { .. }, .. } => {
                 Some((volume_id, Self::Resize))
             }

@@ -82,6 +82,11 @@ impl SnapshotRegistry {
     pub fn has_completed(&self, token: u64) -> bool {
         self.completed_tokens.contains(&token)
     }
+
+    pub(super) fn record_completion(&mut self, token: u64) {
+        self.completed_tokens.push_front(token);
+        self.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
+    }
 }
 
 impl VolumeRecord {
@@ -146,7 +151,7 @@ impl ClusterState {
             return Ok(false);
         }
         match command.kind {
-            SnapshotCommandKind::Create if record.import_token.is_some() => {
+            SnapshotCommandKind::Create if record.is_blocked_by_import(command) => {
                 Err(ApiError::VolumeIncomplete { name: volume.clone() })
             }
             SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
@@ -305,14 +310,13 @@ impl Transaction<'_> {
             SnapshotAction::Rollback(id) => is_saved(id).then_some(EventKind::RolledBack),
             SnapshotAction::Synchronize => None,
         };
-        if event_kind == Some(EventKind::RolledBack) {
-            record.import_token = None;
+        if let Some(command) = &command {
+            record.update_import(command, event_kind);
         }
         let registry = &mut record.registry;
         registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
         if let Some((kind, command)) = event_kind.zip(command) {
-            registry.completed_tokens.push_front(command.token);
-            registry.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
+            registry.record_completion(command.token);
             self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
         }
         self.publish_volume(record);

@@ -28,13 +28,7 @@ pub enum VolumeUpdate {
         gateway: Option<String>,
     },
     Recover(RecoveryOrder),
-    /// Marks the content as incomplete.
-    StartImport {
-        import_token: u64,
-    },
-    FinishImport {
-        import_token: u64,
-    },
+    Import(super::ImportCommand),
     /// Whether several clients of the holding gateway may write at once.
     SetMultiWriter(bool),
     SetRebuildPriority(bool),
@@ -66,6 +60,9 @@ impl VolumeRecord {
         match *update {
             VolumeUpdate::Resize { size_bytes } => {
                 validate_volume(&name, size_bytes)?;
+                if self.import_token.is_some() {
+                    return Err(ApiError::VolumeIncomplete { name });
+                }
                 let current_bytes = config.get_target_size_bytes();
                 if size_bytes < current_bytes {
                     return Err(ApiError::CannotShrink { name, size_bytes, current_bytes });
@@ -101,7 +98,7 @@ impl VolumeRecord {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
-            VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) => {}
+            VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
             VolumeUpdate::Flatten => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
@@ -110,11 +107,6 @@ impl VolumeRecord {
                 }
             }
             VolumeUpdate::Recover(ref order) => order.validate(self)?,
-            VolumeUpdate::StartImport { import_token } | VolumeUpdate::FinishImport { import_token } => {
-                if self.import_token.is_some_and(|current| current != import_token) {
-                    return Err(ApiError::VolumeIncomplete { name });
-                }
-            }
             VolumeUpdate::SetMultiWriter(is_enabled) => {
                 // The gateway assigns the right to write when a connection opens.
                 if config.is_multi_writer && !is_enabled && config.iter_attachments().next().is_some() {
@@ -196,14 +188,7 @@ impl Transaction<'_> {
             }
             VolumeUpdate::Flatten => return self.drop_image(record, tervol_protocol::Sharing::Flattened),
             VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
-            VolumeUpdate::StartImport { import_token } => {
-                record.import_token = Some(*import_token);
-                return self.publish_volume(record);
-            }
-            VolumeUpdate::FinishImport { .. } => {
-                record.import_token = None;
-                return self.publish_volume(record);
-            }
+            VolumeUpdate::Import(command) => return self.execute_import_command(record, command),
             VolumeUpdate::SetMultiWriter(is_enabled) => {
                 record.config.is_multi_writer = *is_enabled;
                 (EventKind::LimitsChanged, format!("is_multi_writer={is_enabled}"))

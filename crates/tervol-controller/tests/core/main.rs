@@ -8,6 +8,7 @@ mod events;
 mod failover;
 mod fixture;
 mod grants;
+mod imports;
 mod membership;
 mod observation;
 mod operations;

@@ -20,7 +20,7 @@ fn list_retained_names(fixture: &Fixture) -> Vec<String> {
 }
 
 /// Reports the operation in the config as saved, and returns it.
-fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
+pub fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
     let record = fixture.core.get_state().find_volume("db").unwrap();
     let operation = record.config.snapshot_operation?;
     let mut ids: Vec<_> = record.registry.snapshots.iter().map(|snapshot| snapshot.id).collect();
@@ -44,7 +44,7 @@ fn submit_change(fixture: &mut Fixture, kind: Kind, name: &str) {
     fixture.submit(AdminRequest::ChangeSnapshots { name: "db".into(), kind, request }).unwrap();
 }
 
-fn change_snapshots(fixture: &mut Fixture, kind: Kind, name: &str) -> Result<AdminReply, ApiError> {
+pub fn change_snapshots(fixture: &mut Fixture, kind: Kind, name: &str) -> Result<AdminReply, ApiError> {
     submit_change(fixture, kind, name);
     while finish_operation(fixture).is_some() {}
     fixture.core.poll_admin_reply().unwrap().1

@@ -14,6 +14,7 @@ use super::driver::{Mailbox, SharedCore};
 use super::export_filter::ExportFilter;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, has_process_exited, identify_process};
+use crate::gateway::pinned_name::strip_pin;
 use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
 
@@ -146,10 +147,11 @@ impl Backend for VolumeBackend {
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
     }
 
-    async fn open_export(&self, name: &str) -> Result<VolumeExport, ExportError> {
+    async fn open_export(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
+        let name = strip_pin(pinned_name);
         self.check_export(name)?;
         if self.is_read_only(name) {
-            return self.attach_client(name, false).await.map_err(convert_control_error);
+            return self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name);
         }
         let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
         let may_force = self.is_attach_forced && is_writer;
@@ -162,7 +164,7 @@ impl Backend for VolumeBackend {
             }
             result => result,
         };
-        let mut export = result.map_err(convert_control_error)?;
+        let mut export = result.map_err(convert_control_error)?.check_pin(pinned_name)?;
         export.remove_exited_writers().await;
         let peer = is_writer.then_some(self.peer);
         let may_write = export.shared.update_state(|state| state.core.admit_client(export.client_id, peer));
@@ -205,6 +207,17 @@ impl VolumeExport {
             }
         });
         Self { size_bytes, writer, ..Self::new(shared, client_id) }
+    }
+
+    fn check_pin(self, pinned_name: &str) -> Result<Self, ExportError> {
+        if self.shared.lock_state().core.matches_pin(self.client_id, pinned_name) {
+            return Ok(self);
+        }
+        let reason = format!(
+            "export {pinned_name:?} has other IDs: it was replaced or detached, a handoff is pending, or this gateway \
+             belongs to another cluster"
+        );
+        Err(ExportError::Refused { reason })
     }
 
     async fn remove_exited_writers(&self) {

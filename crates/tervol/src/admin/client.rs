@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tervol_controller::client::ApiClient;
+use tervol_gateway::format_pinned_name;
+use tervol_protocol::format_snapshot_name;
 use tervol_transport::Credentials;
 
 use super::TlsGateway;
@@ -58,6 +60,20 @@ impl Client {
     /// Without `gateway`, uses the first gateway by name.
     pub fn format_volume_uri(&self, volume_name: &str, gateway: Option<&str>) -> Result<String> {
         Ok(tervol_nbd::format_export_uri(self.get_socket_path(gateway)?, volume_name))
+    }
+
+    /// Returns a URI that reaches no other cluster or volume and, with `snapshot_id`, no later snapshot of the same name.
+    pub async fn resolve_snapshot_uri(
+        &self,
+        volume: &str,
+        snapshot: &str,
+        snapshot_id: Option<u64>,
+        gateway: Option<&str>,
+    ) -> Result<String> {
+        let identity = self.api.get_volume_identity(volume, None).await?;
+        let name = format_snapshot_name(volume, snapshot);
+        let name = format_pinned_name(&name, &identity.cluster_id, identity.volume_id, snapshot_id);
+        self.format_volume_uri(&name, gateway)
     }
 
     pub fn get_socket_path(&self, gateway: Option<&str>) -> Result<&Path> {

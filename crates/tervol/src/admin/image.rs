@@ -1,6 +1,7 @@
 //! `tervol volume import` and `tervol volume export`: raw images, through a gateway's NBD socket.
 
 mod format;
+pub mod import;
 pub mod lock;
 pub mod pending_file;
 pub mod progress;
@@ -8,15 +9,18 @@ pub mod transfer;
 
 use std::fs::File;
 use std::io::{IsTerminal, Seek, SeekFrom};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use tervol_protocol::BLOCK_BYTES;
+use tervol_gateway::{READ_ONLY_SUFFIX, format_pinned_name};
+use tervol_protocol::{BLOCK_BYTES, SNAPSHOT_SEPARATOR};
 
-use self::lock::{VolumeLock, format_locked_uri};
+use self::import::Import;
+use self::lock::VolumeLock;
 use self::pending_file::PendingFile;
 use self::progress::{print_summary, run_transfer};
 use super::Client;
@@ -59,40 +63,33 @@ impl ImportCommand {
         let name = &self.name;
         let input = self.input.display();
         let start_time = Instant::now();
-        let import_token = rand::random();
-        let uri = format_locked_uri(client, name, import_token, self.gateway.as_deref())?;
         let (file, image_bytes) =
             open_image(&self.input, self.raw).with_context(|| format!("cannot import {input}"))?;
+        let modified_at = file.metadata()?.modified()?;
         let size_bytes = self.size.map_or(image_bytes.next_multiple_of(BLOCK_BYTES), |size| size.0);
         ensure!(size_bytes >= image_bytes, "size_bytes={size_bytes} is less than image_bytes={image_bytes} of {input}");
-        client.api.create_incomplete_volume(name, size_bytes, import_token).await?;
-        let copy_image = move |uri: &str, _, bar: &ProgressBar| transfer::copy_to_export(&file, image_bytes, uri, bar);
-        let copy_locked = async {
-            let lock = VolumeLock::acquire(uri.clone()).await?;
-            let data_bytes = run_transfer(format!("Importing {name}"), uri, copy_image).await?;
-            let _lock = lock.verify().await?;
-            client.api.finish_import(name, import_token).await?;
-            anyhow::Ok(data_bytes)
+        let import = Import::new(client, name, self.gateway.as_deref())?;
+        import.create_volume(size_bytes).await?;
+        let copy_image = move |uri: &str, _, bar: &ProgressBar| {
+            let data_bytes = transfer::copy_to_export(&file, image_bytes, uri, bar)?;
+            let is_unchanged =
+                (&file).seek(SeekFrom::End(0))? == image_bytes && file.metadata()?.modified()? == modified_at;
+            ensure!(is_unchanged, "the input was modified during the import");
+            Ok(data_bytes)
         };
-        match copy_locked.await {
-            Ok(data_bytes) => {
-                wait_until_detached(client, name).await;
-                print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
-            }
-            // A partial image must not be mistaken for a complete one.
-            Err(error) => match delete_volume(client, name).await {
-                Ok(()) => Err(error.context(format!("the import failed, and volume {name:?} was deleted"))),
-                Err(cause) => Err(error.context(format!("the incomplete volume {name:?} remains ({cause:#})"))),
-            },
-        }
+        let data_bytes = import.write_content(None, copy_image).await?;
+        print_summary(format!("Imported {input} as {name}"), size_bytes, data_bytes, start_time)
     }
 }
 
 impl ExportCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         let name = &self.name;
-        let uri = client.format_volume_uri(name, self.gateway.as_deref())?;
-        if name.contains(tervol_protocol::SNAPSHOT_SEPARATOR) {
+        let gateway = self.gateway.as_deref();
+        client.get_socket_path(gateway)?;
+        if let Some((volume, snapshot)) = name.split_once(SNAPSHOT_SEPARATOR) {
+            let snapshot_id = find_snapshot_id(client, volume, snapshot).await?;
+            let uri = client.resolve_snapshot_uri(volume, snapshot, snapshot_id, gateway).await?;
             return export_image(name, uri, None, open_output(&self.output)?).await;
         }
         let is_attached = client.api.get_volume(name).await?.attachment.is_some();
@@ -102,11 +99,13 @@ impl ExportCommand {
         );
         let file = open_output(&self.output)?;
         let (uri, lock) = if self.allow_attached {
-            let read_only_name = format!("{name}{}", tervol_gateway::READ_ONLY_SUFFIX);
-            (client.format_volume_uri(&read_only_name, self.gateway.as_deref())?, None)
+            let identity = client.api.get_volume_identity(name, None).await?;
+            let read_only_name = format!("{name}{READ_ONLY_SUFFIX}");
+            let pinned_name = format_pinned_name(&read_only_name, &identity.cluster_id, identity.volume_id, None);
+            (client.format_volume_uri(&pinned_name, gateway)?, None)
         } else {
-            let uri = format_locked_uri(client, name, rand::random(), self.gateway.as_deref())?;
-            (uri.clone(), Some(VolumeLock::acquire(uri).await?))
+            let lock = VolumeLock::acquire(client, name, gateway, None).await?;
+            (lock.uri.clone(), Some(lock))
         };
         export_image(name, uri, lock, file).await?;
         if !is_attached {
@@ -116,12 +115,25 @@ impl ExportCommand {
     }
 }
 
+/// Returns `None` for a snapshot that is not listed, such as that of a reversible rollback, whose name is unique.
+async fn find_snapshot_id(client: &Client, volume: &str, name: &str) -> Result<Option<u64>> {
+    match super::snapshot::get_snapshot(client, volume, name).await {
+        Ok(snapshot) => Ok(Some(snapshot.snapshot_id)),
+        Err(error) => {
+            let items = client.api.list_retained_items(Some(volume)).await?;
+            items.iter().any(|item| item.snapshot.as_deref() == Some(name)).then_some(None).ok_or(error)
+        }
+    }
+}
+
 /// Returns `None` for `-`, the standard output.
 pub fn open_output(path: &Path) -> Result<Option<PendingFile>> {
     if path != Path::new("-") {
+        drop(crate::signals::defer_termination()?);
         return PendingFile::create(path).map(Some);
     }
     ensure!(!std::io::stdout().is_terminal(), "the standard output is a terminal");
+    progress::reserve_standard_output()?;
     Ok(None)
 }
 
@@ -150,7 +162,10 @@ async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, output:
 fn open_image(path: &Path, is_raw: bool) -> Result<(File, u64)> {
     let mut file = File::open(path)?;
     ensure!(!file.metadata()?.is_dir(), "it is a directory");
-    let size_bytes = file.seek(SeekFrom::End(0)).context("the input must be a file or a block device")?;
+    let file_type = file.metadata()?.file_type();
+    ensure!(file_type.is_file() || file_type.is_block_device(), "the input must be a file or a block device");
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    ensure!(size_bytes > 0, "it is empty: size_bytes=0");
     if !is_raw {
         format::check_raw_format(&file, size_bytes)?;
     }
@@ -166,10 +181,4 @@ pub async fn wait_until_detached(client: &Client, name: &str) {
         }
     };
     _ = tokio::time::timeout(DETACH_TIMEOUT, poll_volume).await;
-}
-
-/// Fences the transfer's connections first, because an interrupted transfer still has them.
-pub async fn delete_volume(client: &Client, name: &str) -> Result<()> {
-    client.api.detach_volume(name, true).await?;
-    Ok(client.api.delete_volume(name, true, true).await?)
 }

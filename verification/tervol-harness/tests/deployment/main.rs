@@ -12,4 +12,5 @@ mod services;
 mod single_writer;
 mod stored_data;
 mod support;
+mod transfers;
 mod versions;

@@ -122,6 +122,9 @@ impl Goal {
                     None => Step::Wait,
                 }
             }
+            Goal::Update { volume_id, token, update: VolumeUpdate::Import(ref command), .. } => {
+                super::import::choose_import_step(cluster, name, volume_id, token, command)?
+            }
             Goal::Update { volume_id, token, ref update, is_applied } => {
                 let record = cluster
                     .state
@@ -130,7 +133,9 @@ impl Goal {
                 match *update {
                     _ if !is_applied => {
                         record.validate_update(update)?;
-                        validate_growth(cluster, record, update)?;
+                        if let VolumeUpdate::Resize { size_bytes } = *update {
+                            validate_growth(cluster, record, size_bytes)?;
+                        }
                         if *update == VolumeUpdate::Flatten {
                             validate_flattening(cluster, record)?;
                         }
@@ -165,8 +170,7 @@ impl Goal {
     }
 }
 
-fn validate_growth(cluster: ClusterView, record: &VolumeRecord, update: &VolumeUpdate) -> Result<(), ApiError> {
-    let VolumeUpdate::Resize { size_bytes } = update else { return Ok(()) };
+pub(super) fn validate_growth(cluster: ClusterView, record: &VolumeRecord, size_bytes: u64) -> Result<(), ApiError> {
     let added_bytes = size_bytes.saturating_sub(record.config.size_bytes);
     let mut server_ids = record.config.iter_locations().map(|location| location.server_id);
     let Some(server_id) =

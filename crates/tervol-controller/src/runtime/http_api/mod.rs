@@ -8,6 +8,7 @@ mod controller_recovery;
 mod events;
 mod grants;
 mod idempotency;
+mod imports;
 mod openapi;
 mod page;
 mod partial_update;
@@ -66,6 +67,7 @@ fn collect_routes() -> Routes {
         .merge(controller_recovery::build_routes())
         .merge(events::build_routes())
         .merge(grants::build_routes())
+        .merge(imports::build_routes())
         .merge(openapi::build_routes())
         .merge(page::build_routes())
         .merge(rebuilds::build_routes())

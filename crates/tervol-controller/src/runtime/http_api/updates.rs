@@ -31,7 +31,6 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(set_protection))
         .routes(routes!(flatten_volume))
         .routes(routes!(set_rebuild_priority))
-        .routes(routes!(start_import, finish_import))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
         .routes(routes!(start_handoff))
@@ -98,20 +97,6 @@ async fn set_protection(
 #[utoipa::path(delete, path = "/v1/volumes/{name}/parent", responses((status = OK, body = VolumeStatus)))]
 async fn flatten_volume(context: SharedContext, name: Path<String>) -> ApiResult {
     update_volume(context, name, VolumeUpdate::Flatten).await
-}
-
-/// Marks a volume as incomplete. It then refuses snapshots, and attachments without the lock `import_token`.
-#[utoipa::path(put, path = "/v1/volumes/{name}/imports/{import_token}", responses((status = OK, body = VolumeStatus)))]
-async fn start_import(context: SharedContext, Path((name, import_token)): Path<(String, u64)>) -> ApiResult {
-    update_volume(context, Path(name), VolumeUpdate::StartImport { import_token }).await
-}
-
-/// Marks a volume as complete.
-#[utoipa::path(
-    delete, path = "/v1/volumes/{name}/imports/{import_token}", responses((status = OK, body = VolumeStatus))
-)]
-async fn finish_import(context: SharedContext, Path((name, import_token)): Path<(String, u64)>) -> ApiResult {
-    update_volume(context, Path(name), VolumeUpdate::FinishImport { import_token }).await
 }
 
 /// Reserves a volume for one gateway until it is detached, and lifts the fence of that gateway.

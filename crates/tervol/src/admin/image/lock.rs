@@ -1,25 +1,45 @@
 //! Keeps guests off a volume while an import or export uses it.
 
-use anyhow::{Context, Result};
-use tervol_gateway::format_locked_name;
+use anyhow::{Context, Result, ensure};
+use tervol_gateway::{format_locked_name, format_pinned_name};
 use tervol_nbd::client::NbdClient;
+use tervol_protocol::AttachmentGeneration;
 
 use super::progress::run_interruptibly;
 use crate::admin::Client;
 
-/// The gateway refuses all connections but those to the same URI, and its attachment excludes other gateways.
+/// The gateway refuses all connections but those with the same token, and its attachment excludes other gateways.
 pub struct VolumeLock {
     connection: NbdClient,
-}
-
-/// Returns the URI for [`VolumeLock::acquire`].
-pub fn format_locked_uri(client: &Client, volume_name: &str, token: u64, gateway: Option<&str>) -> Result<String> {
-    client.format_volume_uri(&format_locked_name(volume_name, token), gateway)
+    /// Reaches only this lock's attachment, so a late connection can neither read nor write another one.
+    pub uri: String,
+    pub generation: AttachmentGeneration,
 }
 
 impl VolumeLock {
-    pub async fn acquire(uri: String) -> Result<Self> {
-        run_interruptibly(move || Ok(Self { connection: NbdClient::connect(&uri)? })).await
+    /// With `import_token`, fails unless that import holds the volume.
+    pub async fn acquire(
+        client: &Client,
+        volume: &str,
+        gateway: Option<&str>,
+        import_token: Option<u64>,
+    ) -> Result<Self> {
+        let name = format_locked_name(volume, import_token.unwrap_or_else(rand::random));
+        let connect = |uri: String| run_interruptibly(move || Ok(NbdClient::connect(&uri)?));
+        let _attaching_connection = connect(client.format_volume_uri(&name, gateway)?).await?;
+        let identity = client.api.get_volume_identity(volume, import_token).await?;
+        let generation = identity.attachment_generation.with_context(|| {
+            format!(
+                "the controllers record no attachment of volume {volume:?}: it was detached, a handoff is pending, or \
+                 the gateway belongs to another cluster"
+            )
+        })?;
+        let name = format_pinned_name(&name, &identity.cluster_id, identity.volume_id, Some(generation.0));
+        let uri = client.format_volume_uri(&name, gateway)?;
+        let connection = connect(uri.clone()).await?;
+        let (size_bytes, expected_bytes) = (connection.get_size_bytes(), identity.size_bytes);
+        ensure!(size_bytes == expected_bytes, "the gateway has size_bytes={size_bytes}, expected {expected_bytes}");
+        Ok(Self { connection, uri, generation })
     }
 
     /// Fails if the attachment has ended since `acquire`, as after `volume detach` or a forced attachment: the primary

@@ -1,5 +1,7 @@
 //! Runs a blocking transfer, with progress on stderr, until it ends or a signal arrives.
 
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -7,9 +9,18 @@ use indicatif::ProgressBar;
 use tervol_nbd::client::NbdClient;
 
 use crate::output::{create_progress_bar, format_bytes, print_line};
-use crate::signals::watch_termination;
+use crate::signals::defer_termination;
 
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
+
+static IS_STDERR_RESERVED: AtomicBool = AtomicBool::new(false);
+
+/// For an export to the standard output: suppresses progress lines if stderr is the same file, as under `nohup`.
+pub fn reserve_standard_output() -> Result<()> {
+    let (stdout, stderr) = (rustix::fs::fstat(io::stdout())?, rustix::fs::fstat(io::stderr())?);
+    IS_STDERR_RESERVED.store((stdout.st_dev, stdout.st_ino) == (stderr.st_dev, stderr.st_ino), Ordering::Relaxed);
+    Ok(())
+}
 
 /// Runs the blocking `transfer` with the export's URI and size. Shows its progress, and fails on a termination signal.
 pub async fn run_transfer<Output: Send + 'static>(
@@ -33,13 +44,14 @@ pub async fn run_transfer<Output: Send + 'static>(
 }
 
 /// Runs the blocking `job`, and fails on a termination signal.
-pub(super) async fn run_interruptibly<Output: Send + 'static>(
+pub async fn run_interruptibly<Output: Send + 'static>(
     job: impl FnOnce() -> Result<Output> + Send + 'static,
 ) -> Result<Output> {
-    let termination = watch_termination()?;
+    let termination = defer_termination()?;
     tokio::select! {
-        result = tokio::task::spawn_blocking(job) => result?,
+        biased;
         () = termination => bail!("the transfer was interrupted by a signal"),
+        result = async { tokio::task::spawn_blocking(job).await } => result?,
     }
 }
 
@@ -47,9 +59,9 @@ pub(super) async fn run_interruptibly<Output: Send + 'static>(
 async fn log_progress(bar: &ProgressBar) -> std::convert::Infallible {
     loop {
         tokio::time::sleep(PROGRESS_LINE_INTERVAL).await;
-        if bar.is_hidden() {
+        if bar.is_hidden() && !IS_STDERR_RESERVED.load(Ordering::Relaxed) {
             let [completed, total] = [bar.position(), bar.length().unwrap_or(0)].map(format_bytes);
-            eprintln!("{}: {completed} of {total}", bar.message());
+            _ = writeln!(io::stderr(), "{}: {completed} of {total}", bar.message());
         }
     }
 }

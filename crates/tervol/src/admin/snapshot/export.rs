@@ -60,8 +60,9 @@ impl Export {
     async fn write_stream(self, client: &Client) -> Result<()> {
         let name = format_snapshot_name(&self.volume, &self.snapshot);
         let start_time = Instant::now();
-        let header = self.build_header(client).await?;
-        let uri = client.format_volume_uri(&name, self.gateway.as_deref())?;
+        let (header, snapshot_ids) = self.build_header(client).await?;
+        let gateway = self.gateway.as_deref();
+        let uri = client.resolve_snapshot_uri(&self.volume, &self.snapshot, Some(snapshot_ids[0]), gateway).await?;
         let file = open_output(&self.output)?;
         let output: Box<dyn Write + Send> = match &file {
             Some(file) => Box::new(file.clone_handle()?),
@@ -74,8 +75,8 @@ impl Export {
             Ok((writer, bar.position()))
         };
         let (writer, data_bytes) = run_transfer(format!("Exporting {name}"), uri, transfer).await?;
-        // Each connection resolves the names by itself. A stream without its end is refused by every import.
-        ensure!(self.build_header(client).await? == header, "a snapshot was replaced during the export");
+        // Each connection resolves the base's name by itself. A stream without its end is refused by every import.
+        ensure!(self.build_header(client).await?.1 == snapshot_ids, "a snapshot was replaced during the export");
         writer.into_inner().expect("no worker panicked").finish().context("cannot write the stream")?;
         let Some(file) = file else { return Ok(()) };
         file.persist()?;
@@ -87,19 +88,22 @@ impl Export {
         )
     }
 
-    async fn build_header(&self, client: &Client) -> Result<Header> {
+    /// Also returns the `snapshot_id` of the exported snapshot, and then that of the base.
+    async fn build_header(&self, client: &Client) -> Result<(Header, Vec<u64>)> {
         let identify = |status: SnapshotStatus| SnapshotIdentity { name: status.name, content_id: status.content_id };
         let target = get_snapshot(client, &self.volume, &self.snapshot).await?;
         let size_bytes = target.size_bytes;
+        let mut snapshot_ids = vec![target.snapshot_id];
         let mut base = None;
         if let Some(name) = &self.base {
             let status = get_snapshot(client, &self.volume, name).await?;
             ensure!(*name != target.name, "the base and the exported snapshot are both {name:?}");
             let base_bytes = status.size_bytes;
             ensure!(base_bytes <= size_bytes, "base {name:?} has size_bytes={base_bytes}, more than {size_bytes}");
+            snapshot_ids.push(status.snapshot_id);
             base = Some(identify(status));
         }
-        Ok(Header { base, target: identify(target), size_bytes })
+        Ok((Header { base, target: identify(target), size_bytes }, snapshot_ids))
     }
 }
 

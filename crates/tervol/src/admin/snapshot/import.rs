@@ -2,22 +2,26 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Seek};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use tervol_controller::api::{ApiError, SnapshotStatus};
+use tervol_controller::api::{
+    AbortImportQuery, ApiError, ImportedSnapshot, SnapshotStatus, StartImportRequest, VolumeStatus,
+};
 use tervol_nbd::client::{AllocationClient, Command, NbdClient};
 use tervol_protocol::{MAX_RANGE_BYTES, MAX_SNAPSHOT_COUNT, format_snapshot_name};
 
 use super::stream::{Change, Header, SnapshotIdentity, StreamReader};
 use crate::admin::Client;
-use crate::admin::image::lock::{VolumeLock, format_locked_uri};
+use crate::admin::image::import::{Import, is_refusal};
+use crate::admin::image::lock::VolumeLock;
 use crate::admin::image::progress::{print_summary, run_transfer};
 use crate::admin::image::transfer::{run_workers, split_range};
-use crate::admin::image::{delete_volume, wait_until_detached};
+use crate::admin::image::wait_until_detached;
 use crate::output::{create_progress_bar, print_line};
 
 #[derive(clap::Args)]
@@ -32,9 +36,6 @@ pub struct ImportCommand {
     /// A gateway of the client configuration [default: the first]
     #[arg(long, value_name = "NAME")]
     gateway: Option<String>,
-    /// Locks the volume, and marks it as incomplete.
-    #[arg(skip = rand::random::<u64>())]
-    import_token: u64,
 }
 
 impl ImportCommand {
@@ -42,39 +43,42 @@ impl ImportCommand {
         let volume = &self.volume;
         let input = self.input.display();
         let start_time = Instant::now();
-        let uri = format_locked_uri(client, volume, self.import_token, self.gateway.as_deref())?;
         let describe_refusal = || format!("cannot import {input}, and volume {volume:?} is unchanged");
+        client.get_socket_path(self.gateway.as_deref())?;
         let (file, header) = open_stream(&self.input).with_context(describe_refusal)?;
         let name = format_snapshot_name(volume, &header.target.name);
-        let data_bytes = if let Some(base) = &header.base {
-            let snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
+        let snapshots;
+        let mut import = Import::new(client, volume, self.gateway.as_deref())?;
+        if let Some(base) = &header.base {
+            let status = client.api.get_volume(volume).await.with_context(describe_refusal)?;
+            snapshots = client.api.list_snapshots(volume).await.with_context(describe_refusal)?;
             if let Some(copy) = find_content(&snapshots, &header.target) {
                 return print_line(format_args!("Already imported as {}", format_snapshot_name(volume, &copy.name)));
             }
-            let base_name = self.find_base(&snapshots, &header, base).with_context(describe_refusal)?;
-            let lock = self.prepare_volume(client, &uri, &header, base_name).await.with_context(describe_refusal)?;
-            let result = self.apply_stream(client, uri, lock, file, &header).await;
-            undo_on_error(&name, result, roll_back_volume(client, volume, base_name)).await?
+            let base = self.find_base(&snapshots, &header, base).with_context(describe_refusal)?;
+            import.base = Some(base);
+            let result = self.start_changes(&import, &status, &header, base).await;
+            if result.is_err() && status.attachment.is_none() {
+                wait_until_detached(client, volume).await;
+            }
+            result.with_context(describe_refusal)??;
         } else {
-            client.api.create_incomplete_volume(volume, header.size_bytes, self.import_token).await?;
-            let fill_volume = async {
-                let lock = VolumeLock::acquire(uri.clone()).await?;
-                self.apply_stream(client, uri, lock, file, &header).await
-            };
-            undo_on_error(&name, fill_volume.await, delete_volume(client, volume)).await?
-        };
+            self.delete_incomplete_volume(client, &header).await?;
+            import.create_volume(header.size_bytes).await?;
+        }
+        let data_bytes = apply_stream(&import, file, &header).await?;
         print_summary(format!("Imported {input} as {name}"), header.size_bytes, data_bytes, start_time)
     }
 
-    /// Returns the local name of `base`. Fails if the stream's snapshot cannot be added to `snapshots`.
+    /// Returns the local copy of `base`. Fails if the stream's snapshot cannot be added to `snapshots`.
     fn find_base<'a>(
         &self,
         snapshots: &'a [SnapshotStatus],
         header: &Header,
         base: &SnapshotIdentity,
-    ) -> Result<&'a str> {
+    ) -> Result<&'a SnapshotStatus> {
         let volume = self.volume.clone();
-        let Some(SnapshotStatus { name: base_name, .. }) = find_content(snapshots, base) else {
+        let Some(local_base) = find_content(snapshots, base) else {
             bail!("no snapshot has content_id={} of the stream's base {:?}", base.content_id, base.name);
         };
         if snapshots.iter().any(|snapshot| snapshot.name == header.target.name) {
@@ -83,48 +87,82 @@ impl ImportCommand {
         if snapshots.len() >= MAX_SNAPSHOT_COUNT {
             bail!(ApiError::TooManySnapshots { volume, snapshot_limit: MAX_SNAPSHOT_COUNT });
         }
-        Ok(base_name)
+        Ok(local_base)
     }
 
-    /// Locks the volume, with the base's content and the stream's size. Unless a client connects meanwhile, it makes
-    /// every refusal before its first change.
-    async fn prepare_volume(&self, client: &Client, uri: &str, header: &Header, base_name: &str) -> Result<VolumeLock> {
-        let api = &client.api;
-        let volume = &self.volume;
+    fn build_start_request(&self, status: &VolumeStatus, header: &Header) -> StartImportRequest {
+        StartImportRequest {
+            volume_id: status.volume_id,
+            attachment_generation: None,
+            size_bytes: header.size_bytes,
+            base_snapshot_id: None,
+            should_roll_back: self.roll_back,
+            snapshot_name: header.target.name.clone(),
+        }
+    }
+
+    /// With `--roll-back`, deletes the volume that a killed import of a full stream has left.
+    async fn delete_incomplete_volume(&self, client: &Client, header: &Header) -> Result<()> {
+        if self.roll_back
+            && let Ok(status) = client.api.get_volume(&self.volume).await
+            && status.is_incomplete
+        {
+            ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: self.volume.clone() });
+            let token = rand::random();
+            client.api.start_import(&self.volume, token, &self.build_start_request(&status, header)).await?;
+            client.api.abort_import(&self.volume, token, AbortImportQuery { base_snapshot_id: None }).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the volume incomplete, with the content of `base` and the stream's size. The outer error is a refusal,
+    /// which has changed nothing.
+    async fn start_changes(
+        &self,
+        import: &Import<'_>,
+        status: &VolumeStatus,
+        header: &Header,
+        base: &SnapshotStatus,
+    ) -> Result<Result<()>> {
+        let Import { client, volume, gateway, token, .. } = *import;
         let size_bytes = header.size_bytes;
-        let status = api.get_volume(volume).await?;
         ensure!(!status.is_incomplete || self.roll_back, "an earlier import has not finished: pass --roll-back");
-        ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: volume.clone() });
+        ensure!(status.attachment.is_none(), ApiError::VolumeAttached { name: volume.into() });
         ensure!(status.size_bytes <= size_bytes, "size_bytes={} exceeds the stream's {size_bytes}", status.size_bytes);
-        let gateway = self.gateway.as_deref().map_or_else(|| client.get_default_gateway(), Ok)?;
-        let is_fenced = status.fenced_gateways.iter().any(|fenced| fenced == gateway);
-        ensure!(!is_fenced, tervol_protocol::AttachError::Fenced { name: volume.clone() });
-        let must_grow = status.size_bytes < size_bytes;
-        if self.roll_back {
-            api.roll_back_volume(volume, base_name, false).await?;
-        } else if must_grow {
-            // A resize cannot be undone, so this refusal precedes it. Only the check under the lock excludes a guest.
-            self.check_unchanged(client, base_name).await?;
+        // An incomplete volume admits no lock before the start, and has no content to protect.
+        let mut lock = None;
+        if !status.is_incomplete {
+            lock = Some(VolumeLock::acquire(client, volume, gateway, None).await?);
         }
-        if must_grow {
-            api.resize_volume(volume, size_bytes).await?;
+        if !self.roll_back {
+            self.check_unchanged(client, base).await?;
         }
-        // A rollback needs a detached volume, and a new attachment has the new size.
-        let lock = VolumeLock::acquire(uri.to_owned()).await?;
-        if let Err(error) = self.check_unchanged(client, base_name).await {
-            drop(lock);
-            wait_until_detached(client, volume).await;
-            return Err(error);
+        let request = StartImportRequest {
+            attachment_generation: lock.as_ref().map(|lock| lock.generation),
+            base_snapshot_id: Some(base.snapshot_id),
+            ..self.build_start_request(status, header)
+        };
+        match client.api.start_import(volume, token, &request).await {
+            Ok(()) => {}
+            Err(error) if is_refusal(&error) => return Err(error.into()),
+            Err(error) => return Ok(import.abort_import(error.into()).await),
         }
-        Ok(lock)
+        if let Some(lock) = lock.filter(|_| self.roll_back) {
+            // The rollback has fenced this attachment. Once a read has failed, the gateway adds no client to it.
+            drop(lock.verify().await);
+        }
+        // A new attachment has the import's token and the new size.
+        wait_until_detached(client, volume).await;
+        Ok(Ok(()))
     }
 
     /// Only snapshots can be compared, so this takes a temporary one.
-    async fn check_unchanged(&self, client: &Client, base_name: &str) -> Result<()> {
+    async fn check_unchanged(&self, client: &Client, base: &SnapshotStatus) -> Result<()> {
+        let volume = &self.volume;
         let name = format!("import-check-{:08x}", rand::random::<u32>());
-        let base_name = base_name.to_owned();
-        let uri = client.format_volume_uri(&format_snapshot_name(&self.volume, &name), self.gateway.as_deref())?;
-        client.api.create_snapshot(&self.volume, &name).await?;
+        let base_name = base.name.clone();
+        let uri = client.resolve_snapshot_uri(volume, &name, None, self.gateway.as_deref()).await?;
+        client.api.create_snapshot(volume, &name).await?;
         let find_change = move |uri: &str, size_bytes, _: &ProgressBar| {
             let has_changed = AtomicBool::new(false);
             let connect = || Ok(AllocationClient::connect_to_bitmap(uri, &base_name)?);
@@ -142,60 +180,29 @@ impl ImportCommand {
         client.api.delete_snapshot(&self.volume, &name).await?;
         result
     }
-
-    /// Returns the bytes of the stream.
-    async fn apply_stream(
-        &self,
-        client: &Client,
-        uri: String,
-        lock: VolumeLock,
-        file: File,
-        header: &Header,
-    ) -> Result<u64> {
-        client.api.start_import(&self.volume, self.import_token).await?;
-        let expected_header = header.clone();
-        let write_changes = move |uri: &str, _, bar: &ProgressBar| {
-            let header = process_stream(
-                &file,
-                bar,
-                || Ok(NbdClient::connect(uri)?),
-                |client, changes| {
-                    let commands = changes.into_iter().map(|change| match change {
-                        Change::Write { offset, data } => Command::Write { offset, data },
-                        Change::Trim { offset, length } => Command::Trim { offset, length },
-                    });
-                    Ok(client.execute_commands(commands).map(drop)?)
-                },
-            )?;
-            ensure!(header == expected_header, "the input was replaced during the import");
-            Ok(bar.position())
-        };
-        let data_bytes = run_transfer(format!("Importing {}", self.volume), uri, write_changes).await?;
-        let lock = lock.verify().await?;
-        client.api.finish_import(&self.volume, self.import_token).await?;
-        client.api.create_snapshot_copy(&self.volume, &header.target.name, header.target.content_id).await?;
-        if let Err(error) = lock.verify().await {
-            // Its `content_id` could be that of other content.
-            client.api.delete_snapshot(&self.volume, &header.target.name).await?;
-            return Err(error);
-        }
-        wait_until_detached(client, &self.volume).await;
-        Ok(data_bytes)
-    }
 }
 
-async fn undo_on_error<T>(name: &str, result: Result<T>, undo: impl Future<Output = Result<()>>) -> Result<T> {
-    let Err(error) = result else { return result };
-    Err(error.context(match undo.await {
-        Ok(()) => format!("the import of {name} failed, and its writes were discarded"),
-        Err(cause) => format!("the import of {name} failed, and some of its writes remain ({cause:#})"),
-    }))
-}
-
-/// Fences the transfer's connections first, because an interrupted transfer still has them.
-async fn roll_back_volume(client: &Client, volume: &str, snapshot: &str) -> Result<()> {
-    client.api.detach_volume(volume, true).await?;
-    Ok(client.api.roll_back_volume(volume, snapshot, true).await?)
+/// Returns the bytes of the stream.
+async fn apply_stream(import: &Import<'_>, file: File, header: &Header) -> Result<u64> {
+    let expected_header = header.clone();
+    let write_changes = move |uri: &str, _, bar: &ProgressBar| {
+        let header = process_stream(
+            &file,
+            bar,
+            || Ok(NbdClient::connect(uri)?),
+            |client, changes| {
+                let commands = changes.into_iter().map(|change| match change {
+                    Change::Write { offset, data } => Command::Write { offset, data },
+                    Change::Trim { offset, length } => Command::Trim { offset, length },
+                });
+                Ok(client.execute_commands(commands).map(drop)?)
+            },
+        )?;
+        ensure!(header == expected_header, "the input was replaced during the import");
+        Ok(bar.position())
+    };
+    let snapshot = ImportedSnapshot { name: header.target.name.clone(), content_id: header.target.content_id };
+    import.write_content(Some(snapshot), write_changes).await
 }
 
 fn find_content<'a>(snapshots: &'a [SnapshotStatus], identity: &SnapshotIdentity) -> Option<&'a SnapshotStatus> {
@@ -204,7 +211,8 @@ fn find_content<'a>(snapshots: &'a [SnapshotStatus], identity: &SnapshotIdentity
 
 /// Returns a seekable file with an intact stream.
 fn open_stream(path: &Path) -> Result<(File, Header)> {
-    let mut file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { path })?;
+    let is_stdin = path == Path::new("-");
+    let mut file = if is_stdin { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(path)? };
     if !file.metadata()?.is_file() {
         // /tmp is often in memory.
         let directory = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());

@@ -1,0 +1,40 @@
+//! The next step toward an import's start or end.
+
+use tervol_protocol::VolumeId;
+
+use super::goal::validate_growth;
+use super::{AdminReply, Step};
+use crate::api::{AbortImportQuery, ApiError};
+use crate::leader::snapshots::purge_for_snapshot_limit;
+use crate::leader::view::ClusterView;
+use crate::state::ImportProgress;
+use crate::{Command, ImportCommand, ImportStep, VolumeUpdate};
+
+pub(super) fn choose_import_step(
+    cluster: ClusterView,
+    name: &str,
+    volume_id: VolumeId,
+    token: u64,
+    command: &ImportCommand,
+) -> Result<Step, ApiError> {
+    let state = cluster.state;
+    let Some(record) = state.find_live_volume(volume_id) else {
+        return match command.step {
+            ImportStep::Abort(AbortImportQuery { base_snapshot_id: None }) => Ok(Step::Finish(AdminReply::Done)),
+            _ => Err(ApiError::UnknownVolume { name: name.into() }),
+        };
+    };
+    match state.check_import_command(record, command) {
+        Ok(ImportProgress::Ready) => {
+            if let ImportStep::Start(request) = &command.step {
+                validate_growth(cluster, record, request.size_bytes)?;
+            }
+            let update = VolumeUpdate::Import(command.clone());
+            let previous_token = record.update_token;
+            Ok(Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new()))
+        }
+        Ok(ImportProgress::Waiting) => Ok(Step::Wait),
+        Ok(ImportProgress::Done) => Ok(Step::Finish(AdminReply::Done)),
+        Err(error) => purge_for_snapshot_limit(state, record, error, None),
+    }
+}
