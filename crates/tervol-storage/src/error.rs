@@ -21,7 +21,7 @@ pub enum StoreError {
     DirectoryLocked { path: PathBuf },
     #[error("{operation} failed on file={}: {source}", file.map_or(".".to_owned(), |file| file.to_string()))]
     Io { operation: &'static str, file: Option<FileName>, source: io::Error },
-    #[error("file={file} has format_version={format_version}, but this build supports only {supported_version}")]
+    #[error("file={file} has format_version={format_version}, but this build supports only 1 to {supported_version}")]
     UnsupportedVersion { file: FileName, format_version: u32, supported_version: u32 },
     #[error("no manifest copy is intact (manifest.0: {}; manifest.1: {})", .causes[0], .causes[1])]
     DamagedManifest { causes: [FormatError; 2] },
@@ -53,6 +53,8 @@ pub enum FormatError {
     Truncated,
     #[error("the content is malformed")]
     Malformed,
+    #[error("the content is valid, but is not the last one that was written at its location")]
+    Stale,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

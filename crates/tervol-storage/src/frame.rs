@@ -8,10 +8,13 @@ use tervol_protocol::compute_checksum;
 use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
+pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Its frames lack the [`FrameChecksum`]s, and are otherwise equal.
+const OLDEST_FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
 
-/// Where a frame belongs. The salt is checksummed but not stored, so a stale or misdirected frame is invalid.
+/// Where a frame belongs. The salt is checksummed but not stored, so a misdirected frame is invalid.
 #[derive(Clone, Copy)]
 pub(crate) struct FrameKey {
     pub magic: [u8; 4],
@@ -47,7 +50,7 @@ impl FrameKey {
         }
         // The checksum comes first, so that a bit flip is not mistaken for another version.
         compare_checksums(header_checksum, self.compute_header_checksum(bytes))?;
-        if format_version != FORMAT_VERSION {
+        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
             return Err(FormatError::Version { format_version });
         }
         Ok((body_length as usize, body_checksum))
@@ -57,6 +60,17 @@ impl FrameKey {
         let (body_length, checksum) = self.parse_header(bytes)?;
         let body = bytes[HEADER_SIZE..].get(..body_length).ok_or(FormatError::Truncated)?;
         compare_checksums(checksum, compute_checksum(body))?;
+        Ok(body)
+    }
+
+    /// Like [`Self::parse_body`] for a frame whose reference has `expected_checksum`.
+    pub fn parse_current_body<'a>(
+        &self,
+        bytes: &'a [u8],
+        expected_checksum: FrameChecksum,
+    ) -> Result<&'a [u8], FormatError> {
+        let body = self.parse_body(bytes)?;
+        expected_checksum.verify_checksum(FrameChecksum::from_body(body))?;
         Ok(body)
     }
 
@@ -101,11 +115,36 @@ pub(crate) fn get_padded_size(body_size: usize) -> usize {
     (HEADER_SIZE + body_size).next_multiple_of(PAGE_SIZE)
 }
 
+/// What a reference to a frame stores about its body. An earlier frame at the same location has the same salt, so only
+/// this detects a dropped or late write. The default is unknown, and matches every body.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub(crate) struct FrameChecksum([u8; 4]);
+
+impl FrameChecksum {
+    pub const UNKNOWN: Self = Self([0; 4]);
+
+    pub fn from_body(body: &[u8]) -> Self {
+        Self(compute_checksum(body).max(1).to_le_bytes())
+    }
+
+    /// Returns the checksum of a sequence of frames: those of `self`, then the valid one at the start of `bytes`.
+    pub fn append_frame(self, bytes: &[u8]) -> Self {
+        Self::from_body(&[&self.0, &bytes[12..16]].concat())
+    }
+
+    pub fn verify_checksum(self, actual: Self) -> Result<(), FormatError> {
+        if self == Self::UNKNOWN || self == actual { Ok(()) } else { Err(FormatError::Stale) }
+    }
+}
+
 /// The bytes of a packed frame in an index file.
-#[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
 pub(crate) struct FrameLocation {
     pub offset: u64,
     pub length: u32,
+    /// Stored in separate items of the index log.
+    #[serde(skip)]
+    pub checksum: FrameChecksum,
 }
 
 impl FrameLocation {

@@ -5,13 +5,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use tervol_protocol::MAX_SHARD_COUNT;
 
 use super::create_durable_directory;
 use crate::error::StoreError;
 use crate::file_name::FileName;
 
-/// The lock lasts until the last clone is dropped.
+/// The lock lasts until the last clone is dropped. Files are resolved relative to the locked descriptor, because `path`
+/// can come to name the directory of another server.
 #[derive(Clone)]
 pub struct DataDirectory {
     path: PathBuf,
@@ -21,6 +23,10 @@ pub struct DataDirectory {
 
 fn format_prefix(shard: usize) -> String {
     if shard == 0 { String::new() } else { format!("shard-{shard}.") }
+}
+
+fn format_name(shard: usize, file: FileName) -> String {
+    format!("{}{file}", format_prefix(shard))
 }
 
 impl DataDirectory {
@@ -63,12 +69,13 @@ impl DataDirectory {
         &self.handle
     }
 
-    pub(super) fn is_writable(&self) -> bool {
-        self.is_writable
+    pub(super) fn open_file(&self, shard: usize, file: FileName, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::CLOEXEC | if self.is_writable { OFlags::RDWR } else { OFlags::RDONLY };
+        Ok(rustix::fs::openat(&self.handle, format_name(shard, file), flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
-    pub(super) fn get_file_path(&self, shard: usize, file: FileName) -> PathBuf {
-        self.path.join(format!("{}{file}", format_prefix(shard)))
+    pub(super) fn remove_file(&self, shard: usize, file: FileName) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.handle, format_name(shard, file), AtFlags::empty())?)
     }
 
     /// Returns them in ascending order.
@@ -77,7 +84,7 @@ impl DataDirectory {
     }
 
     fn list_names(&self) -> io::Result<Vec<String>> {
-        std::fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        Dir::read_from(&self.handle)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 }
 
@@ -100,11 +107,26 @@ mod tests {
         assert_eq!(directory.count_shards().unwrap(), 1);
         let build_name = |shard: usize| FileName::Table { replica_id: tervol_protocol::ReplicaId(shard as u64) };
         for shard in [0, 1, 11] {
-            File::create(directory.get_file_path(shard, build_name(shard))).unwrap();
+            directory.open_file(shard, build_name(shard), OFlags::CREATE).unwrap();
         }
         for shard in [0, 1, 11] {
             assert_eq!(directory.list_files(shard).unwrap(), [build_name(shard)]);
         }
         assert_eq!(directory.count_shards().unwrap(), 12);
+    }
+
+    #[test]
+    fn use_no_file_of_a_new_directory_with_the_same_path() {
+        let path = tempfile::tempdir().unwrap();
+        let old_directory = DataDirectory::lock(path.path(), true).unwrap();
+        std::fs::remove_dir(path.path()).unwrap();
+        let new_directory = DataDirectory::lock(path.path(), true).unwrap();
+        new_directory.open_file(0, FileName::Wal, OFlags::CREATE).unwrap();
+        for file in [FileName::Wal, FileName::Manifest { copy: 0 }] {
+            assert_eq!(old_directory.open_file(0, file, OFlags::CREATE).unwrap_err().kind(), io::ErrorKind::NotFound);
+            assert_eq!(old_directory.remove_file(0, file).unwrap_err().kind(), io::ErrorKind::NotFound);
+        }
+        assert_eq!(old_directory.list_files(0).unwrap_or_default(), []);
+        assert_eq!(new_directory.list_files(0).unwrap(), [FileName::Wal]);
     }
 }

@@ -1,15 +1,15 @@
 //! Blocking execution of disk operations on the files of one shard.
 
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustc_hash::FxHashMap;
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
+use rustix::fs::{FallocateFlags, FlockOperation, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
 use tervol_protocol::ReplicaId;
 
@@ -87,17 +87,33 @@ impl Directory {
     }
 
     fn open_file(&self, file: FileName, should_create: bool) -> io::Result<File> {
-        let path = self.root.get_file_path(self.shard, file);
-        let mut options = OpenOptions::new();
-        options.read(true).write(self.root.is_writable()).create(should_create).mode(0o600);
-        match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(&path) {
+        let flags = if should_create { OFlags::CREATE } else { OFlags::empty() };
+        match self.root.open_file(self.shard, file, flags | OFlags::DIRECT) {
             // The file system does not support O_DIRECT. Flushes give the same durability without it.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 self.is_buffered.store(true, Ordering::Relaxed);
-                options.open(&path)
+                self.root.open_file(self.shard, file, flags)
             }
             result => result,
         }
+    }
+
+    /// Linux releases the lock of the directory without waiting for the io_uring requests of an exited process. But each
+    /// request keeps its file open, and with it this lock. A start opens all files before it reads any, so no write of a
+    /// predecessor can follow its reads.
+    fn acquire_file_lock(&self, file: FileName, handle: &File, should_create: bool) -> io::Result<()> {
+        // A file that is created was missing at the start.
+        if !should_create && !self.lock_files().contains_key(&file) {
+            match handle.try_lock() {
+                Err(TryLockError::WouldBlock) => {
+                    tracing::warn!(shard = self.shard, %file, "the file is locked; waiting for the disk requests of an earlier process");
+                    rustix::io::retry_on_intr(|| rustix::fs::flock(handle, FlockOperation::LockExclusive))?;
+                }
+                result => result?,
+            }
+        }
+        // Shared, so that this process can open the file again.
+        handle.lock_shared()
     }
 
     fn lock_spare_files(&self) -> MutexGuard<'_, SpareFiles> {
@@ -138,6 +154,7 @@ impl Directory {
         match operation {
             DiskOperation::Open { file, should_create } => {
                 let handle = Arc::new(self.open_file_with_reserve(file, should_create)?);
+                self.acquire_file_lock(file, &handle, should_create)?;
                 self.supports_nowait.get_or_init(|| probe_nowait(&handle));
                 self.lock_files().entry(file).or_insert(OpenFile { handle, durable_size: Arc::default() });
             }
@@ -184,7 +201,7 @@ impl Directory {
             }
             DiskOperation::Remove { file } => {
                 let _handle = self.lock_files().remove(&file);
-                std::fs::remove_file(self.root.get_file_path(self.shard, file))?;
+                self.root.remove_file(self.shard, file)?;
             }
             DiskOperation::List => return self.root.list_files(self.shard).map(DiskOutput::Files),
             DiskOperation::SyncDirectory => self.root.get_handle().sync_all()?,
@@ -237,6 +254,25 @@ mod tests {
         assert_eq!(list_flushed_pages(), [false, true, true]);
         directory.execute(DiskOperation::Flush { file }).unwrap();
         assert_eq!(list_flushed_pages(), [false, false, true]);
+    }
+
+    /// `request_handle` stands for the reference that the kernel holds during a request.
+    #[test]
+    fn wait_for_the_requests_of_an_earlier_process() {
+        let path = tempfile::tempdir().unwrap();
+        let file = FileName::Wal;
+        let predecessor = Directory::open(path.path(), true).unwrap();
+        for should_create in [true, false, true] {
+            predecessor.execute(DiskOperation::Open { file, should_create }).unwrap();
+        }
+        let request_handle = predecessor.get_file(file).unwrap();
+        drop(predecessor);
+        let successor = Directory::open(path.path(), true).unwrap();
+        let open = std::thread::spawn(move || successor.execute(DiskOperation::Open { file, should_create: false }));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        assert!(!open.is_finished());
+        drop(request_handle);
+        assert!(open.join().unwrap().is_ok());
     }
 
     /// `/dev/null` refuses `O_DIRECT`, accepts every write and fails every flush.

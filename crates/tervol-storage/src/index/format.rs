@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{DiskId, Record, ReplicaId};
 
 use crate::file_name::FileName;
-use crate::frame::{FrameKey, FrameLocation};
+use crate::frame::{FrameChecksum, FrameKey, FrameLocation};
 use crate::geometry::Region;
 use crate::map::{END_GROUP, GroupIndex, GroupSummary, LayerRegions, MapChange, MapSummary, are_regions_valid};
 use crate::replica::IndexExtent;
@@ -57,6 +57,9 @@ pub(crate) enum IndexItem {
     /// This variant and the next count only in the last checkpoint.
     Record(Arc<Record>),
     RedirectedRecord(Arc<RedirectedWrite>),
+    /// This variant and the next complete the locations in `GroupFrames` and `Root`. Format version 1 lacks them.
+    GroupChecksums(Vec<(GroupIndex, FrameChecksum)>),
+    SlotChecksums(Vec<(Section, FrameChecksum)>),
 }
 
 impl IndexItem {
@@ -72,6 +75,8 @@ impl IndexItem {
             }
             Self::GroupFrames(frames) => frames.iter().all(|(index, frame)| *index < END_GROUP && is_packed(frame)),
             Self::GroupSummaries(summaries) => summaries.iter().all(|(index, _)| *index < END_GROUP),
+            Self::GroupChecksums(checksums) => checksums.iter().all(|(index, _)| *index < END_GROUP),
+            Self::SlotChecksums(_) => true,
             Self::Summary(summary) => summary.is_well_formed(),
             Self::Record(record) => record.is_well_formed(),
             Self::RedirectedRecord(write) => write.is_well_formed(),

@@ -11,7 +11,7 @@ use super::format::{IndexFile, IndexItem};
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::error::{FormatError, MAX_READ_ATTEMPT_COUNT};
-use crate::frame::{FrameKey, FrameLocation};
+use crate::frame::{FrameChecksum, FrameKey, FrameLocation};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::replica::{DiskReplica, IndexExtent, PendingRecord, ReplicaState};
@@ -57,7 +57,9 @@ impl IndexReader {
         let mut result = Err(FormatError::Unreadable);
         for _ in 0..MAX_READ_ATTEMPT_COUNT {
             let data = self.read_index_range(file, frame.offset..frame.get_end(), class).await;
-            result = data.ok_or(FormatError::Unreadable).and_then(|data| Ok(data.slice_ref(key.parse_body(&data)?)));
+            result = data
+                .ok_or(FormatError::Unreadable)
+                .and_then(|data| Ok(data.slice_ref(key.parse_current_body(&data, frame.checksum)?)));
             if result.is_ok() {
                 break;
             }
@@ -74,16 +76,18 @@ impl IndexReader {
             let file = IndexFile { disk_id: self.disk_id, replica_id, generation: extent.generation };
             self.salvage_group_frames(file, extent.log_offset, &mut state.map).await;
         }
-        result
+        result.map(|checksum| state.index_extent.log_checksum = checksum)
     }
 
-    /// Passes each item of the intact frames to `visit_item`, with the offset of its frame. Returns the first damage.
+    /// Passes each item of the valid frames to `visit_item`, with the offset of its frame. Returns the checksum of the
+    /// log, or the first damage.
     pub async fn scan_index_log(
         &self,
         replica_id: ReplicaId,
         extent: IndexExtent,
         mut visit_item: impl FnMut(u64, IndexItem),
-    ) -> Result<(), FormatError> {
+    ) -> Result<FrameChecksum, FormatError> {
+        let mut checksum = FrameChecksum::default();
         let file = extent.get_file(replica_id);
         let mut result = Ok(());
         let mut offset = extent.log_offset;
@@ -96,6 +100,7 @@ impl IndexReader {
             {
                 Ok((items, frame_size)) if items.iter().all(|item| item.is_well_formed(extent)) => {
                     items.into_iter().for_each(|item| visit_item(offset, item));
+                    checksum = checksum.append_frame(&buffer[start..]);
                     frame_size
                 }
                 Err(FormatError::Truncated) if read_offset < extent.length => {
@@ -119,7 +124,7 @@ impl IndexReader {
             start += size;
             offset += size as u64;
         }
-        result
+        result.and(extent.log_checksum.verify_checksum(checksum)).and(Ok(checksum))
     }
 }
 
@@ -138,6 +143,16 @@ fn load_item(state: &mut ReplicaState, item: IndexItem, is_last_checkpoint: bool
             frames
                 .into_iter()
                 .for_each(|(index, frame)| map.update_group(index, |group| group.history.frame = Some(frame)));
+        }
+        IndexItem::GroupChecksums(checksums) => {
+            for (index, checksum) in checksums {
+                map.update_group(index, |group| {
+                    group.history.frame.iter_mut().for_each(|frame| frame.checksum = checksum)
+                });
+            }
+        }
+        IndexItem::SlotChecksums(checksums) => {
+            checksums.into_iter().for_each(|(section, checksum)| map.allocator.set_slot_checksum(section, checksum));
         }
         IndexItem::GroupSummaries(summaries) => {
             summaries.into_iter().for_each(|(index, summary)| map.update_group(index, |group| group.summary = summary));

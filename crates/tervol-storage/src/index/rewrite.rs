@@ -9,7 +9,7 @@ use super::format::IndexFile;
 use super::writer::IndexWriter;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_buffer};
 use crate::error::FormatError;
-use crate::frame::{FrameKey, FrameLocation, HEADER_SIZE};
+use crate::frame::{FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::map::{BlockMap, END_GROUP, GroupHistory, GroupIndex, GroupSummary, LayerRegions};
@@ -75,7 +75,11 @@ struct PackedWriter<'a> {
 impl PackedWriter<'_> {
     fn push_frame(&mut self, get_key: impl FnOnce(FrameLocation) -> FrameKey, body: &[u8]) -> FrameLocation {
         let start = self.buffer.len();
-        let frame = FrameLocation { offset: self.offset + start as u64, length: (HEADER_SIZE + body.len()) as u32 };
+        let frame = FrameLocation {
+            offset: self.offset + start as u64,
+            length: (HEADER_SIZE + body.len()) as u32,
+            checksum: FrameChecksum::from_body(body),
+        };
         self.buffer.resize(start + HEADER_SIZE, 0);
         self.buffer.extend_from_slice(body);
         get_key(frame).write_header(&mut self.buffer[start..]);
@@ -181,7 +185,7 @@ impl IndexWriter {
             if let Some(frame) = history.frame {
                 let key = file.get_group_key(*index, frame);
                 let bytes = frame.offset.checked_sub(first_offset).and_then(|start| span.get(start as usize..));
-                body = match bytes.and_then(|bytes| key.parse_body(bytes).ok()) {
+                body = match bytes.and_then(|bytes| key.parse_current_body(bytes, frame.checksum).ok()) {
                     Some(body) => Ok(Some(span.slice_ref(body))),
                     None => self.index_reader.read_frame_body(file, key, frame, IoClass::Writeback).await.map(Some),
                 };

@@ -33,9 +33,10 @@ impl IndexReader {
     ) -> Option<(GroupIndex, FrameLocation)> {
         let header = self.read_index_range(file, offset..offset + HEADER_SIZE as u64, IoClass::Guest).await?;
         (first_index..END_GROUP).find_map(|index| {
-            let key = file.get_group_key(index, FrameLocation { offset, length: 0 });
+            let key = file.get_group_key(index, FrameLocation { offset, ..Default::default() });
             let (body_length, _) = key.parse_header(&header).ok()?;
-            Some((index, FrameLocation { offset, length: u32::try_from(HEADER_SIZE + body_length).ok()? }))
+            let length = u32::try_from(HEADER_SIZE + body_length).ok()?;
+            Some((index, FrameLocation { offset, length, ..Default::default() }))
         })
     }
 }

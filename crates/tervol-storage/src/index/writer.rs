@@ -13,6 +13,7 @@ use super::reader::IndexReader;
 use super::rewrite::{IndexRewrite, StoredFrames};
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
+use crate::frame::FrameChecksum;
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::map::{MapBudget, MapSummary, MapUpdate};
@@ -100,7 +101,11 @@ impl FrameWriter<'_> {
         let allocated_regions = take(&mut rewrite.allocated_regions);
         self.push_item(IndexItem::Root { layers, allocated_regions, free_slots: frames.sections.clone() }, 0).await;
         let indexes = rewrite.groups.iter().map(|(index, ..)| *index);
-        self.push_elements(indexes.zip(frames.groups.iter().copied()), IndexItem::GroupFrames).await;
+        self.push_elements(indexes.clone().zip(frames.groups.iter().copied()), IndexItem::GroupFrames).await;
+        let group_checksums = indexes.zip(frames.groups.iter().map(|frame| frame.checksum));
+        self.push_elements(group_checksums, IndexItem::GroupChecksums).await;
+        let slot_checksums = frames.sections.iter().map(|(section, frame)| (*section, frame.checksum));
+        self.push_elements(slot_checksums, IndexItem::SlotChecksums).await;
         let summaries = rewrite.groups.iter().map(|(index, summary, _)| (*index, *summary));
         self.push_elements(summaries, IndexItem::GroupSummaries).await;
         summary.set_used_units(take(&mut rewrite.used_units));
@@ -117,6 +122,10 @@ impl FrameWriter<'_> {
         let items = take(items);
         *item_bytes = 0;
         let frame: Bytes = io.compute(move || key.encode(&items)).await;
+        // The checksum of a damaged log of format version 1 stays unknown until its rewrite.
+        if extent.length == extent.log_offset || extent.log_checksum != FrameChecksum::UNKNOWN {
+            extent.log_checksum = extent.log_checksum.append_frame(&frame);
+        }
         for chunk in frame.chunks(MAX_BACKGROUND_PAGE_COUNT * PAGE_SIZE) {
             let target = (extent.get_file(replica.id), extent.length, chunk.len());
             io.write_replica_file(replica, IoClass::Writeback, target, || frame.slice_ref(chunk)).await;

@@ -6,8 +6,8 @@ use crate::checkpoint::Checkpointer;
 use crate::context::StoreContext;
 use crate::frame::FrameLocation;
 use crate::index::{GroupCache, IndexReader};
-use crate::io::{Io, IoClass};
-use crate::manifest::{Manifest, ManifestWriter};
+use crate::io::IoClass;
+use crate::manifest::ManifestWriter;
 use crate::map::{END_GROUP, GroupIndex};
 use crate::replica::{DiskReplica, ReplicaRegistry};
 
@@ -21,7 +21,6 @@ fn find_resident_frame(replica: &DiskReplica, first_index: GroupIndex) -> Option
 
 pub(crate) struct MetadataScrubber {
     replicas: Rc<ReplicaRegistry>,
-    io: Rc<Io>,
     index_reader: Rc<IndexReader>,
     groups: Rc<GroupCache>,
     manifest: Rc<ManifestWriter>,
@@ -36,13 +35,13 @@ impl MetadataScrubber {
         manifest: Rc<ManifestWriter>,
         checkpointer: Rc<Checkpointer>,
     ) -> Rc<Self> {
-        let StoreContext { replicas, io, .. } = context.clone();
-        Rc::new(Self { replicas, io, index_reader, groups, manifest, checkpointer })
+        let StoreContext { replicas, .. } = context.clone();
+        Rc::new(Self { replicas, index_reader, groups, manifest, checkpointer })
     }
 
     /// Covers the manifest, and the index files of `replica` and of its chain of sources.
     pub async fn scrub_metadata(self: Rc<Self>, replica: Rc<DiskReplica>) {
-        if !Manifest::verify_copies(self.io.get_disk()).await {
+        if !self.manifest.verify_copies().await {
             self.manifest.commit_manifest().await;
         }
         let mut next_replica = Some(replica);

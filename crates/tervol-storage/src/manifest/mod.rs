@@ -13,7 +13,7 @@ pub(crate) use self::writer::ManifestWriter;
 use crate::disk::{DiskQueue, PAGE_BYTES, PAGE_SIZE};
 use crate::error::{FormatError, StoreError};
 use crate::file_name::FileName;
-use crate::frame::{FORMAT_VERSION, FrameKey, get_padded_size};
+use crate::frame::{FORMAT_VERSION, FrameChecksum, FrameKey, get_padded_size};
 use crate::metadata::ReplicaMetadata;
 use crate::replica::IndexExtent;
 use crate::wal::{EntryId, WalStatus};
@@ -44,6 +44,9 @@ pub(crate) struct Manifest {
     /// For the checkpoints that have any, the snapshots whose clones may trust all restoration marks.
     #[serde(deserialize_with = "decode_optional_suffix")]
     pub covered_snapshot_lsns: BTreeMap<ReplicaId, BTreeSet<tervol_protocol::Lsn>>,
+    /// The stored form of each `IndexExtent::log_checksum`.
+    #[serde(deserialize_with = "decode_optional_suffix")]
+    log_checksums: BTreeMap<ReplicaId, FrameChecksum>,
 }
 
 /// A manifest of release 0.1.0 ends before this field.
@@ -92,6 +95,7 @@ impl Manifest {
             replicas: BTreeMap::new(),
             retired_ids: BTreeSet::new(),
             covered_snapshot_lsns: BTreeMap::new(),
+            log_checksums: BTreeMap::new(),
         }
     }
 
@@ -124,7 +128,16 @@ impl Manifest {
             let content = self.replicas.get(replica_id).map(|entry| &entry.content);
             matches!(content, Some(ManifestContent::Checkpoint(..))) && !lsns.is_empty()
         });
+        self.log_checksums =
+            self.iter_extents_mut().map(|(replica_id, extent)| (replica_id, extent.log_checksum)).collect();
         KEY.encode(self)
+    }
+
+    fn iter_extents_mut(&mut self) -> impl Iterator<Item = (ReplicaId, &mut IndexExtent)> {
+        self.replicas.iter_mut().filter_map(|(replica_id, entry)| match &mut entry.content {
+            ManifestContent::Checkpoint(_, extent) => Some((*replica_id, extent)),
+            ManifestContent::Deleted { .. } => None,
+        })
     }
 
     /// Checks what recovery relies on for its arithmetic and its allocations.
@@ -150,13 +163,17 @@ impl Manifest {
         let first_page = disk.read_with_retries(file, 0, PAGE_SIZE).await.map_err(|_| FormatError::Unreadable)?;
         let (body_size, _) = KEY.parse_header(&first_page)?;
         let bytes = disk.read_with_retries(file, 0, get_padded_size(body_size.min(MAX_BODY_SIZE))).await;
-        let (manifest, _) = KEY.decode::<Self>(&bytes.map_err(|_| FormatError::Unreadable)?)?;
+        let (mut manifest, _) = KEY.decode::<Self>(&bytes.map_err(|_| FormatError::Unreadable)?)?;
+        let checksums = std::mem::take(&mut manifest.log_checksums);
+        for (replica_id, extent) in manifest.iter_extents_mut() {
+            extent.log_checksum = checksums.get(&replica_id).copied().unwrap_or_default();
+        }
         if manifest.is_consistent() { Ok(manifest) } else { Err(FormatError::Malformed) }
     }
 
-    /// Returns whether both copies are valid. One that is being written may not be.
-    pub async fn verify_copies(disk: &DiskQueue) -> bool {
-        Self::read_copy(disk, COPIES[0]).await.is_ok() && Self::read_copy(disk, COPIES[1]).await.is_ok()
+    /// Two boots can use the same `sequence`, if the second one did not read the last write of the first.
+    fn get_write_order(&self) -> (u64, u64) {
+        (self.sequence, self.get_last_segment().boot_generation)
     }
 
     /// Returns the current manifest and the index of the copy that holds it.
@@ -169,7 +186,7 @@ impl Manifest {
         }
         match results {
             [Err(first), Err(second)] => Err(StoreError::DamagedManifest { causes: [first, second] }),
-            [Ok(first), Ok(second)] if second.sequence > first.sequence => Ok((second, 1)),
+            [Ok(first), Ok(second)] if second.get_write_order() > first.get_write_order() => Ok((second, 1)),
             [Ok(first), _] => Ok((first, 0)),
             [Err(_), Ok(second)] => Ok((second, 1)),
         }

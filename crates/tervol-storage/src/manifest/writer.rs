@@ -54,6 +54,17 @@ impl ManifestWriter {
         self.content.borrow().recent_boot_ids.clone()
     }
 
+    /// Returns whether both copies are valid and current. One that is being written may not be.
+    pub async fn verify_copies(&self) -> bool {
+        let sequence = self.content.borrow().sequence;
+        for file in COPIES {
+            if !Manifest::read_copy(self.io.get_disk(), file).await.is_ok_and(|copy| copy.sequence >= sequence) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Writes the first manifest of a boot. `current_copy` may be the only intact one, so it is overwritten last.
     pub async fn commit_boot(&self, boot_id: BootId, current_copy: usize) -> Result<(), StoreError> {
         let disk = self.io.get_disk();

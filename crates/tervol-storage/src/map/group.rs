@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{END_REGION, Lsn};
 
 use super::region_map::RegionMap;
-use crate::frame::FrameLocation;
+use crate::frame::{FrameChecksum, FrameLocation};
 use crate::geometry::{END_ADDRESS, END_CHUNK, Extent, Region};
 use crate::table::{DataVersion, Tombstone, VersionSet};
 
@@ -55,12 +55,21 @@ pub(crate) struct RegionEntry {
     pub first_page: u32,
     /// Zero if the region is not in the table.
     pub page_count: u16,
+    /// Stored at the end of the frame of the group.
+    #[serde(skip)]
+    pub page_checksum: FrameChecksum,
 }
 
 impl RegionEntry {
     /// Stands for a table page whose position is unknown, and which therefore reads as damaged.
-    pub const LOST: Self =
-        Self { home_stamp: Lsn(0), home_chunk: 0, page_stamp: Lsn(u64::MAX), first_page: u32::MAX, page_count: 0 };
+    pub const LOST: Self = Self {
+        home_stamp: Lsn(0),
+        home_chunk: 0,
+        page_stamp: Lsn(u64::MAX),
+        first_page: u32::MAX,
+        page_count: 0,
+        page_checksum: FrameChecksum::UNKNOWN,
+    };
 
     pub fn get_home(self) -> Option<Extent> {
         ({ self.home_stamp } > Lsn(0)).then_some(Extent::Chunk(self.home_chunk))
@@ -90,14 +99,21 @@ pub(crate) enum MapChange {
         stamp: Lsn,
         chunk: u32,
     },
-    /// Replaces the table page and the deltas.
-    SetPage {
+    /// The `SetPage` of format version 1.
+    SetPageWithoutChecksum {
         stamp: Lsn,
         first_page: u32,
         page_count: u16,
     },
     /// Empties the region's whole group, and makes its frame obsolete.
     ClearGroup,
+    /// Replaces the table page and the deltas.
+    SetPage {
+        stamp: Lsn,
+        first_page: u32,
+        page_count: u16,
+        checksum: FrameChecksum,
+    },
 }
 
 impl MapChange {
@@ -106,7 +122,10 @@ impl MapChange {
             && match self {
                 Self::InsertData(version) => version.address < END_ADDRESS,
                 Self::SetHome { chunk, .. } => *chunk < END_CHUNK,
-                Self::InsertTombstone(_) | Self::SetPage { .. } | Self::ClearGroup => true,
+                Self::InsertTombstone(_)
+                | Self::SetPageWithoutChecksum { .. }
+                | Self::SetPage { .. }
+                | Self::ClearGroup => true,
             }
     }
 
@@ -183,12 +202,17 @@ impl GroupContent {
                 return self.counts.tombstone_count += 1;
             }
             MapChange::ClearGroup => return *self = Self::default(),
+            MapChange::SetPageWithoutChecksum { stamp, first_page, page_count } => {
+                let checksum = FrameChecksum::UNKNOWN;
+                return self.apply_change(index, MapChange::SetPage { stamp, first_page, page_count, checksum });
+            }
             MapChange::SetHome { .. } | MapChange::SetPage { .. } => self.get_entry(index.into()),
         };
         if let MapChange::SetHome { stamp, chunk } = change {
             entry.home_stamp = stamp;
             entry.home_chunk = chunk;
-        } else if let MapChange::SetPage { stamp, first_page, page_count } = change {
+        } else if let MapChange::SetPage { stamp, first_page, page_count, checksum } = change {
+            entry.page_checksum = checksum;
             entry.page_stamp = stamp;
             entry.first_page = first_page;
             entry.page_count = page_count;
@@ -214,10 +238,11 @@ impl GroupContent {
     /// Returns changes that turn an empty group into this one.
     pub fn list_changes(&self) -> Vec<(u8, MapChange)> {
         let mut changes = Vec::new();
-        for (index, &RegionEntry { home_stamp, home_chunk, page_stamp, first_page, page_count }) in self.entries.iter()
-        {
+        for (index, &entry) in self.entries.iter() {
+            let RegionEntry { home_stamp, home_chunk, page_stamp, first_page, page_count, page_checksum: checksum } =
+                entry;
             changes.push((index, MapChange::SetHome { stamp: home_stamp, chunk: home_chunk }));
-            changes.push((index, MapChange::SetPage { stamp: page_stamp, first_page, page_count }));
+            changes.push((index, MapChange::SetPage { stamp: page_stamp, first_page, page_count, checksum }));
         }
         for (index, deltas) in self.deltas.iter() {
             changes.extend(MapChange::iter_insertions(deltas).map(|change| (index, change)));
@@ -227,12 +252,18 @@ impl GroupContent {
 
     /// Returns the body of a frame.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.entries, &self.deltas)).expect("encoding to memory succeeds")
+        let checksums: Vec<_> = self.entries.iter().map(|(_, entry)| entry.page_checksum).collect();
+        postcard::to_stdvec(&(&self.entries, &self.deltas, checksums)).expect("encoding to memory succeeds")
     }
 
     pub fn decode(body: &[u8]) -> Option<Self> {
-        let (entries, deltas): (RegionMap<RegionEntry>, RegionMap<Arc<VersionSet>>) =
-            postcard::from_bytes(body).ok()?;
+        let ((mut entries, deltas), suffix) =
+            postcard::take_from_bytes::<(RegionMap<RegionEntry>, RegionMap<Arc<VersionSet>>)>(body).ok()?;
+        // A rewrite copies the body of an unchanged group, so one of format version 1 can be in any frame.
+        if !suffix.is_empty() {
+            let checksums: Vec<FrameChecksum> = postcard::from_bytes(suffix).ok()?;
+            entries.iter_values_mut().zip(checksums).for_each(|(entry, checksum)| entry.page_checksum = checksum);
+        }
         let is_valid = entries.is_well_formed()
             && deltas.is_well_formed()
             && entries.iter().all(|(_, entry)| entry.home_chunk < END_CHUNK)

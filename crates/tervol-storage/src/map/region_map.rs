@@ -53,6 +53,10 @@ impl<T: Clone + Default> RegionMap<T> {
         self.0.iter().map(|(index, value)| (*index, value))
     }
 
+    pub fn iter_values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.0.iter_mut().map(|(_, value)| value)
+    }
+
     pub fn slice_indexes(&self, indexes: &Range<usize>) -> Self {
         Self(self.0[self.count_before(indexes.start)..self.count_before(indexes.end)].to_vec())
     }

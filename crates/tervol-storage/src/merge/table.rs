@@ -11,7 +11,7 @@ use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId};
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::file_name::FileName;
-use crate::frame::{HEADER_SIZE, get_padded_size};
+use crate::frame::{FrameChecksum, HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
@@ -171,7 +171,8 @@ impl ReplicaState {
         }
         let first_page = merged.pages.start;
         let page_count = merged.pages.len() as u16;
-        map.log_change(region, MapChange::SetPage { stamp: page_stamp, first_page, page_count }, catalog);
+        let checksum = FrameChecksum::from_body(&merged.body);
+        map.log_change(region, MapChange::SetPage { stamp: page_stamp, first_page, page_count, checksum }, catalog);
         MapChange::iter_insertions(&later).for_each(|change| map.log_change(region, change, catalog));
         map.update_page_hash(region, merged.hash_difference);
         let old_count = merged.old.get_page().map_or(0, |page| page.data_versions.len() as u64);

@@ -160,9 +160,12 @@ impl FileView {
                 .clone()
                 .map_while(|page| buffers.find_page(page.into()))
                 .for_each(|page| frame.extend_from_slice(page));
-            let body = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start).parse_body(&frame);
+            let RegionEntry { page_stamp, page_checksum, .. } = self.get_region(**region).0;
+            let key = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start);
+            let page = key.parse_current_body(&frame, page_checksum).ok().and_then(VersionSet::decode);
             let cache_key = self.get_replica().cache_key;
-            match body.ok().and_then(VersionSet::decode).map(Arc::new) {
+            // An entry of format version 1 has only the stamp to identify its page.
+            match page.filter(|page| page.get_max_stamp() == page_stamp).map(Arc::new) {
                 Some(page) => {
                     if policy == CachePolicy::Use {
                         reader.page_cache.insert_page(cache_key, pages.start, page.clone());

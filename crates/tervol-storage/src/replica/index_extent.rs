@@ -5,7 +5,7 @@ use tervol_protocol::{DiskId, ReplicaId};
 
 use crate::disk::PAGE_BYTES;
 use crate::file_name::FileName;
-use crate::frame::FrameKey;
+use crate::frame::{FrameChecksum, FrameKey};
 
 /// The valid part of an index file. Frames are only appended past `length`, so a crash cannot tear a valid one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub(crate) struct IndexExtent {
     pub checkpoint_offset: u64,
     /// The length of the complete block map with which this generation starts.
     pub base_length: u64,
+    /// Of all frames of the log. Stored in a separate field of the manifest.
+    #[serde(skip)]
+    pub log_checksum: FrameChecksum,
 }
 
 impl IndexExtent {

@@ -6,6 +6,7 @@ use super::entry::{WalBatch, get_batch_key};
 use crate::disk::{DiskQueue, PAGE_SIZE};
 use crate::error::FormatError;
 use crate::file_name::FileName;
+use crate::frame::HEADER_SIZE;
 
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 
@@ -57,11 +58,25 @@ impl<'a> WalReader<'a> {
         }
     }
 
+    /// Returns whether the page of `position`, which was just read, starts a batch of a later turn of the ring. The
+    /// manifest that named the tail is then stale.
+    fn is_overwritten(&self, boot_generation: u64, position: u64) -> bool {
+        let page = &self.window[(position - self.window_position) as usize..];
+        // The first field is `durable_position`, from which the position of the batch is less than one ring away.
+        let Some(Ok(durable_position)) = page.get(HEADER_SIZE..).map(postcard::from_bytes::<u64>) else { return false };
+        let distance = durable_position.saturating_sub(position).checked_next_multiple_of(self.capacity_bytes);
+        distance.filter(|distance| *distance > 0).is_some_and(|distance| {
+            get_batch_key(self.disk_id, boot_generation, position.wrapping_add(distance)).parse_header(page).is_ok()
+        })
+    }
+
     /// Returns whether a later batch shows that the one at `position` was durable, so that it cannot be a torn write.
     pub async fn find_witness(&mut self, boot_generation: u64, position: u64) -> bool {
         for later_position in (position..self.end_position).step_by(PAGE_SIZE) {
             let batch = self.read_batch(boot_generation, later_position).await;
-            if batch.is_some_and(|(batch, _)| batch.durable_position > position) {
+            if batch.is_some_and(|(batch, _)| batch.durable_position > position)
+                || self.is_overwritten(boot_generation, later_position)
+            {
                 return true;
             }
         }

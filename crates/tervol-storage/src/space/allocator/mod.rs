@@ -17,7 +17,7 @@ use tervol_protocol::{BLOCKS_PER_REGION, ReplicaId};
 
 use crate::disk::PAGE_BYTES;
 use crate::file_name::FileName;
-use crate::frame::FrameLocation;
+use crate::frame::{FrameChecksum, FrameLocation};
 use crate::geometry::{END_CHUNK, Extent, locate_address};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,6 +172,10 @@ impl Allocator {
     /// `frames` hold all free slots as of the start of the last checkpoint.
     pub fn set_slot_frames(&mut self, frames: BTreeMap<Section, FrameLocation>) {
         self.slot_pager.free_slots = FreeSlots::new(frames);
+    }
+
+    pub fn set_slot_checksum(&mut self, section: Section, checksum: FrameChecksum) {
+        self.slot_pager.free_slots.frames.entry(section).and_modify(|frame| frame.checksum = checksum);
     }
 
     pub fn replay_checkpoint(&mut self, summary: AllocationSummary) {

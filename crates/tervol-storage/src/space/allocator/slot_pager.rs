@@ -214,7 +214,7 @@ mod tests {
                     85..88 => allocator.slots.backed |= take(&mut allocator.slot_pager.withheld_slots),
                     88 => {
                         let free_slots = take(&mut allocator.slot_pager.free_slots);
-                        let frame = FrameLocation { offset: 0, length: 1 };
+                        let frame = FrameLocation { length: 1, ..Default::default() };
                         for section in free_slots.list_sections().iter().map(|section| section as Section) {
                             let slots =
                                 free_slots.compute_section(section, frames.remove(&section).unwrap_or_default());
