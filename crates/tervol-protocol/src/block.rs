@@ -97,9 +97,22 @@ pub struct BlockVersions {
     pub payload: Payload,
 }
 
-/// A BLAKE3 hash of replica content.
+/// A BLAKE3 hash of replica content. In the digest of a range of regions, the sum of the stamps replaces the last 8 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn with_stamp_sum(mut self, stamp_sum: u64) -> Self {
+        *self.0.last_chunk_mut().expect("a digest has 32 bytes") = stamp_sum.to_le_bytes();
+        self
+    }
+
+    /// Both digests must be results of [`Self::with_stamp_sum`]. The sums may have wrapped around.
+    pub fn has_lower_stamp_sum(self, other: Self) -> bool {
+        let get_sum = |digest: Self| i64::from_le_bytes(*digest.0.last_chunk().expect("a digest has 32 bytes"));
+        get_sum(self).wrapping_sub(get_sum(other)) < 0
+    }
+}
 
 impl std::fmt::Display for Digest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -374,11 +374,26 @@ pub enum SessionEndReason {
     LearnerDiskFull,
     /// The primary found a bad block of its own and repairs it first.
     SourceDamaged,
+    /// The learner differs in regions that it has just copied, or from two members that agree.
     DigestMismatch {
         regions: Range<u64>,
     },
     /// Neither the copy nor the proof advanced, although every replica answered.
     NoProgress,
+    /// The learner cannot read a block, or has lost writes.
+    LearnerDamaged {
+        regions: Range<u64>,
+    },
+    /// Replicas differ, but nothing shows that the learner is wrong.
+    UnconfirmedMismatch {
+        regions: Range<u64>,
+    },
+}
+
+impl SessionEndReason {
+    pub fn is_failed_proof(&self) -> bool {
+        matches!(self, Self::DigestMismatch { .. } | Self::LearnerDamaged { .. } | Self::UnconfirmedMismatch { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -45,6 +45,8 @@ pub enum PrimaryMessage {
     CompleteRebuild,
     /// To a backup, for a guest read that is late on the primary's disk. Answered by `HedgedBlocks`, or not at all.
     HedgedRead(HedgedRead),
+    /// To a backup whose content a comparison has shown to be wrong. It surrenders its vote.
+    MarkSuspect,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

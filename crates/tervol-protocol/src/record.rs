@@ -48,6 +48,7 @@ pub enum RecordBody {
 pub enum DigestAudience {
     Learner(SessionId),
     Members,
+    LearnerAndMembers(SessionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -325,6 +325,7 @@ impl Replica {
             Role::Primary(primary) => primary.run_due_work(&mut self.local, context),
             Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
         };
+        self.resign_if_suspect(context);
         self.repairer.drive_repairs(&self.local, context);
         let memory = self.measure_memory();
         context.server.memory.replace_part(self.memory, memory);

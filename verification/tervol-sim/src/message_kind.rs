@@ -75,7 +75,7 @@ impl MessageKind {
                 }
                 PrimaryMessage::StartRebuild(_) => Self::StartRebuild,
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
-                PrimaryMessage::ServeBase(_) | PrimaryMessage::StopBase => Self::Other,
+                PrimaryMessage::ServeBase(_) | PrimaryMessage::StopBase | PrimaryMessage::MarkSuspect => Self::Other,
                 PrimaryMessage::HedgedRead(_) => Self::HedgedRead,
                 PrimaryMessage::Verified { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,

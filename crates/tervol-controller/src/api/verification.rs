@@ -32,7 +32,7 @@ pub enum VerifyResult {
     Interrupted,
 }
 
-/// The replica on `server` is damaged within `byte_range`, or differs there from the primary.
+/// The replica on `server` is damaged within `byte_range`, or differs there from the other members.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DifferentRange {
     pub server: String,

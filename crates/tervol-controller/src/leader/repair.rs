@@ -66,6 +66,7 @@ struct SessionFailures {
     /// Excludes failures of the source.
     failure_count: u32,
     restart_count: u32,
+    failed_proof_count: u32,
     is_disk_full: bool,
     backoff: Duration,
     retry_at: Timestamp,
@@ -118,7 +119,10 @@ impl Repair {
         has_progressed: bool,
     ) {
         let is_disk_full = *reason == SessionEndReason::LearnerDiskFull;
-        if has_progressed && !is_disk_full {
+        // These never remove a former member, so they can repeat forever, each time after some copying.
+        let is_repeatable =
+            matches!(reason, SessionEndReason::LearnerDamaged { .. } | SessionEndReason::UnconfirmedMismatch { .. });
+        if has_progressed && !is_disk_full && !is_repeatable {
             self.failures.remove(&replica_id);
         }
         let failures = self.failures.entry(replica_id).or_insert(SessionFailures {
@@ -126,11 +130,13 @@ impl Repair {
             last_failure_at: now,
             failure_count: 0,
             restart_count: 0,
+            failed_proof_count: 0,
             is_disk_full,
             backoff: Duration::ZERO,
             retry_at: now,
         });
         failures.failure_count += u32::from(*reason != SessionEndReason::SourceDamaged);
+        failures.failed_proof_count += u32::from(reason.is_failed_proof());
         failures.last_failure_at = now;
         failures.is_disk_full = is_disk_full;
         failures.backoff = (failures.backoff * 2).clamp(timeouts.min_session_backoff, timeouts.max_session_backoff);
@@ -205,6 +211,7 @@ impl Repair {
             || is_outage_expired(view, &learner.location, delay)
             || self.failures.get(&learner.location.replica_id).is_some_and(|failures| {
                 failures.is_disk_full
+                    || failures.failed_proof_count >= MAX_FAILURE_COUNT
                     || (failures.failure_count >= MAX_FAILURE_COUNT
                         && (failures.restart_count >= MAX_RESTART_COUNT
                             || view.has_passed(failures.first_failure_at + delay)))
@@ -248,7 +255,9 @@ impl Repair {
             && is_learner_usable(view, learner)
             && !view.is_slow(&learner.location)
             && self.failures.get(&learner.location.replica_id).is_none_or(|failures| {
-                !failures.is_disk_full && view.has_passed(failures.compute_preemption_time(&view.timeouts))
+                !failures.is_disk_full
+                    && failures.failed_proof_count < MAX_FAILURE_COUNT
+                    && view.has_passed(failures.compute_preemption_time(&view.timeouts))
             })
     }
 

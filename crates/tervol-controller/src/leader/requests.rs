@@ -226,7 +226,7 @@ impl Leader {
                     self.volumes.find_tracker(volume_id).and_then(|tracker| tracker.repair.find_progress(session));
                 let has_progressed = progress.is_some_and(|progress| progress.report.state.transferred_bytes > 0);
                 self.volumes.mark_dirty(volume_id).detector.record_rebuild_state(session.epoch, !has_progressed);
-                if matches!(reason, SessionEndReason::DigestMismatch { .. }) {
+                if reason.is_failed_proof() {
                     self.volumes.mark_dirty(volume_id).repair.record_mismatch(
                         now,
                         record.find_server(replica_id)?,

@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    Learner, Member, MembershipProposal, REPLICA_COUNT, ReplicaId, Revision, ServerId, Session, SessionEndReason,
-    SessionId, VolumeId,
+    END_REGION, Learner, Member, MembershipProposal, REPLICA_COUNT, ReplicaId, Revision, ServerId, Session,
+    SessionEndReason, SessionId, VolumeId,
 };
 
 use super::{MoveCause, ReplicaRecord, Transaction, VolumeRecord};
 use crate::api::{EventKind, ProofRecord};
 
-/// A learner with this many digest mismatches is removed, so that a new replica starts from nothing.
+/// A learner with this many digest mismatches is removed, so that a new replica starts from nothing. Those of a former
+/// member count only if two members contradict it.
 const MAX_MISMATCH_COUNT: u32 = 3;
+/// Each session finds only the first damage of a learner, so the next one copies this many times more regions.
+const RECOPY_GROWTH_FACTOR: u64 = 16;
 
 /// Whether `proposal` is a retransmission of the latest one that was accepted or refused.
 pub(crate) fn is_proposal_resolved(record: &VolumeRecord, proposal: &MembershipProposal) -> bool {
@@ -214,17 +217,27 @@ impl Transaction<'_> {
         self.log_replica_event(EventKind::SessionEnded, &record, replica_id, detail);
         let learner = record.config.learners.iter_mut().find(|learner| learner.location.replica_id == replica_id)?;
         learner.session_id = None;
-        if let SessionEndReason::DigestMismatch { regions } = reason {
-            learner.recopy_regions = Some(regions.clone());
+        match reason {
+            SessionEndReason::DigestMismatch { regions } => learner.recopy_regions = Some(regions.clone()),
+            SessionEndReason::LearnerDamaged { regions } => {
+                let previous = learner.recopy_regions.take().unwrap_or_default();
+                let region_count = previous.end.saturating_sub(previous.start).saturating_mul(RECOPY_GROWTH_FACTOR);
+                let end_region = regions.start.saturating_add(region_count).min(END_REGION);
+                learner.recopy_regions = Some(regions.start..regions.end.max(end_region));
+            }
+            // The learner has lowered its watermarks; doing so again would discard the progress since.
+            _ if has_progressed => learner.recopy_regions = None,
+            _ => {}
+        }
+        if reason.is_failed_proof() {
             record.config.has_failed_proof = true;
             let replica = record.replicas.get_mut(&replica_id)?;
-            replica.mismatch_count += 1;
+            let was_member = replica.joined_revision.is_some() && !replica.is_disk_replaced;
+            let is_counted = !was_member || matches!(reason, SessionEndReason::DigestMismatch { .. });
+            replica.mismatch_count += u32::from(is_counted);
             if replica.mismatch_count >= MAX_MISMATCH_COUNT {
                 return self.remove_learner(record, replica_id, &format!("mismatch_count={MAX_MISMATCH_COUNT}"));
             }
-        } else if has_progressed {
-            // The learner has lowered its watermarks; doing so again would discard the progress since.
-            learner.recopy_regions = None;
         }
         record.increment_config_version();
         self.publish_volume(record)

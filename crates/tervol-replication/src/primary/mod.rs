@@ -389,7 +389,8 @@ impl Primary {
     /// Advances the rebuilds and the verification. Returns true if a base lane waits for the pacer.
     fn advance_proofs(&mut self, local: &mut LocalState, context: &mut Context) -> bool {
         if let Some(verification) = self.verification.as_mut().filter(|_| self.handover.is_none()) {
-            verification.continue_comparison(local, context, &self.peers);
+            let wrong_member = verification.continue_comparison(local, context, &self.peers);
+            self.mark_member_suspect(local, context, wrong_member);
         }
         if self.peers.iter().all(|peer| peer.rebuild.is_none()) {
             return false;
@@ -407,13 +408,28 @@ impl Primary {
         let sources: Vec<_> = prompt_backups
             .map(|Peer { link, .. }| BackupSource { endpoint: link.endpoint, lane_count: link.base_lane_count })
             .collect();
+        let healthy_backups = self.peers.iter().filter(|peer| peer.is_healthy_backup(server));
+        let witnesses: Vec<_> = healthy_backups.map(|peer| peer.link.endpoint.replica_id).collect();
         let mut is_waiting = false;
+        let mut wrong_member = None;
         for peer in &mut self.peers {
             if let Some(rebuild) = &mut peer.rebuild {
+                rebuild.prover.set_witnesses(&witnesses);
                 is_waiting |= rebuild.drive_session(local, context, &mut peer.link, progress, &sources);
+                wrong_member = wrong_member.or(rebuild.wrong_member.take());
             }
         }
+        self.mark_member_suspect(local, context, wrong_member);
         is_waiting
+    }
+
+    /// Makes `wrong_member` surrender its vote. It keeps its data, and returns through a proof of all of it.
+    fn mark_member_suspect(&self, local: &mut LocalState, context: &mut Context, wrong_member: Option<ReplicaId>) {
+        if wrong_member == Some(local.replica_id) {
+            local.mark_suspect(context);
+        } else if let Some(peer) = self.peers.iter().find(|peer| Some(peer.link.endpoint.replica_id) == wrong_member) {
+            peer.link.endpoint.send(context, Lane::Foreground, PrimaryMessage::MarkSuspect);
+        }
     }
 
     fn send_to_followers(&mut self, local: &LocalState, context: &mut Context, is_heartbeat: bool) {

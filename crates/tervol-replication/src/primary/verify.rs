@@ -1,12 +1,16 @@
 //! `volume verify`: a proof over all members, reading every block.
 
+use std::collections::BTreeSet;
+
 use tervol_protocol::{
-    ControlRequest, DigestAudience, END_REGION, Lsn, REGION_BYTES, ReplicaDifference, VerifyOutcome, VerifyReport,
+    ControlRequest, DigestAudience, END_REGION, Lsn, REGION_BYTES, ReplicaDifference, ReplicaId, VerifyOutcome,
+    VerifyReport,
 };
 
 use super::Peer;
 use crate::Context;
 use crate::local_state::LocalState;
+use crate::rebuild::mismatch::Mismatch;
 use crate::rebuild::proof::{Prover, Verdict};
 
 const MAX_PENDING_DIGESTS: usize = 16;
@@ -19,6 +23,7 @@ pub(super) struct Verification {
     pub outcome: Option<VerifyOutcome>,
     differences: Vec<ReplicaDifference>,
     first_difference_lsn: Option<Lsn>,
+    outvoted_members: BTreeSet<ReplicaId>,
 }
 
 impl Verification {
@@ -31,21 +36,31 @@ impl Verification {
             outcome: None,
             differences: Vec::new(),
             first_difference_lsn: None,
+            outvoted_members: BTreeSet::new(),
         }
     }
 
-    pub fn continue_comparison(&mut self, local: &mut LocalState, context: &mut Context, peers: &[Peer]) {
+    /// At the end, returns the only outvoted member. If there are several, each is needed to outvote the others.
+    pub fn continue_comparison(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        peers: &[Peer],
+    ) -> Option<ReplicaId> {
         if self.outcome.is_some() {
-            return;
+            return None;
         }
         self.outcome = self.poll_outcome(local, context, peers);
         if self.outcome.is_some() {
-            return self.send_report(local, context);
+            self.send_report(local, context);
+            let is_complete = self.outcome != Some(VerifyOutcome::Interrupted);
+            return self.outvoted_members.first().copied().filter(|_| is_complete && self.outvoted_members.len() == 1);
         }
         self.prover.sequence_digests(local, context, END_REGION, MAX_PENDING_DIGESTS);
         if self.prover.is_barrier_due() {
             self.prover.sequence_barrier(local, context);
         }
+        None
     }
 
     fn poll_outcome(&mut self, local: &LocalState, context: &Context, peers: &[Peer]) -> Option<VerifyOutcome> {
@@ -60,10 +75,9 @@ impl Verification {
                     });
                 }
                 // The comparison continues, because reading a damaged block is what starts its repair.
-                Verdict::Differs { replica_id, regions, lsn } => {
-                    self.first_difference_lsn.get_or_insert(lsn);
-                    self.record_difference(ReplicaDifference { replica_id, regions: regions.clone() });
-                    regions.end
+                Verdict::Differs(mismatch) => {
+                    self.record_mismatch(&mismatch);
+                    mismatch.get_regions().end
                 }
             };
             if let Some(lsn) = self.first_difference_lsn.filter(|_| end_region == END_REGION) {
@@ -80,6 +94,14 @@ impl Verification {
             }
         }
         self.prover.poll_timeout(context, delivered_lsn).then_some(VerifyOutcome::Interrupted)
+    }
+
+    fn record_mismatch(&mut self, mismatch: &Mismatch) {
+        self.first_difference_lsn.get_or_insert(mismatch.lsn);
+        self.outvoted_members.extend(mismatch.iter_outvoted_members());
+        for replica_id in mismatch.iter_different_members() {
+            self.record_difference(ReplicaDifference { replica_id, regions: mismatch.get_regions() });
+        }
     }
 
     fn record_difference(&mut self, difference: ReplicaDifference) {

@@ -5,6 +5,7 @@ pub(crate) mod delegation;
 mod known_versions;
 pub(crate) mod learner;
 pub(crate) mod log_lane;
+pub(crate) mod mismatch;
 pub(crate) mod proof;
 mod receiver;
 pub(crate) mod source;

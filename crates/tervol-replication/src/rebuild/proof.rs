@@ -1,11 +1,12 @@
 //! Compares followers with the primary through digest records. Rebuilds and `volume verify` share it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Digest, DigestAudience, DigestScope, END_REGION, Lsn, RecordBody, ReplicaId, Watermark};
 
+use super::mismatch::Mismatch;
 use super::watchdog::Watchdog;
 use super::watermarks::find_watermark;
 use crate::Context;
@@ -21,12 +22,20 @@ struct Comparison {
     allocated_region_count: u64,
     /// One entry per replica that has answered; `None` if it found a damaged block.
     answers: Vec<(ReplicaId, Option<Digest>)>,
+    /// The backups whose answers a rebuild waits for.
+    witnesses: Vec<ReplicaId>,
+}
+
+impl Comparison {
+    fn has_answers(&self, replicas: &[ReplicaId]) -> bool {
+        replicas.iter().all(|id| self.answers.iter().any(|answer| answer.0 == *id))
+    }
 }
 
 pub(crate) enum Verdict {
     RegionsMatch { end_region: u64 },
     BarrierMatches { lsn: Lsn, digest: Digest },
-    Differs { replica_id: ReplicaId, regions: Range<u64>, lsn: Lsn },
+    Differs(Mismatch),
 }
 
 pub(crate) struct Prover {
@@ -40,8 +49,11 @@ pub(crate) struct Prover {
     has_sequenced_barrier: bool,
     /// The barrier reads every table page instead of using stored hashes: in a verification, and after those have differed.
     is_table_scanned: bool,
-    /// In the order of `replicas`.
-    step_counts: Vec<u64>,
+    /// The healthy backups. In a rebuild they answer the barrier, and with `DigestAudience::LearnerAndMembers` every digest.
+    witnesses: Vec<ReplicaId>,
+    /// A backup that does not answer must not stop the rebuild.
+    has_witness_timed_out: bool,
+    step_counts: BTreeMap<ReplicaId, u64>,
     delivered_lsn: Lsn,
     progress_count: u64,
     watchdog: Watchdog<u64>,
@@ -55,7 +67,9 @@ impl Prover {
     pub fn new(context: &Context, audience: DigestAudience, replicas: Vec<ReplicaId>) -> Self {
         Self {
             audience,
-            step_counts: vec![0; replicas.len()],
+            witnesses: Vec::new(),
+            has_witness_timed_out: false,
+            step_counts: BTreeMap::new(),
             replicas,
             watermarks: Vec::new(),
             next_region: 0,
@@ -73,6 +87,17 @@ impl Prover {
 
     pub fn get_replicas(&self) -> &[ReplicaId] {
         &self.replicas
+    }
+
+    /// Stops waiting for the backups that are not among `witnesses`.
+    pub fn set_witnesses(&mut self, witnesses: &[ReplicaId]) {
+        let witnesses = if self.has_witness_timed_out { &[] } else { witnesses };
+        if self.witnesses != witnesses {
+            self.witnesses = witnesses.to_vec();
+            for comparison in &mut self.comparisons {
+                comparison.witnesses.retain(|id| witnesses.contains(id));
+            }
+        }
     }
 
     /// Sequences digests of the regions before `end_region`, with at most `max_pending` unanswered.
@@ -143,9 +168,14 @@ impl Prover {
         allocated_region_count: u64,
     ) {
         let regions = if let DigestScope::Content { regions, .. } = &scope { Some(regions.clone()) } else { None };
-        let body = RecordBody::Digest { audience: self.audience, scope };
+        let (audience, witnesses) = match self.audience {
+            DigestAudience::Learner(_) if regions.is_some() => (self.audience, Vec::new()),
+            DigestAudience::Learner(id) => (DigestAudience::LearnerAndMembers(id), self.witnesses.clone()),
+            audience => (audience, self.witnesses.clone()),
+        };
+        let body = RecordBody::Digest { audience, scope };
         let lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
-        self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new() });
+        self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new(), witnesses });
     }
 
     pub fn is_waiting_for(&self, lsn: Lsn) -> bool {
@@ -154,7 +184,7 @@ impl Prover {
 
     pub fn record_answer(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
         if let Some(comparison) = self.comparisons.iter_mut().find(|comparison| comparison.lsn == lsn)
-            && self.replicas.contains(&replica_id)
+            && (self.replicas.contains(&replica_id) || comparison.witnesses.contains(&replica_id))
             && comparison.answers.iter().all(|answer| answer.0 != replica_id)
         {
             comparison.answers.push((replica_id, digest));
@@ -164,15 +194,19 @@ impl Prover {
 
     /// Returns the result of the oldest comparison, once all replicas have answered it.
     pub fn poll_verdict(&mut self) -> Option<Verdict> {
-        let comparison = self.comparisons.pop_front_if(|first| first.answers.len() == self.replicas.len())?;
-        let Comparison { lsn, regions, answers, .. } = comparison;
-        let find_answer = |replica_id| answers.iter().find(|answer| answer.0 == replica_id).and_then(|answer| answer.1);
-        let expected = find_answer(self.replicas[0]);
+        let is_answered =
+            |first: &mut Comparison| first.has_answers(&self.replicas) && first.has_answers(&first.witnesses);
+        let comparison = self.comparisons.pop_front_if(is_answered)?;
+        let Comparison { lsn, regions, mut answers, .. } = comparison;
+        // A damaged witness abstains.
+        answers.retain(|(id, digest)| digest.is_some() || self.replicas.contains(id));
+        answers.sort_by_key(|(id, _)| self.replicas.iter().position(|other| other == id).unwrap_or(usize::MAX));
+        let expected = answers[0].1;
         let is_compared = !mutation::is_enabled(Mutation::SkipDigestComparison);
-        let different_id = self.replicas.iter().copied().find(|&id| is_compared && find_answer(id) != expected);
-        Some(match (expected, different_id, regions) {
-            (Some(digest), None, None) => Verdict::BarrierMatches { lsn, digest },
-            (Some(_), None, Some(regions)) => {
+        let is_different = is_compared && answers.iter().any(|(_, digest)| *digest != expected);
+        Some(match (expected, is_different, regions) {
+            (Some(digest), false, None) => Verdict::BarrierMatches { lsn, digest },
+            (Some(_), false, Some(regions)) => {
                 self.verified_region_count += comparison.allocated_region_count;
                 self.verified_region = regions.end;
                 Verdict::RegionsMatch { end_region: regions.end }
@@ -182,21 +216,17 @@ impl Prover {
                 self.has_sequenced_barrier = false;
                 return None;
             }
-            (_, different_id, regions) => Verdict::Differs {
-                replica_id: expected.and(different_id).unwrap_or(self.replicas[0]),
-                regions: regions.unwrap_or(0..END_REGION),
-                lsn,
-            },
+            (_, _, regions) => Verdict::Differs(Mismatch { lsn, regions, answers }),
         })
     }
 
     /// `step_count` is a replica's result of [`crate::ReplicaIo::count_digest_steps`].
     pub fn record_steps(&mut self, replica_id: ReplicaId, step_count: u64) {
-        if let Some(index) = self.replicas.iter().position(|id| *id == replica_id)
-            && !self.comparisons.is_empty()
-            && step_count > self.step_counts[index]
+        let Some(first) = self.comparisons.front() else { return };
+        if (self.replicas.contains(&replica_id) || first.witnesses.contains(&replica_id))
+            && step_count > self.step_counts.get(&replica_id).copied().unwrap_or(0)
         {
-            self.step_counts[index] = step_count;
+            self.step_counts.insert(replica_id, step_count);
             self.progress_count += 1;
         }
     }
@@ -215,6 +245,12 @@ impl Prover {
         self.delivered_lsn = delivered_lsn;
         let is_answer_due = first_lsn.is_some_and(|lsn| lsn <= delivered_lsn);
         self.watchdog.record_progress(context.server.now, is_answer_due.then_some(self.progress_count));
-        self.watchdog.is_expired(context.server, context.server.timeouts.digest)
+        let is_expired = self.watchdog.is_expired(context.server, context.server.timeouts.digest);
+        if is_expired && self.comparisons.front().is_some_and(|first| first.has_answers(&self.replicas)) {
+            self.has_witness_timed_out = true;
+            self.progress_count += 1;
+            return false;
+        }
+        is_expired
     }
 }

@@ -6,13 +6,15 @@ use std::time::Duration;
 use tervol_protocol::{
     BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestAudience, DigestScope,
     END_REGION, FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport,
-    RebuildState, Session, SessionEndReason, StartRebuild,
+    RebuildState, ReplicaId, Session, SessionEndReason, StartRebuild, Watermark,
 };
 
 use super::delegation::{BackupSource, BaseCopy};
 use super::log_lane::Coalescer;
+use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
 use super::watchdog::Watchdog;
+use super::watermarks::find_watermark;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::{Context, JobOutput};
@@ -55,6 +57,11 @@ pub(crate) struct Rebuild {
     recopy_regions: Option<std::ops::Range<u64>>,
     base_lsn: Lsn,
     pub prover: Prover,
+    /// An earlier proof has failed. So the primary sends the base lane, and all members hash all data.
+    is_witnessed: bool,
+    learner_watermarks: Vec<Watermark>,
+    /// A member whose content the proof has shown to be wrong.
+    pub wrong_member: Option<ReplicaId>,
     coalescer: Coalescer,
     /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
     is_guest_limited: bool,
@@ -72,12 +79,17 @@ impl Rebuild {
         is_epoch_committed: bool,
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
-        let audience = DigestAudience::Learner(link.endpoint.session.id);
+        let is_witnessed = local.config.has_failed_proof;
+        let create_audience = if is_witnessed { DigestAudience::LearnerAndMembers } else { DigestAudience::Learner };
+        let audience = create_audience(link.endpoint.session.id);
         let mut rebuild = Self {
             phase: Phase::AwaitingCommit,
             recopy_regions: learner.recopy_regions.clone(),
             base_lsn: Lsn(0),
             prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
+            is_witnessed,
+            learner_watermarks: Vec::new(),
+            wrong_member: None,
             coalescer: Coalescer::default(),
             is_guest_limited: false,
             base_progress: BaseProgress::default(),
@@ -171,9 +183,11 @@ impl Rebuild {
     ) {
         match (&mut self.phase, message) {
             (Phase::Starting(_), FollowerMessage::RebuildStarted { watermarks, is_suspect }) => {
-                if !is_suspect {
+                if !is_suspect && !self.is_witnessed {
                     self.prover.watermarks = watermarks.clone();
                 }
+                self.learner_watermarks = watermarks.clone();
+                let backup = backup.filter(|_| !self.is_witnessed);
                 let image =
                     BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
 
@@ -240,6 +254,7 @@ impl Rebuild {
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
         self.handle_verdicts(context, link);
+        let backups = if self.is_witnessed { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
         self.check_progress(context, link, progress.can_commit);
@@ -345,13 +360,20 @@ impl Rebuild {
                         Phase::Completing(Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest });
                     self.send_phase_request(context, link);
                 }
-                Verdict::Differs { replica_id: different_id, regions, .. } if different_id == replica_id => {
-                    context.server.counters.digest_mismatches += 1;
-                    self.end_session(context, link, SessionEndReason::DigestMismatch { regions });
-                }
-                Verdict::Differs { .. } => self.end_session(context, link, SessionEndReason::SourceDamaged),
+                Verdict::Differs(mismatch) => self.handle_mismatch(context, link, &mismatch),
             }
         }
+    }
+
+    fn handle_mismatch(&mut self, context: &mut Context, link: &mut FollowerLink, mismatch: &Mismatch) {
+        let is_new_copy = find_watermark(&self.learner_watermarks, mismatch.get_regions().start).lsn == Lsn(0);
+        let (reason, wrong_member) = match self.is_witnessed {
+            true => mismatch.judge_witnessed_proof(),
+            false => (mismatch.judge_first_proof(is_new_copy), None),
+        };
+        self.wrong_member = wrong_member;
+        context.server.counters.digest_mismatches += u64::from(reason.is_failed_proof());
+        self.end_session(context, link, reason);
     }
 
     /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted

@@ -271,6 +271,16 @@ impl Simulation {
     ///
     /// The checks do not tolerate this damage: promoting or auditing the replica before its repair is a violation.
     pub fn corrupt_block(&mut self, server: usize, volume: usize, block: u64) -> bool {
+        self.flip_block_bits(server, volume, block, 1 << 3)
+    }
+
+    /// Like [`Self::corrupt_block`], but the block keeps its checksum.
+    pub fn corrupt_block_undetectably(&mut self, server: usize, volume: usize, block: u64) -> bool {
+        const REFLECTED_CRC32C_POLYNOMIAL: u64 = 0x1_05ec_76f1;
+        self.flip_block_bits(server, volume, block, REFLECTED_CRC32C_POLYNOMIAL)
+    }
+
+    fn flip_block_bits(&mut self, server: usize, volume: usize, block: u64, mask: u64) -> bool {
         let Some(replica_id) = self.find_replica_id(server, volume) else { return false };
         trace!(self, "FAULT corrupt block={block} of server-{server}");
         let volume_id = self.get_volume_config(volume).volume_id;
@@ -285,7 +295,8 @@ impl Simulation {
                 .ok()
                 .and_then(|mut audit| audit.locate_block(replica_id, block)),
         };
-        location.is_some_and(|(file, offset)| content.flip_bit(file, offset + 100, 3))
+        let mut bits = (0..64).filter(|bit| mask >> bit & 1 == 1);
+        location.is_some_and(|(file, offset)| bits.all(|bit| content.flip_bit(file, offset + 100 + bit / 8, bit as u8)))
     }
 
     /// Flips a bit in every page of a replica's block table. Returns false if it has none yet.

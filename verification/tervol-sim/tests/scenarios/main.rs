@@ -27,6 +27,7 @@ mod gateway_shards;
 mod healing_timeout;
 mod learner_log;
 mod log_bound;
+mod mismatches;
 mod moves;
 #[cfg(feature = "mutations")]
 mod mutations;

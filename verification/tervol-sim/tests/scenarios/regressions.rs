@@ -147,16 +147,13 @@ fn gateway_limits_its_streams_on_a_lossy_path(seed: u64) -> Outcome {
 }
 
 fn repeated_mismatch_report_counts_once(seed: u64) -> Outcome {
-    let (mut simulation, client, [_, _, c]) =
+    let (mut simulation, _, [_, _, c]) =
         start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
-    simulation.isolate_node(Address::Server(c));
-    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
-    // In a session that began earlier, the writes would arrive on the log lane, and the proof could find them in memory.
-    simulation.run_for(Duration::from_secs(5))?;
-    assert!(simulation.get_volume_config(0).learners.iter().all(|learner| learner.session_id.is_none()));
-    simulation.write_blocks(client, INITIAL_BLOCKS)?;
+    // Read errors remove only a learner that has never been a member.
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
     simulation.fail_next_reads(c, u32::MAX);
-    simulation.reconnect_node(Address::Server(c));
     let report = simulation.wait_for_message(TIMEOUT, is_digest_mismatch)?;
     (0..40).for_each(|_| simulation.deliver_message(report.clone()));
     simulation.wait_until(TIMEOUT, "the learner is removed", |simulation| simulation.list_learners(0).is_empty())?;

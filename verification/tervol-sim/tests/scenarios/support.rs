@@ -4,9 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tervol_controller::api::BaseSource;
-use tervol_protocol::{
-    BLOCK_BYTES, BLOCKS_PER_REGION, ControlRequest, Lsn, Message, PrimaryMessage, SessionEndReason, SessionId,
-};
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, ControlRequest, Lsn, Message, PrimaryMessage, SessionId};
 use tervol_server::ReplicaSnapshot;
 use tervol_sim::{
     Address, Client, CrashKind, Envelope, LinkFault, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig,
@@ -53,8 +51,8 @@ pub fn is_base_chunk_after_first_region(envelope: &Envelope) -> bool {
 
 pub fn is_digest_mismatch(envelope: &Envelope) -> bool {
     matches!(&envelope.message, Message::ControlRequest(request) if matches!(
-        **request,
-        ControlRequest::SessionEnded { reason: SessionEndReason::DigestMismatch { .. }, .. }
+        &**request,
+        ControlRequest::SessionEnded { reason, .. } if reason.is_failed_proof()
     ))
 }
 

@@ -86,7 +86,7 @@ impl VolumeState {
                 self.sessions.insert(server, session_id.into());
             }
             "session_ended" | "learner_removed" => {
-                let is_valid = allows_corruption || !event.detail.contains("DigestMismatch");
+                let is_valid = allows_corruption || !event.detail.contains("Mismatch");
                 ensure!(is_valid, "the learner's content differed from the primary's");
                 self.sessions.remove(&server);
             }

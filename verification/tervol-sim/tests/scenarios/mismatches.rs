@@ -1,0 +1,69 @@
+//! A member's content is wrong although its checksums pass, or a former member fails its proof through no loss of data.
+
+use tervol_protocol::{ControlRequest, Message, ReplicaDifference, VerifyOutcome};
+use tervol_sim::{Client, CrashKind, Envelope, MessageKind, Simulation, SimulationConfig};
+
+use crate::support::*;
+
+define_tests!(
+    name_and_rebuild_member_in_minority,
+    keep_returning_backup_that_differs_from_wrong_primary,
+    keep_former_member_with_read_errors,
+);
+
+/// The blocks are in the data files. No acknowledgment is audited, because an audit refuses a member with wrong content.
+fn start_three_servers(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    let (mut simulation, client, servers) = start_cluster(config)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    Ok((simulation, client, servers))
+}
+
+fn find_verify_outcome(envelope: &Envelope) -> Option<&VerifyOutcome> {
+    let Message::ControlRequest(request) = &envelope.message else { return None };
+    let ControlRequest::VerifyReport(report) = &**request else { return None };
+    report.outcome.as_ref()
+}
+
+fn name_and_rebuild_member_in_minority(seed: u64) -> Outcome {
+    let (mut simulation, _, servers) = start_three_servers(seed)?;
+    let server = servers[seed as usize % 3];
+    let expected = ReplicaDifference { replica_id: simulation.get_replica(server).replica_id, regions: 0..1 };
+    assert!(simulation.corrupt_block_undetectably(server, 0, 0));
+    simulation.tolerate_corruption(server);
+    assert!(simulation.request_verification(0));
+    let report = simulation.wait_for_message(TIMEOUT, |envelope| find_verify_outcome(envelope).is_some())?;
+    let Some(VerifyOutcome::Different { differences, .. }) = find_verify_outcome(&report) else { panic!("{report}") };
+    assert_eq!(differences, &[expected]);
+    simulation.finish().map(drop)
+}
+
+/// B returns with an old disk, so its proof reads all data.
+fn keep_returning_backup_that_differs_from_wrong_primary(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, _]) = start_three_servers(seed)?;
+    let (replica_id, old_disk) = (simulation.find_replica_id(b, 0), simulation.snapshot_disk(b));
+    simulation.restart_server(b, CrashKind::Process);
+    simulation.run_for(TIMEOUT / 10)?;
+    assert!(simulation.corrupt_block_undetectably(a, 0, 0));
+    simulation.restore_disk(b, &old_disk);
+    simulation.start_server(b);
+    simulation.run_for(TIMEOUT / 2)?;
+    assert!(simulation.get_server_counters(a).digest_mismatches > 0);
+    assert_eq!(simulation.find_replica_id(b, 0), replica_id);
+    simulation.finish().map(drop)
+}
+
+fn keep_former_member_with_read_errors(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_three_servers(seed)?;
+    let replica_id = simulation.find_replica_id(b, 0);
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    simulation.write_block(client, 1)?;
+    simulation.start_server(b);
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    simulation.fail_next_reads(b, u32::MAX);
+    simulation.run_for(TIMEOUT / 2)?;
+    assert!(simulation.get_server_counters(a).digest_mismatches > 3);
+    assert_eq!(simulation.find_replica_id(b, 0), replica_id);
+    simulation.finish().map(drop)
+}
