@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachmentGeneration, BootId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeId, VolumeSummary,
+    AttachmentGeneration, BootId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeConfig, VolumeId,
+    VolumeSummary,
 };
 
 use crate::outputs::Outputs;
@@ -149,6 +150,18 @@ impl ControlRequests {
 
     pub fn start_detach(&mut self, now: Timestamp, detach: Detach) {
         self.detaches.insert(detach.volume_id, PendingDetach { detach, next_send: now });
+    }
+
+    /// The controller also promotes a standby whose detach it has yet to receive.
+    pub fn update_detach_after_takeover(&mut self, now: Timestamp, config: &VolumeConfig) {
+        if let Some((pending, takeover)) = self.detaches.get_mut(&config.volume_id).zip(config.takeover)
+            && pending.detach.generation == takeover.standby_generation
+        {
+            pending.detach.generation = takeover.generation;
+            // The new generation is a revision at which the standby still existed.
+            pending.detach.revision = Revision(takeover.generation.0);
+            pending.next_send = now;
+        }
     }
 
     pub fn finish_detach_if(&mut self, volume_id: VolumeId, is_finished: impl FnOnce(Detach) -> bool) {

@@ -38,6 +38,19 @@ impl VolumeRecord {
         self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
     }
 
+    /// Whether a handoff is pending although its source has no attachment, and so no guest that could migrate.
+    fn is_handoff_source_detached(&self) -> bool {
+        self.handoff_gateway.is_some() && self.config.attachment.is_none()
+    }
+
+    /// Returns the destination, if a handoff was pending.
+    pub(super) fn cancel_handoff(&mut self) -> Option<String> {
+        let gateway = self.handoff_gateway.take()?;
+        self.config.standby = None;
+        self.cancelled_destination_id = Some(GatewayId::from_name(&gateway));
+        Some(gateway)
+    }
+
     /// `is_admitted` says that the operator vouches for the gateway after a controller recovery.
     fn validate_attach(&self, command: &AttachCommand, is_admitted: bool) -> Result<(), AttachError> {
         let AttachCommand { gateway_id, ref name, is_forced, instance, lock_token, .. } = *command;
@@ -104,6 +117,7 @@ impl Transaction<'_> {
             self.state.has_fences = true;
             record.fences.record_attachment(&record.config, gateway_id, instance);
         }
+        record.cancelled_destination_id.take_if(|destination_id| *destination_id == gateway_id);
         if is_standby {
             record.config.standby = granted;
         } else {
@@ -119,24 +133,57 @@ impl Transaction<'_> {
         Some(())
     }
 
-    /// The standby gets a generation above the source's, however often the source has attached since.
     pub(super) fn take_over_volume(
         &mut self,
         volume_id: VolumeId,
         standby_generation: AttachmentGeneration,
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
-        let standby = record.config.standby.filter(|standby| standby.generation == standby_generation)?;
+        record.config.standby.filter(|standby| standby.generation == standby_generation)?;
+        self.promote_standby(&mut record)?;
+        self.publish_with_fences(record)
+    }
+
+    /// Keeps `config.attachment` the holder whenever any gateway is attached: a standby exists only beside its source's
+    /// attachment, and a handoff without a standby only beside that attachment or a reservation.
+    pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
+        // Log entries of format 2 precede `has_fences`, and their replay must allocate the same IDs as before.
+        if !self.state.has_fences || !record.is_handoff_source_detached() {
+            return;
+        }
+        if record.config.standby.is_some() {
+            self.promote_standby(record);
+        } else if record.reserved_gateway.is_none()
+            && let Some(gateway) = record.cancel_handoff()
+        {
+            let detail = format!("cancelled for gateway={gateway}, because the source has detached");
+            self.log_event(EventKind::Handoff, Some(&record.config.name), None, detail);
+        }
+    }
+
+    /// Also resolves the handoffs of a state of format 2.
+    pub(super) fn enable_fences(&mut self) -> Option<()> {
+        (!std::mem::replace(&mut self.state.has_fences, true)).then_some(())?;
+        let records = self.state.volumes.values().filter(|record| record.is_handoff_source_detached());
+        Vec::from_iter(records.cloned()).into_iter().try_for_each(|record| self.publish_volume(record))
+    }
+
+    /// The standby gets a generation above the source's, however often the source has attached since.
+    fn promote_standby(&mut self, record: &mut VolumeRecord) -> Option<()> {
+        let standby = record.config.standby?;
         let gateway = record.handoff_gateway.take()?;
         let generation = AttachmentGeneration(self.allocate_id());
         record.config.attachment = Some(Attachment { generation, ..standby });
         record.config.writer = None;
         record.config.standby = None;
-        record.config.takeover = Some(Takeover { standby_generation, generation });
+        record.config.takeover = Some(Takeover { standby_generation: standby.generation, generation });
+        for request in record.attach_requests.iter_mut().filter(|request| request.granted == Some(standby)) {
+            request.granted = record.config.attachment;
+        }
         let detail = format!("took over with generation={generation}");
-        record.reserved_gateway = record.reserved_gateway.and(Some(gateway));
+        record.reserved_gateway = record.reserved_gateway.take().and(Some(gateway));
         self.log_gateway_event(EventKind::Handoff, &record.config.name, standby.gateway_id, &detail);
-        self.publish_with_fences(record)
+        Some(())
     }
 
     pub(super) fn record_writer(

@@ -102,6 +102,9 @@ pub struct VolumeRecord {
     /// The volume refuses deletion and rollback.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub(crate) is_protected: bool,
+    /// The destination of the last handoff, if that ended without a takeover and the gateway has not attached since.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(super) cancelled_destination_id: Option<tervol_protocol::GatewayId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

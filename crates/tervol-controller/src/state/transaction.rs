@@ -95,10 +95,7 @@ impl Transaction<'_> {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
             }
             Command::Attach(command) => self.attach_volume(command),
-            Command::EnableFences => {
-                self.state.has_fences = true;
-                Some(())
-            }
+            Command::EnableFences => self.enable_fences(),
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)
@@ -148,6 +145,7 @@ impl Transaction<'_> {
 
     /// Stores `record` under a new revision.
     pub(super) fn publish_volume(&mut self, mut record: VolumeRecord) -> Option<()> {
+        self.resolve_handoff(&mut record);
         let volume_id = record.config.volume_id;
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());

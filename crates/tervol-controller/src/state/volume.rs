@@ -41,6 +41,7 @@ impl VolumeRecord {
             attach_requests: VecDeque::new(),
             reserved_gateway: None,
             handoff_gateway: None,
+            cancelled_destination_id: None,
             update_token: 0,
             fences: Default::default(),
             import_token: None,

@@ -1,5 +1,7 @@
 use std::collections::BTreeSet;
 
+mod handoffs;
+
 use tervol_controller::api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest};
 use tervol_protocol::*;

@@ -49,6 +49,7 @@ impl GatewayCore {
 
     fn handle_config(&mut self, now: Timestamp, config: VolumeConfig) {
         let gateway_id = self.gateway_id;
+        self.control_requests.update_detach_after_takeover(now, &config);
         self.control_requests.finish_detach_if(config.volume_id, |detach| {
             config.revision > detach.revision
                 && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })

@@ -1,6 +1,6 @@
 //! Admits one writer per volume among the clients that share this gateway's attachment.
 
-use tervol_protocol::{NbdPeer, Timestamp, VolumeConfig, Writer};
+use tervol_protocol::{AttachError, NbdPeer, Timestamp, VolumeConfig, Writer};
 
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
@@ -16,6 +16,10 @@ impl GatewayCore {
             return Err(ControlError::AbsentWriter { name: volume.config.name.clone(), peer: writer.peer });
         }
         let Some(peer) = peer else { return Ok(false) };
+        // A standby cannot lock out the clients of its source. A guest over TLS has a token too, but must be able to migrate.
+        if lock_token.is_some() && !volume.is_holder() && !matches!(peer, NbdPeer::Host(_)) {
+            return Err(AttachError::AttachedElsewhere { name: volume.config.name.clone() }.into());
+        }
         let conflicting_writer = volume.write_access.find_conflicting_writer(Writer { peer, lock_token });
         if let Some(writer) = conflicting_writer.filter(|_| !volume.config.is_multi_writer) {
             tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod failover;
+mod handoffs;
 mod mock_cluster;
 mod random_faults;
 mod requests;

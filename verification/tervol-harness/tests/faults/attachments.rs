@@ -80,6 +80,8 @@ fn hand_off_after_cancelled_attempt_and_failover() -> Result<()> {
     scenario.kill_node(&scenario.primary)?;
     second_volume.read_back()?;
     scenario.wait_for_progress()?;
+    // The source's last disconnection would complete the handoff.
+    let _interrupted_client = scenario.volume.connect()?;
     scenario.stop_load()?.check_no_errors()?;
     scenario.restart_node(GATEWAY)?;
     let mut source_client = tervol_harness::wait_until(TIMEOUT, || scenario.volume.connect())?;
@@ -92,6 +94,26 @@ fn hand_off_after_cancelled_attempt_and_failover() -> Result<()> {
     assert_refused(&first_volume);
     scenario.check_refusal(&["volume", "handoff", VOLUME, "--cancel"], "may already have taken over")?;
     assert_eq!(scenario.get_counter(SECOND_GATEWAY, "takeovers")?, 1);
+    drop(destination_client);
+    scenario.finish()
+}
+
+#[test]
+fn protect_migrated_guest_that_has_only_read() -> Result<()> {
+    let (mut scenario, second_volume) = start_scenario()?;
+    scenario.run_tervol(&["volume", "handoff", VOLUME, "--to", SECOND_GATEWAY])?;
+    let mut locked_volume = second_volume.clone();
+    locked_volume.uri = second_volume.uri.replacen('?', "+5?", 1);
+    assert_refused(&locked_volume);
+    let mut destination_client = second_volume.connect()?;
+    scenario.stop_load()?.check_no_errors()?;
+    wait_for_condition("the destination has taken over", || {
+        Ok(scenario.get_counter(SECOND_GATEWAY, "takeovers")? == 1)
+    })?;
+    assert_refused(&scenario.volume);
+    destination_client.read_at(0, 4096)?;
+    scenario.volume = second_volume;
+    scenario.start_load()?;
     drop(destination_client);
     scenario.finish()
 }

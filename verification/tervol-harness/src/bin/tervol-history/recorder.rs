@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -132,15 +133,21 @@ impl Recorder {
             let interval_count = start_time.elapsed().div_duration_f64(*options.takeover_interval) as usize;
             &sockets[interval_count % sockets.len()]
         };
+        let is_attached = AtomicBool::new(false);
         let run_connection = |reader_socket: Option<&String>| -> Result<()> {
             let get_socket = || if let Some(socket) = reader_socket { socket } else { get_writer_socket() };
             let mut rng = rand::rng();
+            // A handoff's destination that attaches before the source takes the volume.
+            while reader_socket.is_some() && !is_attached.load(Ordering::Relaxed) && !is_stopped() {
+                thread::sleep(RECONNECT_DELAY);
+            }
             while !is_stopped() {
                 let socket = get_socket();
                 let Ok(mut connection) = Connection::open(volume, socket) else {
                     thread::sleep(RECONNECT_DELAY);
                     continue;
                 };
+                is_attached.store(true, Ordering::Relaxed);
                 while !is_stopped() && socket == get_socket() {
                     let is_read_only = reader_socket.is_some();
                     let sector_count = connection.volume_sector_count;

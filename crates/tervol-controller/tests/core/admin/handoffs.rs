@@ -1,0 +1,112 @@
+//! The holder of a volume during and after a handoff from gateway 1 to gateway 2.
+
+use tervol_controller::api::ApiError;
+use tervol_controller::{AdminRequest, Command, VolumeUpdate};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+fn format_gateway_name(index: u64) -> String {
+    format!("hv{index}")
+}
+
+fn get_gateway_id(index: u64) -> GatewayId {
+    GatewayId::from_name(&format_gateway_name(index))
+}
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    for index in 1..=3 {
+        let gateway = format_gateway_name(index);
+        fixture.commit(Command::AddGrant { gateway_id: get_gateway_id(index), gateway, pattern: "*".into() });
+    }
+    fixture
+}
+
+fn attach_gateway(fixture: &mut Fixture, index: u64) -> Result<Attachment, AttachError> {
+    fixture.attach(NodeId::Gateway(get_gateway_id(index)), fixture.log.len() as u64, false).unwrap()
+}
+
+fn detach_holder(fixture: &mut Fixture) {
+    let config = fixture.get_config();
+    fixture.commit(Command::Detach { volume_id: config.volume_id, generation: config.attachment.unwrap().generation });
+}
+
+fn update_volume(fixture: &mut Fixture, update: VolumeUpdate) -> Result<(), ApiError> {
+    fixture.execute(AdminRequest::UpdateVolume { name: "db".into(), update }).map(drop)
+}
+
+fn set_handoff(fixture: &mut Fixture, index: Option<u64>) -> Result<(), ApiError> {
+    update_volume(fixture, VolumeUpdate::SetHandoff { gateway: index.map(format_gateway_name) })
+}
+
+fn reserve_volume(fixture: &mut Fixture, index: u64, is_forced: bool) {
+    update_volume(fixture, VolumeUpdate::Attach { gateway: format_gateway_name(index), is_forced }).unwrap();
+}
+
+fn create_pending_handoff() -> Fixture {
+    let mut fixture = create_fixture();
+    attach_gateway(&mut fixture, 1).unwrap();
+    set_handoff(&mut fixture, Some(2)).unwrap();
+    fixture
+}
+
+#[track_caller]
+fn assert_destination_is_holder(fixture: &mut Fixture) {
+    assert_eq!(fixture.get_status().attachment.and_then(|holder| holder.gateway), Some(format_gateway_name(2)));
+    assert!(attach_gateway(fixture, 1).is_err() && attach_gateway(fixture, 3).is_err());
+    assert_eq!(set_handoff(fixture, None), Err(ApiError::NoHandoff { name: "db".into() }));
+    assert_eq!(set_handoff(fixture, Some(3)), Ok(()));
+}
+
+#[test]
+fn complete_handoff_when_source_attachment_ends() {
+    let source_endings: [fn(&mut Fixture); 3] = [
+        detach_holder,
+        |fixture| reserve_volume(fixture, 2, true),
+        |fixture| fixture.commit(Command::RemoveGrant { gateway_id: get_gateway_id(1), pattern: "*".into() }),
+    ];
+    for end_source_attachment in source_endings {
+        let mut fixture = create_pending_handoff();
+        let destination = NodeId::Gateway(get_gateway_id(2));
+        fixture.attach(destination, 1, false).unwrap().unwrap();
+        end_source_attachment(&mut fixture);
+        // The destination repeats its request if the reply is lost.
+        assert_eq!(fixture.attach(destination, 1, false), fixture.get_config().attachment.map(Ok));
+        assert_destination_is_holder(&mut fixture);
+    }
+}
+
+#[test]
+fn complete_handoff_at_attach_if_source_has_only_reservation() {
+    let mut fixture = create_fixture();
+    reserve_volume(&mut fixture, 1, false);
+    set_handoff(&mut fixture, Some(2)).unwrap();
+    attach_gateway(&mut fixture, 2).unwrap();
+    assert_eq!(fixture.get_status().reserved_gateway, Some(format_gateway_name(2)));
+    assert_destination_is_holder(&mut fixture);
+}
+
+#[test]
+fn end_unused_handoff_when_source_detaches() {
+    let mut fixture = create_pending_handoff();
+    detach_holder(&mut fixture);
+    attach_gateway(&mut fixture, 3).unwrap();
+    assert_eq!(attach_gateway(&mut fixture, 2), Err(AttachError::AttachedElsewhere { name: "db".into() }));
+}
+
+/// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
+#[test]
+fn complete_handoff_of_format_2_only_after_its_log() {
+    let mut fixture = create_fixture();
+    reserve_volume(&mut fixture, 1, false);
+    set_handoff(&mut fixture, Some(2)).unwrap();
+    let command = serde_json::json!({
+        "gateway_id": get_gateway_id(2), "boot_id": BootId(1), "request_id": 1, "name": "db", "is_forced": false,
+    });
+    fixture.commit(Command::Attach(serde_json::from_value(command).unwrap()));
+    assert_eq!(fixture.get_config().attachment, None);
+    fixture.commit(Command::EnableFences);
+    assert_destination_is_holder(&mut fixture);
+}
