@@ -63,7 +63,13 @@ impl Database {
 
     fn open_file(directory: &Path, path: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
-        let file = Arc::new(redb::Builder::new().set_cache_size(CACHE_BYTES).create(&path).map_err(io::Error::other)?);
+        evict_cached_pages(&path)?;
+        // By default, redb verifies its checksums only after a crash.
+        let file = redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
+        let file = Arc::new(file.map_err(|error| match error {
+            redb::DatabaseError::Storage(redb::StorageError::Corrupted(cause)) => build_damage_error(cause),
+            error => io::Error::other(error),
+        })?);
         commit_changes(&file, []).map_err(io::Error::other)?;
         let (writes, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         let database = Self { path, file, writes };
@@ -129,6 +135,20 @@ impl Database {
         self.submit(changes, |result| drop(sender.send(result))).await?;
         receiver.await.map_err(|_| build_stopped_error())?
     }
+}
+
+/// After a failed flush, Linux keeps the pages that it did not write, and marks them clean.
+fn evict_cached_pages(path: &Path) -> io::Result<()> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    file.sync_data()?;
+    Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
+pub(super) fn build_damage_error(cause: String) -> io::Error {
+    io::Error::other(format!("the data directory is damaged ({cause}): move it aside, and start on an empty one"))
 }
 
 fn build_stopped_error() -> io::Error {

@@ -10,8 +10,9 @@ use futures::future::join_all;
 use openraft::errors::{InitializeError, RaftError};
 use openraft::type_config::alias::VoteOf;
 use serde::{Deserialize, Serialize};
+use tervol_protocol::ClusterId;
 
-use super::database::{Change, Database};
+use super::database::{Change, Database, build_damage_error};
 use super::log_store::VOTE_KEY;
 use super::{Context, Raft, RuntimeError, TypeConfig, compute_member_id};
 
@@ -54,21 +55,25 @@ impl Enrollment {
         database: &Database,
         name: &str,
         members: &BTreeMap<String, String>,
+        cluster_id: ClusterId,
     ) -> Result<Self, RuntimeError> {
         let members = members.keys().cloned().collect();
         let empty =
             Self { name: name.to_owned(), members, directory_id: rand::random(), phase: Phase::Empty, group_id: 0 };
-        let Some(recorded) = database.read_json::<Self>(ENROLLMENT_KEY).map_err(|error| database.wrap_error(error))?
-        else {
-            database
-                .write(vec![Change::put_json(ENROLLMENT_KEY, &empty)])
-                .await
-                .map_err(|error| database.wrap_error(error))?;
-            return Ok(empty);
-        };
+        let recorded = database.read_json::<Self>(ENROLLMENT_KEY).map_err(|error| database.wrap_error(error))?;
+        let mut recorded = recorded.unwrap_or_else(|| empty.clone());
         if (&recorded.name, &recorded.members) != (&empty.name, &empty.members) {
             return Err(RuntimeError::MembersChanged { recorded: recorded.describe(), configured: empty.describe() });
         }
+        // Format 2 stores no group ID, so its groups take that of their cluster.
+        if recorded.find_group_id() == Some(0) {
+            if cluster_id == ClusterId::default() {
+                return Err(database.wrap_error(build_damage_error("the log names no cluster".into())));
+            }
+            recorded.group_id = cluster_id.0;
+        }
+        let change = Change::put_json(ENROLLMENT_KEY, &recorded);
+        database.write(vec![change]).await.map_err(|error| database.wrap_error(error))?;
         Ok(recorded)
     }
 
@@ -123,7 +128,7 @@ async fn enter_phase(
     Ok(())
 }
 
-/// Returns once the directory belongs to the cluster: true if an earlier process enrolled it.
+/// Returns once the directory belongs to the cluster: true if an earlier process may have taken part in Raft.
 pub(super) async fn enroll_member(context: &Context, database: &Database) -> Result<bool, RuntimeError> {
     let enrollment = context.get_enrollment();
     if enrollment.phase != Phase::Empty {
@@ -137,10 +142,12 @@ pub(super) async fn enroll_member(context: &Context, database: &Database) -> Res
             join_all(peer_ids.iter().map(|id| context.peers.call::<Enrollment>(*id, "enrollment", &()))).await;
         let peers: Vec<_> = responses.into_iter().flatten().collect();
         if let Some(directory_ids) = enrollment.find_founders(&peers) {
-            let group_id = directory_ids.iter().fold(0, |group_id, directory_id| group_id ^ directory_id);
-            return enter_phase(context, database, group_id, Phase::Founder { directory_ids }, None)
-                .await
-                .map(|()| false);
+            let new_group_id = directory_ids.iter().fold(0, |group_id, directory_id| group_id ^ directory_id);
+            let phase = Phase::Founder { directory_ids };
+            // A peer's founding may be of any age, so this directory may be a copy from before it.
+            let founder = peers.iter().find(|peer| peer.phase == phase);
+            let group_id = founder.map_or(new_group_id, |founder| founder.group_id);
+            return enter_phase(context, database, group_id, phase, None).await.map(|()| founder.is_some());
         }
         for peer in peers.iter().filter(|peer| peer.phase != Phase::Empty) {
             if let Ok(Barrier { vote, index }) = context.peers.call(compute_member_id(&peer.name), "barrier", &()).await

@@ -11,7 +11,7 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{LogState, RaftLogReader};
 
 use super::TypeConfig;
-use super::database::{Change, Database};
+use super::database::{Change, Database, build_damage_error};
 
 pub(super) const VOTE_KEY: &str = "vote";
 const LAST_PURGED_KEY: &str = "last_purged";
@@ -28,6 +28,20 @@ struct LogCache {
     entries: BTreeMap<u64, EntryOf<TypeConfig>>,
 }
 
+impl LogCache {
+    fn get_first_index(&self) -> u64 {
+        self.last_purged.map_or(0, |log_id| log_id.index + 1)
+    }
+
+    /// Raft would apply the entries around a gap, and every later ID would differ from that of the other members.
+    fn validate_indexes(&self) -> io::Result<()> {
+        let mut indexes = self.entries.values().map(|entry| entry.log_id.index).zip(self.get_first_index()..);
+        indexes.find(|(index, expected_index)| index != expected_index).map_or(Ok(()), |(index, expected_index)| {
+            Err(build_damage_error(format!("the log has index={index} in place of expected_index={expected_index}")))
+        })
+    }
+}
+
 impl LogStore {
     pub fn load(database: Database) -> io::Result<Self> {
         let entries =
@@ -37,7 +51,12 @@ impl LogStore {
             last_purged: database.read_json(LAST_PURGED_KEY)?,
             entries: entries.collect::<io::Result<_>>()?,
         };
+        cache.validate_indexes()?;
         Ok(Self { database, cache: Arc::new(Mutex::new(cache)) })
+    }
+
+    pub fn get_first_index(&self) -> u64 {
+        self.lock_cache().get_first_index()
     }
 
     pub fn find_last_log_id(&self) -> Option<LogIdOf<TypeConfig>> {

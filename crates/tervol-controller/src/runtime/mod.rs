@@ -16,6 +16,7 @@ mod recovery;
 mod revocation;
 mod snapshot_file;
 mod state_machine;
+mod stored_state;
 mod survivor;
 mod thread_pool;
 
@@ -172,7 +173,9 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let network_pool = ThreadPool::start("network", 1).map_err(RuntimeError::Thread)?;
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
-    let enrollment = Enrollment::load(&database, &name, &config.members).await?;
+    let stored = stored_state::read_stored_state(&config.data_directory, &database).await?;
+    let enrollment = Enrollment::load(&database, &name, &config.members, stored.get_cluster_id()).await?;
+    drop(stored);
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, timeouts.unconfirmed_quorum)?;
     let address = config.api_listen_address;
     let listener =

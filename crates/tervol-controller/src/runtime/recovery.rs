@@ -137,6 +137,13 @@ impl Context {
     }
 }
 
+/// Asks the member itself, because its last answer may be that of a process whose directory was emptied since.
+pub(super) async fn confirm_member_caught_up(context: &Context, member_id: u64) -> bool {
+    let request = context.peers.call::<History>(member_id, "history", &());
+    let result = tokio::time::timeout(context.timeouts.history_poll_interval, request).await;
+    matches!(result, Ok(Ok(history)) if history.is_caught_up)
+}
+
 /// Polls the peers and stores the directory versions, until the storage fails.
 pub(super) async fn exchange_histories(context: &Context, database: &Database) -> Result<(), RuntimeError> {
     let own_id = compute_member_id(&context.name);
@@ -144,6 +151,8 @@ pub(super) async fn exchange_histories(context: &Context, database: &Database) -
         loop {
             if let Ok(history) = context.peers.call(member_id, "history", &()).await {
                 context.lock_recovery().record_answer(member_id, history);
+            } else if let Some(answer) = context.lock_recovery().answers.get_mut(&member_id) {
+                answer.history.is_caught_up = false;
             }
             let delay = match context.lock_recovery().is_caught_up {
                 true => context.timeouts.history_poll_interval,

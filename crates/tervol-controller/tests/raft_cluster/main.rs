@@ -1,6 +1,7 @@
 //! Three controllers with real Raft, TLS and files, each on its own runtime in this process.
 
 mod cluster;
+mod directories;
 mod mock_server;
 
 use std::net::TcpListener;

@@ -2,13 +2,18 @@
 
 use std::time::{Duration, SystemTime};
 
+use axum::Json;
 use axum::extract::State;
+use axum::response::IntoResponse;
+use futures::future::join_all;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Context, Routes, SharedContext, read_status};
+use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership};
 use crate::api::{ClusterStatus, ControllerStatus, ExpiringCredentials};
+use crate::runtime::compute_member_id;
+use crate::runtime::recovery::confirm_member_caught_up;
 
 /// That of the alert `TervolCredentialsExpiring`.
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -21,12 +26,20 @@ pub(super) fn build_routes() -> Routes {
 /// Returns the health of the cluster and the volumes that need attention.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = ClusterStatus)))]
 async fn get_status(State(context): SharedContext) -> ApiResult {
-    read_status(&context, |reader| {
-        let mut status = reader.get_cluster_status();
-        add_runtime_status(&context, &mut status);
-        Ok(status)
-    })
-    .await
+    confirm_leadership(&context).await?;
+    let mut status = {
+        let (locked, now) = context.shared.lock();
+        locked.core.read_status(now)?.get_cluster_status()
+    };
+    add_runtime_status(&context, &mut status);
+    // Operators empty the next member's directory once all are caught up.
+    let confirm_follower = async |member: &mut ControllerStatus| {
+        member.is_caught_up = confirm_member_caught_up(&context, compute_member_id(&member.name)).await;
+    };
+    let followers = status.controllers.iter_mut().filter(|member| member.is_caught_up && !member.is_leader);
+    let confirmations: Vec<_> = followers.map(confirm_follower).collect();
+    join_all(confirmations).await;
+    Ok(Json(status).into_response())
 }
 
 pub(in crate::runtime) fn add_runtime_status(context: &Context, status: &mut ClusterStatus) {

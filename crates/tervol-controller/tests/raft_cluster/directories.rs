@@ -1,0 +1,143 @@
+//! Data directories that are damaged, belong to another cluster, or are being replaced.
+
+use std::path::Path;
+
+use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+use tervol_controller::runtime;
+
+use crate::cluster::*;
+
+const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const VALUE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+
+fn open_database(directory: &Path) -> redb::Database {
+    redb::Database::open(directory.join("controller.redb")).unwrap()
+}
+
+fn read_enrollment(directory: &Path) -> serde_json::Map<String, serde_json::Value> {
+    let database = open_database(directory);
+    let table = database.begin_read().unwrap().open_table(VALUE_TABLE).unwrap();
+    serde_json::from_slice(table.get("enrollment").unwrap().unwrap().value()).unwrap()
+}
+
+/// Removes what format 3 has added to the enrollment.
+fn convert_to_format_2(directory: &Path) {
+    let mut enrollment = read_enrollment(directory);
+    enrollment.remove("group_id").unwrap();
+    let database = open_database(directory);
+    let transaction = database.begin_write().unwrap();
+    {
+        let mut table = transaction.open_table(VALUE_TABLE).unwrap();
+        table.insert("enrollment", serde_json::to_vec(&enrollment).unwrap().as_slice()).unwrap();
+        table.insert("format_version", b"2".as_slice()).unwrap();
+    }
+    transaction.commit().unwrap();
+}
+
+/// Returns the stopped cluster and its last leader, whose log has a grant for `gateway-2` and one later entry.
+async fn build_stopped_cluster() -> (Cluster, String) {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    client.add_grant("gateway-2", "*").await.unwrap();
+    client.add_grant("other", "*").await.unwrap();
+    let leader = client.get_status().await.unwrap().leader;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    (cluster, leader)
+}
+
+async fn check_start_refused(cluster: &Cluster, name: &str, expected: &str) {
+    let result = runtime::run(cluster.configs[name].clone(), tokio::time::sleep(FAILURE_TIMEOUT)).await;
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains(expected)), "result={result:?}");
+}
+
+#[tokio::test]
+async fn refuse_log_with_flipped_bit() {
+    let (cluster, leader) = build_stopped_cluster().await;
+    let mut content = cluster.read_database(&leader);
+    let offsets: Vec<_> = (0..content.len()).filter(|offset| content[..=*offset].ends_with(b"gateway-2")).collect();
+    assert!(!offsets.is_empty(), "the log has no JSON of the grant");
+    offsets.into_iter().for_each(|offset| content[offset] ^= 1);
+    cluster.restore_database(&leader, &content);
+    check_start_refused(&cluster, &leader, "the data directory is damaged").await;
+}
+
+#[tokio::test]
+async fn refuse_log_with_missing_entry() {
+    let (cluster, leader) = build_stopped_cluster().await;
+    let database = open_database(cluster.get_directory(&leader));
+    let transaction = database.begin_write().unwrap();
+    let mut table = transaction.open_table(LOG_TABLE).unwrap();
+    let index = table.last().unwrap().unwrap().0.value() - 1;
+    table.remove(index).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+    drop(database);
+    check_start_refused(&cluster, &leader, &format!("expected_index={index}")).await;
+    assert!(runtime::read_surviving_state(cluster.get_directory(&leader)).await.is_err());
+}
+
+#[tokio::test]
+async fn refuse_format_2_directory_of_another_cluster() {
+    let [foreign, first, second] = NAMES;
+    let [mut other_cluster, mut cluster] = [Cluster::start(), Cluster::start()];
+    let other_client = other_cluster.build_admin_client();
+    wait_for_all_members(&other_client).await;
+    // This commit needs `foreign`, which therefore holds the whole log afterwards.
+    other_cluster.stop_controller(second);
+    other_client.add_grant("gateway", "*").await.unwrap();
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    cluster.stop_controller(foreign);
+    client.set_rebuild_limits(build_limits(7)).await.unwrap();
+    [foreign, first].into_iter().for_each(|name| other_cluster.stop_controller(name));
+    [first, second].into_iter().for_each(|name| cluster.stop_controller(name));
+    cluster.restore_database(foreign, &other_cluster.read_database(foreign));
+    NAMES.into_iter().for_each(|name| convert_to_format_2(cluster.get_directory(name)));
+
+    [foreign, first].into_iter().for_each(|name| cluster.start_controller(name));
+    check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
+    cluster.start_controller(second);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+    assert!(client.list_grants().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn wait_for_holder_after_restore_from_first_start() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    let [holder, restored, stale] = NAMES;
+    NAMES.into_iter().for_each(|name| cluster.stop_controller(name));
+    NAMES.into_iter().for_each(|name| std::fs::remove_dir_all(cluster.get_directory(name)).unwrap());
+    cluster.start_controller(restored);
+    cluster.stop_controller(restored);
+    let copy = cluster.read_database(restored);
+    NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+    wait_for_all_members(&client).await;
+    // The peers store the directory's version meanwhile.
+    tokio::time::sleep(FAILURE_TIMEOUT * 6).await;
+    cluster.stop_controller(stale);
+    client.set_rebuild_limits(build_limits(7)).await.unwrap();
+    [holder, restored].into_iter().for_each(|name| cluster.stop_controller(name));
+    cluster.restore_database(restored, &copy);
+
+    [stale, restored].into_iter().for_each(|name| cluster.start_controller(name));
+    check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
+    cluster.start_controller(holder);
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+}
+
+#[tokio::test]
+async fn replace_each_member_once_the_previous_one_is_caught_up() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    client.set_rebuild_limits(build_limits(7)).await.unwrap();
+    for name in NAMES {
+        wait_for_all_members(&client).await;
+        cluster.stop_controller(name);
+        let controllers = client.get_status().await.unwrap().controllers;
+        assert!(!controllers.iter().any(|member| member.name == name && member.is_caught_up), "{controllers:?}");
+        std::fs::remove_dir_all(cluster.get_directory(name)).unwrap();
+        cluster.start_controller(name);
+    }
+    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
+}
