@@ -23,6 +23,10 @@ struct PlannedRecovery {
     status: RecoveryStatus,
     /// The order of a finished plan, and the servers that were offline when it was made.
     order: Option<(RecoveryOrder, Vec<ServerId>)>,
+    /// Whether the volume served I/O when the plan was finished.
+    was_serving: bool,
+    /// Once set, the plan stays outdated, because the content may have changed meanwhile.
+    outdated_reason: Option<String>,
     progressed_at: Timestamp,
     next_poll_at: Timestamp,
 }
@@ -35,6 +39,21 @@ impl VolumeView<'_> {
     /// Whether a reachable replica holds every saved write and is, or can become, the primary.
     fn has_current_replica(&self) -> bool {
         self.is_primary_online() || self.count_online_voters() >= compute_seal_quorum(self.config)
+    }
+
+    /// The primary may reach a member that the controller does not.
+    fn is_serving(&self) -> bool {
+        self.is_primary_online()
+            && self.count_survivors() >= 2
+            && self.find_report().is_none_or(|report| report.is_serving)
+    }
+
+    /// Whether this leader has heard another voter during the present contact with `survivor`. Otherwise `survivor`
+    /// may have been absent while no eviction was possible.
+    fn was_observed_in_sync(&self, survivor: &ReplicaLocation) -> bool {
+        let online_since = self.get_server(survivor).online_since;
+        self.record.has_vote(survivor.replica_id)
+            && self.iter_voters().any(|voter| voter != survivor && self.get_server(voter).was_heard_since(online_since))
     }
 
     fn iter_online_locations(&self) -> impl Iterator<Item = &ReplicaLocation> {
@@ -92,6 +111,8 @@ impl RecoveryPlanner {
             reports: BTreeMap::new(),
             status: status.clone(),
             order: None,
+            was_serving: false,
+            outdated_reason: None,
             progressed_at: cluster.now,
             next_poll_at: cluster.now,
         };
@@ -119,6 +140,10 @@ impl RecoveryPlanner {
             context.state.get_volumes().contains_key(&recovery.volume_id)
                 && context.now - recovery.progressed_at < timeouts.recovery_plan
         });
+        for recovery in self.recoveries.values_mut().filter(|recovery| recovery.outdated_reason.is_none()) {
+            let view = context.observe_cluster().build_view(&context.state.get_volumes()[&recovery.volume_id]);
+            recovery.outdated_reason = recovery.find_outdated_reason(&view);
+        }
         let running = self.recoveries.values_mut().filter(|recovery| recovery.status.outcome.is_none());
         let poll_times = running.filter_map(|recovery| {
             let volume_id = recovery.volume_id;
@@ -158,12 +183,11 @@ impl RecoveryPlanner {
         plan_id: u64,
     ) -> Result<RecoveryOrder, ApiError> {
         let recovery = self.recoveries.get(&plan_id).filter(|recovery| recovery.volume_id == record.config.volume_id);
-        let (order, offline_servers) =
-            recovery.and_then(|recovery| recovery.order.as_ref()).ok_or(ApiError::UnknownRecoveryPlan { plan_id })?;
+        let recovery = recovery.ok_or(ApiError::UnknownRecoveryPlan { plan_id })?;
+        let (order, _) = recovery.order.as_ref().ok_or(ApiError::UnknownRecoveryPlan { plan_id })?;
         let view = cluster.build_view(record);
-        let returned = view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id));
-        let reason = if let Some(location) = returned {
-            format!("server {:?} is online again", cluster.state.get_server_name(location.server_id))
+        let reason = if let Some(reason) = recovery.outdated_reason.clone().or(recovery.find_outdated_reason(&view)) {
+            reason
         } else if view.iter_online_locations().all(|location| location.replica_id != order.survivor_id) {
             "the chosen replica is offline".into()
         } else {
@@ -174,6 +198,16 @@ impl RecoveryPlanner {
 }
 
 impl PlannedRecovery {
+    fn find_outdated_reason(&self, view: &VolumeView) -> Option<String> {
+        let (_, offline_servers) = self.order.as_ref()?;
+        match view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id)) {
+            Some(location) => {
+                Some(format!("server {:?} came online again", view.state.get_server_name(location.server_id)))
+            }
+            None => (view.is_serving() && !self.was_serving).then(|| "the volume has served I/O again".into()),
+        }
+    }
+
     /// A replica that is known to hold every saved write is the only candidate.
     fn iter_candidates<'a>(
         &'a self,
@@ -225,10 +259,12 @@ impl PlannedRecovery {
             WriteLoss::Arbitrary
         } else if view.has_current_replica() {
             WriteLoss::None
-        } else if config.find_member(survivor.replica_id).is_some_and(|member| member.has_vote) && !report.is_suspect {
+        } else if view.was_observed_in_sync(survivor) && !report.is_suspect {
             WriteLoss::Recent
         } else {
-            WriteLoss::SinceDeparture { unix_milliseconds: find_departure_time(view, &server) }
+            WriteLoss::SinceDeparture {
+                unix_milliseconds: find_departure_time(view, &server).filter(|_| !report.is_suspect),
+            }
         };
         if write_loss == WriteLoss::None && damage == Default::default() {
             let remedy = "I/O resumes once it is copied to a second server";
@@ -263,6 +299,7 @@ impl PlannedRecovery {
             damage,
         };
         let offline = config.iter_locations().filter(|location| !view.get_server(location).is_online());
+        self.was_serving = view.is_serving();
         self.order = Some((order, offline.map(|location| location.server_id).collect()));
         Ok(plan)
     }
@@ -272,10 +309,16 @@ impl PlannedRecovery {
 fn find_departure_time(view: &VolumeView, server: &str) -> Option<u64> {
     let events = view.state.get_events().iter().rev();
     let mut own_events = events
+        .clone()
         .filter(|event| event.volume.as_ref() == Some(&view.config.name) && event.server.as_deref() == Some(server))
         .filter(|event| matches!(event.kind, EventKind::Eviction | EventKind::VoteLost | EventKind::Promotion));
     let eviction = own_events.next().filter(|event| event.kind == EventKind::Eviction)?;
-    own_events.next().is_none_or(|event| event.kind == EventKind::Promotion).then_some(eviction.unix_milliseconds)
+    let is_disk_current = events
+        .take_while(|event| event.sequence > eviction.sequence)
+        .filter(|event| event.kind == EventKind::ServerRegistered && event.server.as_deref() == Some(server))
+        .all(|event| event.detail.ends_with("the disk is current"));
+    (is_disk_current && own_events.next().is_none_or(|event| event.kind == EventKind::Promotion))
+        .then_some(eviction.unix_milliseconds)
 }
 
 fn convert_to_byte_ranges(blocks: &[Range<u64>]) -> Vec<Range<u64>> {

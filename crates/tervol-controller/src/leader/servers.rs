@@ -62,6 +62,10 @@ impl ServerObservation {
         self.heard_at.is_some() && self.lost_since.is_none()
     }
 
+    pub fn was_heard_since(&self, time: Timestamp) -> bool {
+        self.heard_at >= Some(time)
+    }
+
     pub fn is_unheard(&self) -> bool {
         self.heard_at.is_none() && self.lost_since.is_none()
     }

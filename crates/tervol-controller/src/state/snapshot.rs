@@ -231,8 +231,16 @@ impl Transaction<'_> {
         self.publish_volume(record)
     }
 
-    /// Makes the registry follow a log that may lack saved records.
+    /// Makes the registry follow a log that may lack saved records. That cancels an import, whose writes may be lost,
+    /// and a pending creation or rollback, which the plan of the recovery does not state.
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
+        record.import_token = record.import_token.map(|token| token.wrapping_add(1));
+        // The replay of a format 2 entry must cancel nothing.
+        let is_cancelled =
+            |command: &mut SnapshotCommand| self.state.has_fences && command.kind != SnapshotCommandKind::Delete;
+        if record.registry.pending.take_if(is_cancelled).is_some() {
+            record.config.snapshot_operation = None;
+        }
         if record.config.snapshot_operation.is_none() && record.registry.last_operation_id != Revision(0) {
             self.start_synchronization(record);
         }

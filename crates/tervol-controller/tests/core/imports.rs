@@ -12,7 +12,7 @@ fn submit_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep) {
     fixture.submit(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
 }
 
-fn execute_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep) -> Result<(), ApiError> {
+pub fn execute_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep) -> Result<(), ApiError> {
     submit_step(fixture, import_token, step);
     while finish_operation(fixture).is_some() {}
     fixture.core.poll_admin_reply().unwrap().1.map(drop)

@@ -7,6 +7,7 @@ mod election;
 mod events;
 mod failover;
 mod fixture;
+mod forced_recovery;
 mod grants;
 mod imports;
 mod membership;

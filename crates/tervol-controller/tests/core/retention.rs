@@ -39,7 +39,7 @@ pub fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
     Some(operation.action)
 }
 
-fn submit_change(fixture: &mut Fixture, kind: Kind, name: &str) {
+pub fn submit_change(fixture: &mut Fixture, kind: Kind, name: &str) {
     let request = SnapshotRequest { name: name.into(), content_id: None, idempotency_token: None };
     fixture.submit(AdminRequest::ChangeSnapshots { name: "db".into(), kind, request }).unwrap();
 }

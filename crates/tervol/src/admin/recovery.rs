@@ -95,15 +95,17 @@ fn format_write_loss(RecoveryPlan { server, lsn, write_loss, .. }: &RecoveryPlan
             )
         }
         WriteLoss::Recent => format!(
-            "The last acknowledged writes MAY BE LOST. {server} was in sync, but the others can save a write before it does"
+            "The last acknowledged writes MAY BE LOST. {server} was in sync until the others went offline, and lacks all that they saved without it"
         ),
         WriteLoss::SinceDeparture { unix_milliseconds: Some(time) } => {
             let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time));
-            format!("ALL WRITES ARE LOST since {server} fell behind, shortly before its eviction at {time}")
+            format!(
+                "ALL WRITES ARE LOST since {server} fell behind, which may have been long before its eviction at {time}"
+            )
         }
         WriteLoss::SinceDeparture { unix_milliseconds: None } => {
             format!(
-                "Any after LSN {lsn} ARE LOST. Their number is unknown: {server} had a damaged log or an old disk, or fell behind"
+                "ALL WRITES ARE LOST after LSN {lsn}. Their number is unknown: {server} may have fallen behind, or has a damaged log or an old disk"
             )
         }
     }

@@ -111,7 +111,9 @@ fn name_and_discard_damaged_blocks_of_survivor() -> Result<()> {
         let (plan_id, plan) = plan_recovery(&scenario)?;
         let ranges = [3, 200]
             .map(|index| json!({"start": extra_offset + index * 4096, "end": extra_offset + (index + 1) * 4096}));
-        assert_eq!((&plan["damaged_byte_ranges"], &plan["write_loss"]["kind"]), (&json!(ranges), &json!("recent")));
+        // The other servers could have saved any number of writes while the controllers were down.
+        let write_loss = json!({"kind": "since_departure", "unix_milliseconds": null});
+        assert_eq!((&plan["damaged_byte_ranges"], &plan["write_loss"]), (&json!(ranges), &write_loss));
         scenario.run_tervol(&["volume", "recover", VOLUME, "--confirm", &plan_id])
     })?;
     for server in &lost_servers {

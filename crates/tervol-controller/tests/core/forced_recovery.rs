@@ -1,0 +1,110 @@
+//! A recovery plan states every loss, and its confirmation causes no other.
+
+use tervol_controller::api::{ApiError, EventKind, RecoveryOutcome, WriteLoss};
+use tervol_controller::{AdminReply, AdminRequest, SnapshotCommandKind as Kind};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+use crate::retention::{change_snapshots, submit_change};
+
+/// Returns the `plan_id` and the stated loss.
+fn plan_recovery(fixture: &mut Fixture, survivor: ServerId) -> (u64, WriteLoss) {
+    let reply = fixture.execute(AdminRequest::PlanRecovery { name: "db".into(), server: None });
+    let Ok(AdminReply::Recovery(status)) = reply else { panic!("reply={reply:?}") };
+    let report = InspectionReport {
+        volume_id: fixture.get_config().volume_id,
+        replica_id: fixture.get_replica(survivor),
+        inspection_id: status.plan_id,
+        position: Position::default(),
+        is_complete: true,
+        is_suspect: false,
+        completed_bytes: 0,
+        total_bytes: 0,
+        damage: Some(Damage::default()),
+    };
+    fixture.send(survivor, ControlRequest::InspectionReport(report));
+    match fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(status.plan_id).unwrap().outcome {
+        Some(RecoveryOutcome::Planned(plan)) => (status.plan_id, plan.write_loss),
+        outcome => panic!("outcome={outcome:?}"),
+    }
+}
+
+/// Kills the primary and one backup. Returns their servers, and then the survivor.
+fn kill_two_servers(fixture: &mut Fixture) -> [ServerId; 3] {
+    let mut servers: Vec<_> = fixture.servers.keys().copied().collect();
+    servers.sort_by_key(|server_id| Some(*server_id) != fixture.find_primary());
+    servers[..2].iter().rev().for_each(|server_id| fixture.kill_server(*server_id));
+    fixture.run_for(TIMEOUT * 3);
+    servers.try_into().unwrap()
+}
+
+fn recover_from_backup(fixture: &mut Fixture) {
+    let [.., survivor] = kill_two_servers(fixture);
+    let (plan_id, _) = plan_recovery(fixture, survivor);
+    fixture.execute(AdminRequest::Recover { name: "db".into(), plan_id }).unwrap();
+}
+
+#[test]
+fn refuse_plan_after_temporary_return_of_server() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    fixture.is_seal_automatic = false;
+    let [_, backup, survivor] = kill_two_servers(&mut fixture);
+    let (plan_id, write_loss) = plan_recovery(&mut fixture, survivor);
+    assert_eq!(write_loss, WriteLoss::Recent);
+    // Without the survivor, the return starts no election that would invalidate the plan too.
+    fixture.kill_server(survivor);
+    fixture.restart_server(backup, |_| ());
+    fixture.run_for(TIMEOUT);
+    fixture.kill_server(backup);
+    fixture.restart_server(survivor, |_| ());
+    fixture.run_for(TIMEOUT);
+    let result = fixture.execute(AdminRequest::Recover { name: "db".into(), plan_id });
+    assert!(matches!(result, Err(ApiError::RecoveryPlanOutdated { .. })), "result={result:?}");
+}
+
+#[test]
+fn state_unknown_loss_after_outage_of_controllers() {
+    let (mut fixture, [primary, backup, survivor]) = Fixture::with_volume(3);
+    [primary, backup].into_iter().for_each(|server_id| fixture.get_server(server_id).is_running = false);
+    fixture.replace_leader();
+    fixture.restart_server(survivor, |_| ());
+    fixture.run_for(TIMEOUT * 10);
+    assert_eq!(plan_recovery(&mut fixture, survivor).1, WriteLoss::SinceDeparture { unix_milliseconds: None });
+}
+
+#[test]
+fn state_no_time_for_disk_restored_after_eviction() {
+    for is_restored in [false, true] {
+        let (mut fixture, [primary, backup, survivor]) = Fixture::with_volume(3);
+        fixture.kill_server(survivor);
+        fixture.propose_members(&[primary, backup]);
+        [backup, primary].into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        fixture.restart_server(survivor, |registration| registration.boot_generation -= u64::from(is_restored));
+        fixture.run_for(TIMEOUT * 3);
+        let expected = WriteLoss::SinceDeparture { unix_milliseconds: (!is_restored).then_some(0) };
+        assert_eq!(plan_recovery(&mut fixture, survivor).1, expected);
+    }
+}
+
+#[test]
+fn cancel_import_and_its_pending_snapshot() {
+    let (mut fixture, abort) = crate::imports::start_last_step();
+    recover_from_backup(&mut fixture);
+    let result = crate::imports::execute_step(&mut fixture, 1, &abort);
+    assert!(matches!(result, Err(ApiError::ImportSuperseded { .. })), "result={result:?}");
+    assert_eq!(fixture.count_events(EventKind::SnapshotCreated), 1);
+    assert!(fixture.get_status().is_incomplete);
+}
+
+#[test]
+fn cancel_pending_rollback() {
+    let mut fixture = Fixture::new(3);
+    fixture.commit(tervol_controller::Command::EnableFences);
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    submit_change(&mut fixture, Kind::Rollback, "first");
+    fixture.run_for(TIMEOUT * 21);
+    assert!(matches!(fixture.core.poll_admin_reply().unwrap().1, Err(ApiError::Timeout { .. })));
+    recover_from_backup(&mut fixture);
+    assert_eq!(fixture.get_config().snapshot_operation.unwrap().action, SnapshotAction::Synchronize);
+}
