@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{DelayCause, PerformanceReport, ServerId, Timestamp, TrafficLoad, VolumeId};
 
-use self::comparison::{Measurements, is_disk_cause};
+use self::comparison::{Measurements, have_disk_queues, is_disk_cause};
 use self::evidence::{SlowReport, SlowServers};
 use self::link_tests::LinkTests;
 use crate::{ClusterState, SlowDelay};
@@ -84,7 +84,7 @@ impl PerformanceTable {
         let is_overloaded_disk = |delay: SlowDelay| {
             is_disk_cause(delay.cause)
                 && (!measurements.has_known_headroom(&peers, delay.cause)
-                    || is_guest_throttled && !is_outperformed(delay))
+                    || is_guest_throttled && (have_disk_queues(&peers, delay) || !is_outperformed(delay)))
         };
         let delay = delay.filter(|delay| self.slow_servers.is_suspected(server_id) || !is_overloaded_disk(*delay));
         let Some(delay) = delay else {

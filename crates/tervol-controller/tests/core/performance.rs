@@ -136,6 +136,23 @@ fn ignore_delays_that_peers_share_or_that_load_explains() {
 }
 
 #[test]
+fn suspect_a_throttling_disk_only_while_its_peers_have_no_queue() {
+    for (peer_delay_milliseconds, expected_election_count) in [(90, 0), (10, 1)] {
+        let (mut fixture, [primary, ..]) = Fixture::with_volume(4);
+        let initial_count = fixture.count_events(EventKind::ElectionStarted);
+        send_reports(&mut fixture, 5, |_| Measurement { rate: 8 * RATE, delay_milliseconds: 8, ..NORMAL });
+        fixture.set_report(&[], Vec::new());
+        let throttle = Throttle { cause: ThrottleCause::PrimaryDisk, replica_id: fixture.get_replica(primary) };
+        fixture.get_server(primary).reports[0].throttle = Some(throttle);
+        send_reports(&mut fixture, 10, |id| Measurement {
+            delay_milliseconds: if id == primary { 1000 } else { peer_delay_milliseconds },
+            ..NORMAL
+        });
+        assert_eq!(fixture.count_events(EventKind::ElectionStarted) - initial_count, expected_election_count);
+    }
+}
+
+#[test]
 fn cap_the_share_of_slow_servers() {
     let mut fixture = Fixture::new(40);
     (0..80).for_each(|index| drop(fixture.create_volume(&format!("volume-{index}")).unwrap()));

@@ -30,6 +30,26 @@ struct QueueState {
     foreground_progress_time: Option<Timestamp>,
     /// By `Direction`.
     transfer_counts: [TransferCounts; 2],
+    /// As of the last `record_time`.
+    own_progress: DiskProgress,
+    /// Of the other queues on the same disk.
+    other_progress: DiskProgress,
+}
+
+/// The times of the last completions in one queue, or in any of several.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskProgress {
+    request_time: Timestamp,
+    write_time: Timestamp,
+}
+
+impl DiskProgress {
+    pub fn merge_progress(self, other: Self) -> Self {
+        Self {
+            request_time: self.request_time.max(other.request_time),
+            write_time: self.write_time.max(other.write_time),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,8 +142,9 @@ impl DiskQueue {
     /// Timestamps the events since the last call. Using the later time keeps a process pause from counting as a stall.
     pub(crate) fn record_time(&self, now: Timestamp) {
         let mut state = self.0.borrow_mut();
-        state.last_completion_time.get_or_insert(now);
-        state.foreground_progress_time.get_or_insert(now);
+        let request_time = *state.last_completion_time.get_or_insert(now);
+        let write_time = *state.foreground_progress_time.get_or_insert(now);
+        state.own_progress = DiskProgress { request_time, write_time };
         for request in state.pending_requests.values_mut().rev().take_while(|request| request.start_time.is_none()) {
             request.start_time = Some(now);
         }
@@ -139,6 +160,14 @@ impl DiskQueue {
         !self.0.borrow().foreground_ids.is_empty()
     }
 
+    pub(crate) fn get_progress(&self) -> DiskProgress {
+        self.0.borrow().own_progress
+    }
+
+    pub(crate) fn set_other_progress(&self, progress: DiskProgress) {
+        self.0.borrow_mut().other_progress = progress;
+    }
+
     pub(crate) fn get_stall_duration(&self, now: Timestamp) -> Duration {
         let state = self.0.borrow();
         let get_age = |time: Option<Timestamp>| time.map_or(Duration::ZERO, |time| now - time);
@@ -149,6 +178,9 @@ impl DiskQueue {
         let wal_age =
             get_age(wal_request.and_then(|request| request.start_time)).min(get_age(state.foreground_progress_time));
         let silence = oldest_age.min(get_age(state.last_completion_time));
+        // The requests of this queue may wait behind those of another queue.
+        let wal_age = wal_age.min(now - state.other_progress.write_time);
+        let silence = silence.min(now - state.other_progress.request_time);
         wal_age.max(silence).max(oldest_age.saturating_sub(SLOW_REQUEST_GRACE))
     }
 }
@@ -158,13 +190,17 @@ mod tests {
     use super::*;
     use crate::disk::{PAGE_SIZE, allocate_zeroed_buffer};
 
+    fn submit_wal_write(queue: &DiskQueue) {
+        let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
+        drop(queue.submit(DiskOperation::Write { file: FileName::Wal, offset: 0, data, is_durable: true }));
+    }
+
     /// Submits 100 WAL writes, completes `ids` at intervals of 100 ms, and returns the stall duration after the last one.
     fn measure_stall(ids: std::ops::Range<u64>) -> Duration {
         let queue = DiskQueue::new();
         let mut now = Timestamp::default();
         for _ in 0..100 {
-            let data = allocate_zeroed_buffer(PAGE_SIZE).freeze();
-            drop(queue.submit(DiskOperation::Write { file: FileName::Wal, offset: 0, data, is_durable: true }));
+            submit_wal_write(&queue);
         }
         for id in ids {
             queue.record_time(now);
@@ -178,6 +214,24 @@ mod tests {
     #[test]
     fn count_no_stall_while_a_long_queue_advances() {
         assert_eq!(measure_stall(0..15), Duration::from_millis(50));
+    }
+
+    #[test]
+    fn count_no_stall_behind_the_writes_of_another_queue() {
+        let queues = [DiskQueue::new(), DiskQueue::new()];
+        let get_time = |milliseconds| Timestamp::default() + Duration::from_millis(milliseconds);
+        for queue in &queues {
+            submit_wal_write(queue);
+            queue.record_time(get_time(0));
+        }
+        queues[1].complete(DiskCompletion { id: 0, result: Ok(DiskOutput::Done) });
+        queues[1].record_time(get_time(900));
+        queues[0].set_other_progress(queues[1].get_progress());
+        assert_eq!(queues[0].get_stall_duration(get_time(1000)), Duration::from_millis(100));
+        // An idle queue shows no progress, so it hides no stall.
+        queues[1].record_time(get_time(2000));
+        queues[0].set_other_progress(queues[1].get_progress());
+        assert_eq!(queues[0].get_stall_duration(get_time(2000)), Duration::from_millis(1100));
     }
 
     #[test]

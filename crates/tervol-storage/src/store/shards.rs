@@ -4,6 +4,7 @@ use tervol_protocol::Timestamp;
 
 use super::Store;
 use crate::context::StoreContext;
+use crate::disk::DiskProgress;
 use crate::io::DiskLimits;
 use crate::memory::{MemoryKind, MemoryLoad};
 use crate::space::SpaceLoad;
@@ -15,6 +16,7 @@ pub struct StoreLoad {
     summary_bytes: usize,
     space: SpaceLoad,
     last_foreground_time: Timestamp,
+    disk_progress: DiskProgress,
 }
 
 impl StoreLoad {
@@ -24,6 +26,7 @@ impl StoreLoad {
             summary_bytes: self.summary_bytes + other.summary_bytes,
             space: self.space.add_load(other.space),
             last_foreground_time: self.last_foreground_time.max(other.last_foreground_time),
+            disk_progress: self.disk_progress.merge_progress(other.disk_progress),
         }
     }
 }
@@ -35,22 +38,24 @@ impl Store {
     }
 
     pub fn get_load(&self) -> StoreLoad {
-        let StoreContext { memory, map_budget, space, throttle, .. } = &self.engine.context;
+        let StoreContext { io, memory, map_budget, space, throttle, .. } = &self.engine.context;
         StoreLoad {
             memory: memory.get_load(),
             summary_bytes: map_budget.get_summary_bytes(),
             space: space.get_budget().get_load(),
             last_foreground_time: throttle.get_last_foreground_time(),
+            disk_progress: io.get_disk().get_progress(),
         }
     }
 
     /// `load` is the total of the server's other stores.
     pub fn set_other_load(&self, load: StoreLoad) {
-        let StoreContext { memory, wal, map_budget, space, throttle, .. } = &self.engine.context;
+        let StoreContext { io, memory, wal, map_budget, space, throttle, .. } = &self.engine.context;
         memory.set_other_load(load.memory);
         wal.set_memory_limit(memory.get_limit(MemoryKind::WalBytes) as u64);
         map_budget.set_other_summary_bytes(load.summary_bytes);
         space.set_other_load(load.space);
         throttle.set_other_foreground_time(load.last_foreground_time);
+        io.get_disk().set_other_progress(load.disk_progress);
     }
 }

@@ -22,6 +22,8 @@ const MIN_TOTAL_EXCESS_DELAY: Duration = Duration::from_millis(25);
 const BASE_LANE_WEIGHT: u64 = 8;
 /// Loads that differ by less than this fraction count as equal.
 const RATE_TOLERANCE_DIVISOR: u64 = 16;
+/// A store keeps 10 ms of work in its device, so at this delay requests also wait in the store.
+const QUEUED_DISK_DELAY: Duration = Duration::from_millis(25);
 const LOAD_LEVELS_PER_DOUBLING: u8 = 4;
 
 /// A server's last report, and the least delay that it has reported at each level of load.
@@ -107,6 +109,11 @@ impl Measurements {
         let propagation_delay = self.min_delays[cause].values().min().filter(|_| cause == DelayCause::Link);
         Some(min_delay.max(propagation_delay.copied().unwrap_or_default()))
     }
+}
+
+/// Returns whether requests typically queue at the disks of `peers`. Their rate then shows no spare capacity.
+pub(super) fn have_disk_queues(peers: &[&Measurements], slow: SlowDelay) -> bool {
+    slow.peer_delay > QUEUED_DISK_DELAY && compute_disk_inflation(peers, slow.cause) > 1
 }
 
 /// Returns the factor by which the disk delays of the peers typically exceed their own lowest. Among saturated disks, the lengths
