@@ -5,15 +5,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ServerId, Timestamp};
+use tervol_protocol::{
+    BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ReplicaLocation, ServerId, Timestamp,
+};
 
 use crate::local_state::LocalState;
 use crate::read_back::ReadBackHistory;
 use crate::rebuild::versions;
-use crate::{Context, Job, JobOutput, JobTag};
+use crate::server::repair_budget::{Admission, RepairKey};
+use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
-/// Beyond this the oldest repair is dropped; the scrub reads its region again.
-const MAX_PENDING_REPAIRS: usize = 32;
+/// Further damage is not queued. A read reports it again at its next retry, and the scrub reads its region again.
+const MAX_PENDING_REPAIRS: usize = 256;
+/// The scrub waits at this many, so that the repairs for guests queue behind few others.
+const MAX_BACKGROUND_REPAIRS: usize = 16;
+/// Of the replies that wait for this replica's log.
+const MAX_HELD_REPLIES: usize = 8;
 
 struct Repair {
     blocks: Range<u64>,
@@ -30,6 +37,62 @@ struct Repair {
     request_time: Option<Timestamp>,
     /// Zero until the first request for `blocks`.
     backoff: Duration,
+    /// The peers to which a request is due.
+    due_peers: Vec<ServerId>,
+    /// A peer has damage in `blocks` too, or is not in sync. It may be able to serve only parts of them.
+    is_refused: bool,
+}
+
+impl Repair {
+    /// Asks one member first, and all peers at each retry. Adds the peers whose budget it waits for to `busy_peers`.
+    fn send_due_requests(&mut self, local: &LocalState, context: &mut Context, busy_peers: &mut BTreeSet<ServerId>) {
+        let (now, timeouts, volume_id) = (context.server.now, context.server.timeouts, local.header.volume_id);
+        let create_key = || RepairKey { volume_id, blocks: self.blocks.clone() };
+        let is_unanswered = context.server.repair_budget.is_unanswered(&create_key());
+        let min_delay = if is_unanswered { timeouts.heartbeat } else { timeouts.heartbeat_interval };
+        let is_first_request = self.request_time.is_none();
+        if is_first_request {
+            let server = &*context.server;
+            let mut peers: Vec<_> = iter_peers(local).collect();
+            peers.sort_by_key(|peer| server.repair_budget.count_requests(peer.server_id));
+            let is_preferred = |peer: &&ReplicaLocation| {
+                local.config.find_member(peer.replica_id).is_some_and(|member| member.has_vote)
+                    && !server.is_peer_silent(peer.server_id)
+            };
+            if peers.iter().any(is_preferred) {
+                peers.retain(is_preferred);
+            }
+            self.due_peers = peers.into_iter().map(|peer| peer.server_id).collect();
+        } else if self.request_time.is_some_and(|time| now - time >= self.backoff.max(min_delay)) {
+            self.due_peers = iter_peers(local).map(|peer| peer.server_id).collect();
+            self.request_time = Some(now);
+            self.backoff = (2 * self.backoff).clamp(timeouts.heartbeat_interval, timeouts.max_repair_backoff);
+        }
+        for peer in std::mem::take(&mut self.due_peers) {
+            let deadline = now + timeouts.max_repair_backoff;
+            match context.server.repair_budget.admit_request(peer, create_key(), now, deadline) {
+                Admission::Admitted => {
+                    let request = RepairMessage::Request { volume_id, blocks: self.blocks.clone() };
+                    context.io.send_message(NodeId::Server(peer), Lane::Foreground, Message::Repair(request));
+                }
+                Admission::Duplicate => continue,
+                Admission::Queued => {
+                    self.due_peers.push(peer);
+                    busy_peers.insert(peer);
+                    continue;
+                }
+            }
+            if is_first_request {
+                self.request_time = Some(now);
+                self.backoff = timeouts.heartbeat_interval;
+                return self.due_peers.clear();
+            }
+        }
+    }
+}
+
+fn iter_peers(local: &LocalState) -> impl Iterator<Item = &ReplicaLocation> {
+    local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id)
 }
 
 /// All live versions of the blocks before `end_block`, as of `lsn`.
@@ -42,16 +105,38 @@ struct CurrentReply {
 #[derive(Default)]
 pub(crate) struct Repairer {
     repairs: VecDeque<Repair>,
-    /// The merges that the store has not finished. Until then a retried read finds the damage again, so without a
-    /// limit a slow disk would get the same repair ever more often.
+    /// This replica's part of `RepairBudget::write_count`.
     write_count: usize,
+    /// The peers for whose budget this volume is queued.
+    busy_peers: BTreeSet<ServerId>,
     pub read_backs: ReadBackHistory,
 }
 
 impl Repairer {
+    /// Returns the replica's share of the repair budget.
+    pub fn close(self, local: &LocalState, server: &mut ServerState) {
+        server.repair_budget.write_count -= self.write_count;
+        self.busy_peers.into_iter().for_each(|peer| server.repair_budget.cancel_wait(peer, local.header.volume_id));
+    }
+
+    /// Returns whether damage of `blocks` needs another repair, and the queue has room for it.
+    pub fn is_new_damage(&self, blocks: &Range<u64>) -> bool {
+        let covers_blocks = |repair: &Repair| {
+            repair.blocks == *blocks
+                || !repair.is_refused && repair.blocks.start < blocks.end && blocks.start < repair.blocks.end
+        };
+        self.repairs.iter().filter(|repair| !repair.is_refused).count() < MAX_PENDING_REPAIRS
+            && !self.repairs.iter().any(covers_blocks)
+    }
+
     pub fn start_repair(&mut self, local: &LocalState, blocks: Range<u64>) {
-        if self.repairs.iter().all(|repair| repair.blocks != blocks) {
-            self.repairs.drain(..(self.repairs.len() + 1).saturating_sub(MAX_PENDING_REPAIRS));
+        if self.is_new_damage(&blocks) {
+            // Blocks without an intact copy must not occupy the queue forever.
+            if self.repairs.len() == MAX_PENDING_REPAIRS
+                && let Some(index) = self.repairs.iter().position(|repair| repair.is_refused)
+            {
+                self.repairs.remove(index);
+            }
             let minimum_lsn = local.log.get_applied_lsn();
             let overwrite_lsns = BTreeMap::new();
             self.repairs.push_back(Repair {
@@ -62,13 +147,14 @@ impl Repairer {
                 reply: None,
                 request_time: None,
                 backoff: Duration::ZERO,
+                due_peers: Vec::new(),
+                is_refused: false,
             });
         }
     }
 
-    /// Half of the queue remains for damage that guests find.
     pub fn is_busy(&self) -> bool {
-        self.repairs.len() >= MAX_PENDING_REPAIRS / 2
+        self.repairs.len() >= MAX_BACKGROUND_REPAIRS
     }
 
     /// Must see every record before it is applied.
@@ -100,42 +186,34 @@ impl Repairer {
             let is_complete = blocks.clone().all(is_current);
             if !is_complete {
                 // A snapshot may still read the old versions of the overwritten blocks.
-                restore_versions(context, &versions, applied_lsn, |block| !is_current(block));
-                self.write_count += 1;
+                let job = build_restoration(&versions, applied_lsn, |block| !is_current(block));
+                start_write(context, &mut self.write_count, None, job);
             }
-            let tag = JobTag::RepairWrite { complete_blocks: is_complete.then_some(blocks) };
             let versions = versions::filter_blocks(&versions, |block, stamp| stamp <= applied_lsn && is_current(block));
-            context.io.start_job(tag, Job::MergeVersions(versions));
-            self.write_count += 1;
+            start_write(context, &mut self.write_count, is_complete.then_some(blocks), Job::MergeVersions(versions));
             repair.blocks.start = end_block;
             repair.request_time = None;
             repair.backoff = Duration::ZERO;
+            repair.is_refused = false;
             !repair.blocks.is_empty()
         });
     }
 
-    pub fn drive_repairs(&mut self, local: &LocalState, context: &mut Context) {
+    /// Returns true if a repair waits for the budget.
+    pub fn drive_repairs(&mut self, local: &LocalState, context: &mut Context) -> bool {
         if !local.can_vote() {
             self.repairs.clear();
         }
         self.merge_replies(local, context);
-        if self.write_count >= MAX_PENDING_REPAIRS {
-            return;
+        let previous_peers = std::mem::take(&mut self.busy_peers);
+        let held_count = self.repairs.iter().filter(|repair| repair.reply.is_some()).count();
+        if context.server.repair_budget.can_write() && held_count < MAX_HELD_REPLIES {
+            self.repairs.iter_mut().for_each(|repair| repair.send_due_requests(local, context, &mut self.busy_peers));
         }
-        let now = context.server.now;
-        let timeouts = context.server.timeouts;
-        for repair in &mut self.repairs {
-            if repair.request_time.is_some_and(|time| now - time < repair.backoff.max(timeouts.heartbeat_interval)) {
-                continue;
-            }
-            repair.request_time = Some(now);
-            repair.backoff = (2 * repair.backoff).clamp(timeouts.heartbeat_interval, timeouts.max_repair_backoff);
-            for peer in local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id) {
-                let request =
-                    RepairMessage::Request { volume_id: local.header.volume_id, blocks: repair.blocks.clone() };
-                context.io.send_message(NodeId::Server(peer.server_id), Lane::Foreground, Message::Repair(request));
-            }
+        for peer in previous_peers.difference(&self.busy_peers) {
+            context.server.repair_budget.cancel_wait(*peer, local.header.volume_id);
         }
+        !self.busy_peers.is_empty()
     }
 
     pub fn handle_message(
@@ -146,6 +224,10 @@ impl Repairer {
         message: RepairMessage,
         is_readable: bool,
     ) {
+        if let RepairMessage::Reply { volume_id, blocks, .. } = &message {
+            let key = RepairKey { volume_id: *volume_id, blocks: blocks.clone() };
+            context.server.repair_budget.finish_request(source, &key);
+        }
         if !local.config.iter_locations().any(|peer| peer.server_id == source) {
             return;
         }
@@ -159,16 +241,28 @@ impl Repairer {
             }
             RepairMessage::Reply { replica_id, .. }
                 if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
+            RepairMessage::Reply { blocks, end_block, .. } if end_block == blocks.start => {
+                for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks && !repair.is_refused) {
+                    repair.is_refused = true;
+                    repair.due_peers =
+                        iter_peers(local).map(|peer| peer.server_id).filter(|id| *id != source).collect();
+                }
+            }
             RepairMessage::Reply { blocks, end_block, current_lsn, versions, .. } => {
                 let is_usable =
                     is_readable && blocks.start < end_block && end_block <= blocks.end && versions::is_valid(&versions);
                 let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
                     return;
                 };
+                repair.is_refused |= current_lsn.is_none();
                 let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
                 if current_lsn.is_none_or(|lsn| lsn > applied_lsn) {
-                    restore_versions(context, &versions, applied_lsn, |_| true);
-                    self.write_count += 1;
+                    start_write(
+                        context,
+                        &mut self.write_count,
+                        None,
+                        build_restoration(&versions, applied_lsn, |_| true),
+                    );
                 }
                 if let Some(lsn) = current_lsn.filter(|lsn| repair.reply.as_ref().is_none_or(|reply| *lsn < reply.lsn))
                 {
@@ -180,9 +274,16 @@ impl Repairer {
     }
 
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
-        self.write_count -= usize::from(matches!(tag, JobTag::RepairWrite { .. }));
+        if let JobTag::RepairWrite { .. } = tag {
+            self.write_count -= 1;
+            context.server.repair_budget.write_count -= 1;
+        }
         match (tag, output) {
-            (JobTag::RepairRead { requester, blocks, current_lsn }, JobOutput::Versions { versions, end_block }) => {
+            (JobTag::RepairRead { requester, blocks, current_lsn }, output) => {
+                let (versions, end_block) = match output {
+                    JobOutput::Versions { versions, end_block } => (versions, end_block),
+                    _ => (BlockVersions::default(), blocks.start),
+                };
                 let reply = RepairMessage::Reply {
                     volume_id: local.header.volume_id,
                     replica_id: local.replica_id,
@@ -191,7 +292,8 @@ impl Repairer {
                     current_lsn,
                     versions,
                 };
-                context.io.send_message(NodeId::Server(requester), Lane::Foreground, Message::Repair(reply));
+                // Acknowledgments and heartbeats must not queue behind the data.
+                context.io.send_message(NodeId::Server(requester), Lane::Log, Message::Repair(reply));
             }
             (JobTag::RepairWrite { complete_blocks }, JobOutput::Done) => {
                 context.server.counters.repairs += 1;
@@ -210,20 +312,23 @@ impl Repairer {
                     repair.request_time.get_or_insert(now);
                 }
             }
-            (JobTag::RepairReadBack, _) => self.read_backs.record_success(),
+            (JobTag::RepairReadBack, _) => {
+                self.read_backs.record_success();
+                context.server.repair_budget.success_time = context.server.now;
+            }
             _ => {}
         }
     }
 }
 
-/// Writes `versions`, which may be outdated, wherever the stored stamps show that they are live.
-fn restore_versions(
-    context: &mut Context,
-    versions: &BlockVersions,
-    applied_lsn: Lsn,
-    is_selected: impl Fn(u64) -> bool,
-) {
+fn start_write(context: &mut Context, write_count: &mut usize, complete_blocks: Option<Range<u64>>, job: Job) {
+    *write_count += 1;
+    context.server.repair_budget.write_count += 1;
+    context.io.start_job(JobTag::RepairWrite { complete_blocks }, job);
+}
+
+/// The job writes `versions`, which may be outdated, wherever the stored stamps show that they are live.
+fn build_restoration(versions: &BlockVersions, applied_lsn: Lsn, is_selected: impl Fn(u64) -> bool) -> Job {
     // A later version arrives through the log; merging it now would put the disk ahead of it.
-    let versions = versions::filter_blocks(versions, |block, stamp| stamp <= applied_lsn && is_selected(block));
-    context.io.start_job(JobTag::RepairWrite { complete_blocks: None }, Job::RestoreVersions(versions));
+    Job::RestoreVersions(versions::filter_blocks(versions, |block, stamp| stamp <= applied_lsn && is_selected(block)))
 }

@@ -65,6 +65,7 @@ impl Replica {
     /// Returns the replica's share of the retention budget.
     pub fn close(self, server: &mut ServerState) {
         server.memory.replace_part(self.memory, MemoryUsage::default());
+        self.repairer.close(&self.local, server);
     }
 
     pub fn get_id(&self) -> ReplicaId {
@@ -273,6 +274,11 @@ impl Replica {
         }
     }
 
+    /// Returns false if a pending repair concerns `blocks`, or if too many are pending.
+    pub fn is_new_damage(&self, blocks: &Range<u64>) -> bool {
+        self.repairer.is_new_damage(blocks)
+    }
+
     /// Returns whether a background scan should wait before it reports more damage.
     pub fn is_repair_queue_busy(&self) -> bool {
         self.repairer.is_busy()
@@ -326,14 +332,14 @@ impl Replica {
             Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
         };
         self.resign_if_suspect(context);
-        self.repairer.drive_repairs(&self.local, context);
+        let is_repair_waiting = self.repairer.drive_repairs(&self.local, context);
         let memory = self.measure_memory();
         context.server.memory.replace_part(self.memory, memory);
         self.memory = memory;
         let counters = &mut context.server.counters;
         counters.peak_retained_log_bytes =
             counters.peak_retained_log_bytes.max(context.server.memory.get_total().retained_bytes);
-        is_waiting
+        is_waiting || is_repair_waiting
     }
 
     fn measure_memory(&self) -> MemoryUsage {

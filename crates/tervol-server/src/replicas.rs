@@ -147,6 +147,10 @@ impl ReplicaSet {
         }
     }
 
+    pub fn is_new_damage(&self, volume_id: VolumeId, blocks: &std::ops::Range<u64>) -> bool {
+        self.replicas.get(&volume_id).is_some_and(|replica| replica.is_new_damage(blocks))
+    }
+
     /// Delivers finished log writes and storage jobs.
     pub fn deliver_completions(&mut self) {
         while let Some(ticket) = self.effects.store.poll_durable_ticket() {
@@ -160,7 +164,9 @@ impl ReplicaSet {
         while let Some(result) = self.effects.jobs.poll_output() {
             let Some((key, tag, output)) = result else { continue };
             if let JobOutput::Damaged(blocks) = &output {
-                tracing::warn!(volume_id = %key.volume_id, ?blocks, "blocks fail their checksums");
+                if self.is_new_damage(key.volume_id, blocks) {
+                    tracing::warn!(volume_id = %key.volume_id, ?blocks, "blocks fail their checksums");
+                }
                 self.damaged_blocks.push((key.volume_id, blocks.start));
             }
             match (&tag, &output) {

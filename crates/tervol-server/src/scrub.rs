@@ -185,7 +185,9 @@ impl Scrubber {
                 end_block
             }
             Err(ReadError::Damaged { blocks }) => {
-                tracing::warn!(%volume_id, ?blocks, "scrub found blocks that fail their checksums");
+                if set.is_new_damage(volume_id, &blocks) {
+                    tracing::warn!(%volume_id, ?blocks, "scrub found blocks that fail their checksums");
+                }
                 let rescan = self.schedule_rescan(set, volume_id, blocks.start);
                 rescan.due_time = now + rescan.backoff;
                 self.repair_wait = Some((volume_id, now + set.server.timeouts.scrub_retry_delay));

@@ -31,12 +31,14 @@ impl DamageRetry {
     const MIN_DELAY: Duration = Duration::from_millis(2);
     const MAX_DELAY: Duration = Duration::from_millis(500);
 
-    /// Returns `None` after `Timeouts::damaged_read`. The delay doubles with each attempt.
+    /// Returns `None` after `Timeouts::damaged_read` without a successful repair, behind which its own may be queued.
+    /// The delay doubles with each attempt.
     pub fn schedule(previous: Option<Self>, server: &ServerState) -> Option<Self> {
         let first_failure_time = previous.map_or(server.now, |retry| retry.first_failure_time);
         let elapsed = server.get_elapsed(first_failure_time);
         let retry_time = server.now + elapsed.clamp(Self::MIN_DELAY, Self::MAX_DELAY);
-        (elapsed < server.timeouts.damaged_read).then_some(Self { first_failure_time, retry_time })
+        let stall_duration = elapsed.min(server.now - server.repair_budget.success_time);
+        (stall_duration < server.timeouts.damaged_read).then_some(Self { first_failure_time, retry_time })
     }
 
     pub fn is_due(&self, now: Timestamp) -> bool {

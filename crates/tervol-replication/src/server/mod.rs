@@ -7,6 +7,7 @@ pub(crate) mod link_shaper;
 mod memory;
 pub(crate) mod operator_limit;
 pub(crate) mod queue_prober;
+pub(crate) mod repair_budget;
 mod shards;
 
 use std::ops::Deref;
@@ -20,6 +21,7 @@ use self::activity::Activity;
 use self::link_shaper::{BulkMessage, Direction, LinkShaper};
 use self::memory::MemoryAccount;
 use self::operator_limit::OperatorLimit;
+use self::repair_budget::RepairBudget;
 use crate::{Counters, Timeouts};
 
 pub use self::environment::{ReplicationLimits, ServerEnvironment};
@@ -35,6 +37,7 @@ pub struct ServerState {
     pub(crate) memory: MemoryAccount,
     pub(crate) operator_limit: OperatorLimit,
     pub(crate) link_shaper: LinkShaper,
+    pub(crate) repair_budget: RepairBudget,
 }
 
 impl Deref for ServerState {
@@ -64,6 +67,7 @@ impl ServerState {
             activity: Activity::default(),
             memory: MemoryAccount::default(),
             operator_limit: OperatorLimit::new(),
+            repair_budget: RepairBudget::default(),
             link_shaper: LinkShaper::new(&Default::default(), 0),
         }
     }

@@ -1,6 +1,7 @@
 //! Damaged blocks are found and repaired, whatever else happens meanwhile.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ define_tests!(
     scrub_replica_after_its_catch_up,
     back_off_unanswered_repair,
     pause_requests_while_repair_writes_are_pending,
+    serve_reads_through_bounded_repairs_from_slow_peers,
 );
 
 /// Only the first pass starts before the scenario ends.
@@ -149,9 +151,32 @@ fn pause_requests_while_repair_writes_are_pending(seed: u64) -> Outcome {
         simulation.submit_read(client, get_block_bytes(block));
         simulation.run_for(SETTLE_DURATION / 60)?;
     }
-    // Each repair asks two peers.
-    assert_eq!(simulation.get_held_messages(rule).len(), 2 * 32);
+    assert_eq!(simulation.get_held_messages(rule).len(), 32);
     simulation.disable_rule(rule);
     simulation.resume_disk(b);
     finish_after_scrub(simulation)
+}
+
+/// One reply arrives per 600 ms, so the last read waits longer than one whose block has no intact copy.
+fn serve_reads_through_bounded_repairs_from_slow_peers(seed: u64) -> Outcome {
+    let mut config = configure_one_scrub(seed, TIMEOUT * 10);
+    config.replication_limits.hedged_read_percent = 0;
+    let (mut simulation, client, [a, ..]) = start_cluster(config)?;
+    let blocks: Vec<_> = (0..60).map(|region| region * BLOCKS_PER_REGION).collect();
+    simulation.write_blocks(client, blocks.clone())?;
+    corrupt_blocks(&mut simulation, a, &blocks)?;
+    let rule = simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.get_kind() == MessageKind::Repair && envelope.destination == Address::Server(a)
+    });
+    let reads: Vec<_> = blocks.iter().map(|block| simulation.submit_read(client, get_block_bytes(*block))).collect();
+    let mut replies = VecDeque::new();
+    for _ in 0..3 * reads.len() {
+        simulation.run_for(Duration::from_millis(600))?;
+        replies.extend(simulation.take_held_messages(rule));
+        assert!(replies.len() <= 8, "queued_reply_count={}", replies.len());
+        replies.pop_front().into_iter().for_each(|reply| simulation.deliver_message(reply));
+    }
+    simulation.disable_rule(rule);
+    reads.into_iter().try_for_each(|read| simulation.wait_for_success(SETTLE_DURATION, read))?;
+    simulation.finish().map(drop)
 }
