@@ -262,3 +262,21 @@ fn clean_up_interrupted_demo() {
     assert_eq!(demo.wait().unwrap().code(), Some(1));
     assert_eq!((workspace.count_processes(), workspace.root.path().read_dir().unwrap().count()), (0, 0));
 }
+
+#[test]
+fn stop_node_that_cannot_be_recorded() {
+    let workspace = Workspace::new("cluster");
+    workspace.run_command("cluster up --servers 3 --wal-size 8MiB");
+    workspace.run_command("cluster down");
+    // The node waits for its configuration, so it cannot exit by itself.
+    let config_path = workspace.cluster_directory.join("config/server-1.toml");
+    fs::remove_file(&config_path).unwrap();
+    rustix::fs::mkfifoat(CWD, &config_path, 0o600.into()).unwrap();
+    let mut command = Command::new("env");
+    command.args(["--ignore-signal=XFSZ", "prlimit", "--fsize=0", env!("CARGO_BIN_EXE_tervol")]);
+    command.args(["cluster", "start-node", "server-1", "--directory"]).arg(&workspace.cluster_directory);
+    let _config_writer = fs::File::options().read(true).write(true).open(config_path).unwrap();
+    let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(message.contains("cluster.json"), "{message}");
+    assert_eq!(workspace.count_processes(), 0);
+}

@@ -140,7 +140,12 @@ impl LocalCluster {
         }
         let process = Process::spawn_node(&node.role.to_string(), &node.config_file, &node.log_file, lifetime)?;
         node.set_process(Some(process));
-        self.save_state().map(|()| true)
+        let result = self.save_state();
+        // No later command could stop a process that is not recorded.
+        if let Some(process) = self.state.nodes[index].find_running_process().filter(|_| result.is_err()) {
+            stop_process(process).await?;
+        }
+        result.map(|()| true)
     }
 
     pub async fn stop_all_nodes(&mut self) -> Result<()> {
