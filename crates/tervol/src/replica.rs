@@ -1,8 +1,9 @@
 //! `tervol replica`
 
+use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tervol_protocol::{REGION_BYTES, SnapshotId};
 use tervol_storage::{ExportError, ExportRequest, ReadError};
 
@@ -31,13 +32,22 @@ impl ReplicaCommand {
     pub async fn run_command(self) -> Result<()> {
         let Self::Export { data_directory, volume, output, snapshot_id, salvage } = self;
         ensure!(output.as_os_str() != "-", "output=- is not supported: a sparse image needs a file, not stdout");
+        ensure!(output.symlink_metadata().is_err(), "output={} already exists", output.display());
+        let termination = crate::signals::watch_termination()?;
+        let describe_failure = || format!("cannot create {}", output.display());
+        // The image gets its name only when it is complete.
+        let output_directory = std::path::absolute(&output)?.with_file_name(".");
+        let staging_directory =
+            tempfile::TempDir::with_prefix_in(".tervol-export-", &output_directory).with_context(describe_failure)?;
+        let image = tempfile::TempPath::try_from_path(staging_directory.path().join("image"))?;
+        let image_path = image.to_path_buf();
         let summary = tokio::task::spawn_blocking(move || {
             let bar = create_progress_bar(format!("Exporting {volume}"));
             let report_progress =
                 |count: u64, total: u64| set_progress(&bar, count * REGION_BYTES, total * REGION_BYTES);
             let request =
                 ExportRequest { volume_name: &volume, snapshot: snapshot_id.map(SnapshotId), should_salvage: salvage };
-            tervol_storage::export_replica(&data_directory, request, &output, report_progress).map_err(|error| {
+            tervol_storage::export_replica(&data_directory, request, &image_path, report_progress).map_err(|error| {
                 let condition = match error {
                     ExportError::Incomplete { .. } | ExportError::Read(ReadError::Damaged { .. }) => {
                         " without --salvage"
@@ -49,7 +59,12 @@ impl ReplicaCommand {
                 anyhow::Error::new(error).context(context)
             })
         });
-        let summary = summary.await??;
+        let summary = tokio::select! {
+            result = summary => result??,
+            () = termination => bail!("the export was interrupted by a signal"),
+        };
+        image.persist_noclobber(&output).with_context(describe_failure)?;
+        File::open(output_directory)?.sync_all()?;
         if summary.is_suspect {
             eprintln!("warning: this replica was rolled back or damaged, so it may lack acknowledged writes");
         }
