@@ -94,7 +94,7 @@ pub struct IssuerArguments {
     #[arg(long, value_name = "FILE")]
     authority: PathBuf,
     /// Time until the credentials expire, at most 100y
-    #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = crate::duration::parse_duration)]
     valid_for: Duration,
 }
 

@@ -6,6 +6,7 @@ mod command_tree;
 mod config_file;
 mod credentials;
 mod demo;
+mod duration;
 mod files;
 mod local;
 mod logging;
@@ -14,6 +15,7 @@ mod output;
 mod replica;
 mod signals;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -104,7 +106,7 @@ fn main() -> ExitCode {
     match run_in_runtime(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
     }

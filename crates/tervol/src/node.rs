@@ -45,6 +45,9 @@ const MIN_WAL_SIZE: ByteSize = ByteSize::mib(8);
 
 pub async fn run_controller(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ControllerConfig>(config_path)?;
+    for name in config.members.keys() {
+        ensure!(!name.ends_with("_address"), "{name} is listed as a controller: move that key above [members]");
+    }
     let _log_guard = start_logging()?;
     let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Controller)?;
     let runtime_config = tervol_controller::runtime::RuntimeConfig {
@@ -248,7 +251,7 @@ fn resolve_failure_timeout(configured: Option<Duration>) -> Result<Duration> {
 }
 
 pub fn parse_failure_timeout(text: &str) -> Result<Duration> {
-    resolve_failure_timeout(Some(humantime::parse_duration(text)?))
+    resolve_failure_timeout(Some(crate::duration::parse_duration(text)?))
 }
 
 /// Divides `memory_limit` among the store and the retained log. An eighth remains for the rest of the process, and

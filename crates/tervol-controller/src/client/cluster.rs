@@ -51,7 +51,8 @@ impl ApiClient {
         self.send_request(Method::GET, "rebuild-limits", |request| request).await
     }
 
-    pub async fn set_rebuild_limits(&self, limits: RebuildLimits) -> Result<(), ClientError> {
+    /// `limits` has any of the fields of [`RebuildLimits`]. The others keep their values.
+    pub async fn set_rebuild_limits(&self, limits: impl serde::Serialize) -> Result<(), ClientError> {
         self.send_request(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
     }
 

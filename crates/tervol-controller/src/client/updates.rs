@@ -2,7 +2,6 @@
 
 use reqwest::Method;
 use serde::Serialize;
-use tervol_protocol::IoLimits;
 
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::api::{
@@ -22,7 +21,8 @@ impl ApiClient {
         self.put_volume_resource(name, "/size", ResizeRequest { size_bytes }).await
     }
 
-    pub async fn set_volume_limits(&self, name: &str, limits: IoLimits) -> UpdateResult {
+    /// `limits` has any of the fields of [`tervol_protocol::IoLimits`]. The others keep their values.
+    pub async fn set_volume_limits(&self, name: &str, limits: impl Serialize) -> UpdateResult {
         self.put_volume_resource(name, "/limits", limits).await
     }
 

@@ -23,7 +23,7 @@ pub struct EventsCommand {
     #[arg(long, value_name = "KIND,...")]
     kind: Option<String>,
     /// Show only the events of this last period, such as 15m
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse_duration)]
     since: Option<Duration>,
     /// Show the first events with a greater sequence number, instead of the latest ones
     #[arg(long, value_name = "SEQUENCE")]

@@ -3,10 +3,11 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
+use serde_json::json;
 use tervol_protocol::IoLimits;
 
 use super::Client;
-use super::rebuild::{Limit, parse_rate};
+use super::rebuild::{Limit, collect_changes, parse_rate};
 use crate::output::{Format, format_bytes};
 
 #[derive(clap::Args)]
@@ -27,18 +28,16 @@ pub struct LimitsCommand {
 
 impl LimitsCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
-        let current = client.api.get_volume(&self.name).await?.limits;
-        let limits = IoLimits {
-            is_sharing_disabled: self.fair_sharing.map_or(current.is_sharing_disabled, |is_enabled| !is_enabled),
-            max_iops: self.max_iops.map_or(current.max_iops, |limit| limit.0),
-            max_bytes_per_second: self
-                .max_rate
-                .map_or(current.max_bytes_per_second, |limit| limit.0.map(|rate| rate.0)),
+        let changes = collect_changes([
+            ("is_sharing_disabled", self.fair_sharing.map(|is_enabled| json!(!is_enabled))),
+            ("max_iops", self.max_iops.map(|limit| json!(limit.0))),
+            ("max_bytes_per_second", self.max_rate.map(|limit| json!(limit.0.map(|rate| rate.0)))),
+        ]);
+        let volume = match changes.is_empty() {
+            true => client.api.get_volume(&self.name).await?,
+            false => client.api.set_volume_limits(&self.name, changes).await?,
         };
-        if limits != current {
-            client.api.set_volume_limits(&self.name, limits).await?;
-        }
-        self.format.print_value(&limits, format_limits)
+        self.format.print_value(&volume.limits, format_limits)
     }
 }
 

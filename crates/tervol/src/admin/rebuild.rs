@@ -6,6 +6,7 @@ use std::str::FromStr;
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
+use serde_json::{Map, Value, json};
 use tervol_controller::api::{BaseSource, RebuildLimits};
 
 use super::Client;
@@ -75,7 +76,15 @@ impl<T: Display> Display for Limit<T> {
 pub fn parse_rate(text: &str) -> Result<Limit<ByteSize>> {
     let is_ambiguous = text.trim().parse::<f64>().is_ok_and(|rate| rate > 0.0 && rate < MIN_RATE_WITHOUT_UNIT as f64);
     ensure!(!is_ambiguous, "the rate needs a unit: write {text}MB, or {text}B for bytes per second");
-    text.strip_suffix("/s").unwrap_or(text).parse().map_err(|error| anyhow!("{error}"))
+    let text = text.strip_suffix("/s").unwrap_or(text);
+    let is_bit_rate = text.trim().ends_with('b') && text.contains(char::is_uppercase);
+    ensure!(!is_bit_rate, "the unit of {text:?} means bits: write the rate in bytes, such as 100MB");
+    text.parse().map_err(|error| anyhow!("{error}"))
+}
+
+/// Omits the fields without a value, so that a request cannot undo a concurrent change of those.
+pub fn collect_changes(fields: impl IntoIterator<Item = (&'static str, Option<Value>)>) -> Map<String, Value> {
+    fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
 }
 
 impl RebuildCommand {
@@ -93,19 +102,18 @@ impl RebuildCommand {
 impl LimitsArguments {
     async fn update_limits(self, client: &Client) -> Result<()> {
         let Self { source_slots, target_slots, max_rate, pacing, coalescing, base_source, format } = self;
-        let current = client.api.get_rebuild_limits().await?;
-        let limits = RebuildLimits {
-            source_slots: source_slots.map_or(current.source_slots, |limit| limit.0),
-            target_slots: target_slots.map_or(current.target_slots, |limit| limit.0),
-            max_bytes_per_second: max_rate.map_or(current.max_bytes_per_second, |limit| limit.0.map(|size| size.0)),
-            is_pacing_enabled: pacing.unwrap_or(current.is_pacing_enabled),
-            is_coalescing_enabled: coalescing.unwrap_or(current.is_coalescing_enabled),
-            base_source: base_source.unwrap_or(current.base_source),
-        };
-        if limits != current {
-            client.api.set_rebuild_limits(limits).await?;
+        let changes = collect_changes([
+            ("source_slots", source_slots.map(|limit| json!(limit.0))),
+            ("target_slots", target_slots.map(|limit| json!(limit.0))),
+            ("max_bytes_per_second", max_rate.map(|limit| json!(limit.0.map(|size| size.0)))),
+            ("is_pacing_enabled", pacing.map(Value::from)),
+            ("is_coalescing_enabled", coalescing.map(Value::from)),
+            ("base_source", base_source.map(|source| json!(source))),
+        ]);
+        if !changes.is_empty() {
+            client.api.set_rebuild_limits(changes).await?;
         }
-        format.print_value(&limits, format_limits)
+        format.print_value(&client.api.get_rebuild_limits().await?, format_limits)
     }
 }
 

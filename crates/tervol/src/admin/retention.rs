@@ -111,7 +111,7 @@ pub async fn undo_rollback(client: &Client, volume: &str) -> Result<()> {
 
 /// Rounding a fraction of a second down would disable retention.
 fn parse_period(text: &str) -> Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = crate::duration::parse_duration(text)?;
     anyhow::ensure!(duration.subsec_nanos() == 0, "expected a whole number of seconds");
     Ok(duration)
 }

@@ -23,7 +23,7 @@ pub struct Settings {
     #[arg(long = "gateways", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_GATEWAY_COUNT.into()))]
     pub gateway_count: Option<u8>,
     /// How long a server may be offline before its replicas are rebuilt elsewhere [default: 60s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub replacement_delay: Option<Duration>,
     /// How long a node may be silent before it counts as failed [default: 1s]

@@ -25,9 +25,9 @@ pub struct ControllerConfig {
     /// For clients and the other controllers.
     pub api_listen_address: String,
     pub metrics_address: Option<String>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub replacement_delay: Option<Duration>,
     /// The API address of every controller, including this one, by name.
     pub members: BTreeMap<String, String>,
@@ -47,10 +47,10 @@ pub struct ServerConfig {
     /// Failure domains. `host` defaults to the machine's host name, and `rack` to `host`.
     pub host: Option<String>,
     pub rack: Option<String>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
     /// Applies when the data directory is formatted.
     pub wal_size: Option<ByteSize>,
@@ -92,10 +92,10 @@ pub struct GatewayConfig {
     pub metrics_address: Option<String>,
     /// The `listen_address` of every controller.
     pub controllers: Vec<String>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub failure_timeout: Option<Duration>,
     /// How long to poll for the next message under a latency-bound load. Zero disables polling.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     pub poll_duration: Option<Duration>,
     /// Threads that serve volumes. Defaults to half the cores, at least 2 and at most 8.
     pub shard_count: Option<usize>,

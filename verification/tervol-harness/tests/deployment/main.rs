@@ -2,10 +2,13 @@
 
 mod audit;
 mod false_success;
+mod leftovers;
+mod misread_input;
 mod mistakes;
 mod nbd_tls;
 mod package;
 mod refusals;
+mod retries;
 mod rotation;
 mod scripting;
 mod services;
