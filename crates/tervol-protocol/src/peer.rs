@@ -41,6 +41,10 @@ pub enum PrimaryMessage {
     Verified {
         end_region: u64,
     },
+    /// Like `Verified`. The learner makes that durable and replies `ProgressSaved`.
+    SaveProgress {
+        end_region: u64,
+    },
     /// The barrier digests matched. The learner makes that durable and replies `RebuildCompleted`.
     CompleteRebuild,
     /// To a backup, for a guest read that is late on the primary's disk. Answered by `HedgedBlocks`, or not at all.
@@ -109,6 +113,10 @@ pub enum FollowerMessage {
     Digest {
         lsn: Lsn,
         digest: Option<Digest>,
+    },
+    /// After a crash, the learner would keep the regions before `end_region`.
+    ProgressSaved {
+        end_region: u64,
     },
     RebuildCompleted,
     /// From the backup that serves the base lane of `session`; `None` if it cannot continue.

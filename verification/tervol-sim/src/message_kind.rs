@@ -77,7 +77,7 @@ impl MessageKind {
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
                 PrimaryMessage::ServeBase(_) | PrimaryMessage::StopBase | PrimaryMessage::MarkSuspect => Self::Other,
                 PrimaryMessage::HedgedRead(_) => Self::HedgedRead,
-                PrimaryMessage::Verified { .. } => Self::Verified,
+                PrimaryMessage::Verified { .. } | PrimaryMessage::SaveProgress { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,
             },
             Message::Follower(fenced) => match fenced.body {

@@ -1,8 +1,7 @@
 //! The learner's side of one rebuild session.
 
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, REGION_BYTES, Sharing, StartRebuild, Timestamp,
-    Watermark,
+    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, Sharing, StartRebuild, Timestamp, Watermark,
 };
 
 use super::receiver::BaseReceiver;
@@ -10,9 +9,6 @@ use super::watermarks;
 use crate::local_state::LocalState;
 use crate::upstream::Upstream;
 use crate::{Context, Counters, Job, JobTag};
-
-/// Each checkpoint flushes the disk several times, which delays the guests' writes.
-const MIN_CHECKPOINT_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -32,6 +28,8 @@ pub(crate) struct Learner {
     pub receiver: BaseReceiver,
     checkpoint_count: usize,
     checkpoint_region: u64,
+    /// The primary waits for a checkpoint of the regions before this one.
+    requested_region: u64,
     checkpoint_time: Timestamp,
 }
 
@@ -71,6 +69,7 @@ impl Learner {
             receiver: BaseReceiver::new(session),
             checkpoint_count: 0,
             checkpoint_region: 0,
+            requested_region: 0,
             checkpoint_time,
         };
         learner.start_checkpoint(local, context);
@@ -102,15 +101,18 @@ impl Learner {
                 self.report_phase(local, context);
             }
             (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
-                local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
-                context.io.set_coverage(local.coverage.clone());
-                // An interruption then costs at most 1% of the volume, or ten timeouts of copying.
-                let unsaved_bytes = (local.coverage.verified_region - self.checkpoint_region) * REGION_BYTES;
-                let is_due = unsaved_bytes >= MIN_CHECKPOINT_BYTES.max(local.config.size_bytes / 100)
-                    || context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval;
+                advance_verified_region(local, context, end_region);
+                // A slow copy takes longer than this for the part after which the primary requests a checkpoint.
+                let is_due =
+                    context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval;
                 if is_due && self.checkpoint_count == 0 {
                     self.start_checkpoint(local, context);
                 }
+            }
+            (Phase::Copying | Phase::Proving, PrimaryMessage::SaveProgress { end_region }) => {
+                advance_verified_region(local, context, end_region);
+                self.requested_region = self.requested_region.max(end_region.min(END_REGION));
+                self.save_progress(local, context);
             }
             (Phase::Proving, PrimaryMessage::CompleteRebuild) => {
                 self.phase = Phase::Completing;
@@ -130,6 +132,17 @@ impl Learner {
     /// Chunks are accepted only until the barrier.
     pub fn find_receiver(&mut self) -> Option<&mut BaseReceiver> {
         (self.phase == Phase::Copying).then_some(&mut self.receiver)
+    }
+
+    /// Reports the last checkpoint and starts a requested one, unless one is running.
+    fn save_progress(&mut self, local: &LocalState, context: &mut Context) {
+        if self.checkpoint_count > 0 {
+            return;
+        }
+        self.upstream.send(local, context, FollowerMessage::ProgressSaved { end_region: self.checkpoint_region });
+        if self.requested_region > self.checkpoint_region && self.phase == Phase::Copying {
+            self.start_checkpoint(local, context);
+        }
     }
 
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
@@ -166,11 +179,18 @@ impl Learner {
                 if is_complete || self.phase == Phase::Resetting {
                     self.phase = if is_complete { Phase::Complete } else { Phase::Copying };
                     self.report_phase(local, context);
+                } else if self.phase == Phase::Copying {
+                    self.save_progress(local, context);
                 }
             }
             _ => {}
         }
     }
+}
+
+fn advance_verified_region(local: &mut LocalState, context: &mut Context, end_region: u64) {
+    local.coverage.verified_region = end_region.clamp(local.coverage.verified_region, END_REGION);
+    context.io.set_coverage(local.coverage.clone());
 }
 
 /// Starts an empty learner from the volume's oldest content, if its server has that for another volume. That copy has

@@ -1,6 +1,7 @@
 //! The two-lane rebuild: `source` runs on the primary and `learner` on the replica being rebuilt.
 
 mod base_lane;
+mod checkpoints;
 pub(crate) mod delegation;
 mod known_versions;
 pub(crate) mod learner;

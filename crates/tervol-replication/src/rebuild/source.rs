@@ -9,6 +9,7 @@ use tervol_protocol::{
     RebuildState, ReplicaId, Session, SessionEndReason, StartRebuild, Watermark,
 };
 
+use super::checkpoints::LearnerCheckpoints;
 use super::delegation::{BackupSource, BaseCopy};
 use super::log_lane::Coalescer;
 use super::mismatch::Mismatch;
@@ -62,6 +63,7 @@ pub(crate) struct Rebuild {
     learner_watermarks: Vec<Watermark>,
     /// A member whose content the proof has shown to be wrong.
     pub wrong_member: Option<ReplicaId>,
+    checkpoints: LearnerCheckpoints,
     coalescer: Coalescer,
     /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
     is_guest_limited: bool,
@@ -90,6 +92,7 @@ impl Rebuild {
             is_witnessed,
             learner_watermarks: Vec::new(),
             wrong_member: None,
+            checkpoints: LearnerCheckpoints::default(),
             coalescer: Coalescer::default(),
             is_guest_limited: false,
             base_progress: BaseProgress::default(),
@@ -127,6 +130,9 @@ impl Rebuild {
         match &self.phase {
             Phase::Starting(start) => {
                 endpoint.send(context, Lane::Foreground, PrimaryMessage::StartRebuild(start.clone()))
+            }
+            Phase::Copying(_) if let Some(end_region) = self.checkpoints.find_newest_region() => {
+                endpoint.send(context, Lane::Foreground, PrimaryMessage::SaveProgress { end_region })
             }
             Phase::Completing(_) => endpoint.send(context, Lane::Foreground, PrimaryMessage::CompleteRebuild),
             Phase::Ended(reason) => context.send_to_controller(ControlRequest::SessionEnded {
@@ -202,6 +208,9 @@ impl Rebuild {
             // Once proven, the learner may already be a backup, which answers a repeated request this way.
             (Phase::Starting(_) | Phase::Copying(_) | Phase::Completing(_), FollowerMessage::SessionUnknown) => {
                 self.end_session(context, link, SessionEndReason::Interrupted);
+            }
+            (Phase::Copying(_), FollowerMessage::ProgressSaved { end_region }) => {
+                self.checkpoints.record_saved_region(end_region)
             }
             (Phase::Copying(copy), reply) => {
                 if let Some(lane) = copy.get_local_lane() {
@@ -301,7 +310,7 @@ impl Rebuild {
             log_lane_bytes: link.acknowledged_bytes,
             is_log_lane_congested: link.is_congested(context.server),
             is_urgent: local.config.has_rebuild_priority || !progress.can_commit || local.config.members.len() < 2,
-            verified_region: self.prover.verified_region,
+            verified_region: self.checkpoints.find_oldest_region().unwrap_or(self.prover.verified_region),
             max_unverified_count,
         };
         // Without commits the proof waits for the whole copy, so keeping the first reads would only hold memory.
@@ -353,7 +362,14 @@ impl Rebuild {
             let (replica_id, session): (_, Session) = (link.endpoint.replica_id, link.endpoint.session);
             match verdict {
                 Verdict::RegionsMatch { end_region } => {
-                    link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
+                    let Prover { verified_region_count, total_region_count, .. } = self.prover;
+                    let is_checkpoint_due =
+                        self.checkpoints.record_verified_region(end_region, verified_region_count, total_region_count);
+                    if is_checkpoint_due {
+                        self.send_phase_request(context, link);
+                    } else {
+                        link.endpoint.send(context, Lane::Foreground, PrimaryMessage::Verified { end_region });
+                    }
                 }
                 Verdict::BarrierMatches { lsn: target_lsn, digest } => {
                     self.phase =

@@ -202,6 +202,7 @@ impl<'a> Generator<'a> {
                 blocks: self.choose_blocks(),
                 commit_lsn: self.choose_lsn(),
             }),
+            8 if self.choose_flag() => PrimaryMessage::SaveProgress { end_region: self.choose_below(4) },
             8 => PrimaryMessage::Verified { end_region: self.choose_below(4) },
             9 => PrimaryMessage::ServeBase(Box::new(BaseAssignment {
                 session: self.get_learner_session(),
@@ -239,6 +240,7 @@ impl<'a> Generator<'a> {
                 watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
+            10 if self.choose_flag() => FollowerMessage::ProgressSaved { end_region: self.choose_below(4) },
             10 => FollowerMessage::BaseChunkWritten { sequences: self.choose_below(4)..self.choose_below(8) },
             11 | 12 => {
                 FollowerMessage::Digest { lsn: self.choose_lsn(), digest: self.choose_flag().then(Digest::default) }

@@ -13,6 +13,7 @@ use crate::support::*;
 
 define_tests!(
     restart_session_without_progress,
+    limit_copy_beyond_learner_checkpoint,
     finish_slow_digest,
     keep_session_behind_large_record,
     move_base_lane_to_idle_source
@@ -29,6 +30,31 @@ fn restart_session_without_progress(seed: u64) -> Outcome {
     assert!(simulation.get_cluster_state().get_events().iter().any(|event| event.detail.contains("NoProgress")));
     simulation.disable_rule(rule);
     simulation.wait_for_promotion(d)?;
+    simulation.finish().map(drop)
+}
+
+/// The learner writes and proves regions, but cannot complete a checkpoint. A crash would lose all of them.
+fn limit_copy_beyond_learner_checkpoint(seed: u64) -> Outcome {
+    const REGION_COUNT: u64 = 128;
+    let config = SimulationConfig { volume_bytes: REGION_COUNT * REGION_BYTES, ..SimulationConfig::new(seed) };
+    let (mut simulation, client, [_, _, c]) = start_cluster(config)?;
+    simulation.write_blocks(client, (0..REGION_COUNT).map(|region| region * BLOCKS_PER_REGION))?;
+    let d = simulation.replace_backup(c)?;
+    simulation.wait_until(TIMEOUT, "the copy starts", |simulation| {
+        simulation.get_count("server.base_lane_bytes_received") > 0
+    })?;
+    simulation
+        .stall_disk(d, |operation| matches!(operation, DiskOperation::Write { file: FileName::Manifest { .. }, .. }));
+    // The writes show that the disk is busy, not stalled.
+    for _ in 0..20 {
+        simulation.write_block(client, 0)?;
+        simulation.run_for(Duration::from_millis(20))?;
+    }
+    let verified_region = simulation.inspect_replica(d, 0).expect("the learner exists").coverage.verified_region;
+    assert!((1..=REGION_COUNT / 20).contains(&verified_region), "verified_region={verified_region}");
+    simulation.resume_disk(d);
+    simulation.wait_for_promotion(d)?;
+    assert_eq!(simulation.get_count("controller.session_started"), 1);
     simulation.finish().map(drop)
 }
 
