@@ -167,6 +167,7 @@ impl Checkpointer {
         self.manifest.commit_manifest().await;
         replica.update_state(|state| {
             state.durable_reset_count = reset_count;
+            state.checkpoint.release_captured_merges();
             state.is_durably_complete = is_complete && state.reset_count == reset_count;
         });
         if old_extent.generation != extent.generation {

@@ -22,6 +22,8 @@ use crate::table::{LiveVersions, RegionContent, Tombstone};
 
 /// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
 const MIN_HOME_BLOCK_COUNT: usize = 4;
+/// A merge that supersedes this many versions in a home gets a new home. A smaller one takes slots.
+const MIN_HOME_REPLACEMENT_COUNT: usize = 64;
 
 struct IncomingVersion {
     index: usize,
@@ -191,6 +193,8 @@ impl ReplicaState {
     ) -> Vec<Address> {
         let ignores_stamps = mutation::is_enabled(Mutation::SkipMergeRule);
         let mut data_versions = Vec::new();
+        // No recovery repeats a merge, so these stay unchanged until a checkpoint has replaced them.
+        let mut superseded_addresses = BTreeSet::new();
         let mut tombstones = BTreeMap::<Lsn, BTreeSet<usize>>::new();
         for IncomingVersion { index, stamp, content } in versions {
             let old_version = stored.find_version(layer, index);
@@ -200,7 +204,9 @@ impl ReplicaState {
                 continue;
             }
             let stamp = stamp.max(old_stamp);
-            let old_copy = old_version.filter(|old| old.stamp == stamp && old.has_data() && old.depth == 0);
+            let own_version = old_version.filter(|old| old.has_data() && old.depth == 0);
+            let old_copy = own_version.filter(|old| old.stamp == stamp);
+            superseded_addresses.extend(own_version.filter(|old| old.stamp < stamp).map(|old| old.address));
             match content {
                 Some((checksum, data)) => {
                     let version = NewVersion { index, stamp, checksum, is_logged: false };
@@ -221,10 +227,23 @@ impl ReplicaState {
             && can_overwrite
             && new_versions.len() >= MIN_HOME_BLOCK_COUNT.max((last.index - first.index) / 2)
         {
-            self.create_home(region, first.stamp, new_versions.len());
+            let home = self.find_home(region, first.stamp);
+            let superseded_count = home.map_or(0, |home| superseded_addresses.range(home.get_addresses()).count());
+            if superseded_count < MIN_HOME_REPLACEMENT_COUNT {
+                self.create_home(region, first.stamp, new_versions.len());
+            } else if let Some(chunk) = self.map.allocate_chunk(region, new_versions.len()) {
+                self.set_home(region, chunk, first.stamp);
+            }
+        }
+        if !superseded_addresses.is_empty() {
+            self.checkpoint.record_superseding_merge(region);
+            self.map.mark_garbage(region);
         }
         let insert_version = |(version, old_address, data): (NewVersion, Option<u64>, Bytes)| {
-            let address = old_address.unwrap_or_else(|| self.choose_address(region, &version, can_overwrite));
+            let mut address = old_address.unwrap_or_else(|| self.choose_address(region, &version, can_overwrite));
+            if superseded_addresses.contains(&address) {
+                address = self.choose_address(region, &version, false);
+            }
             self.insert_data(region, version, address, Some(data));
             address
         };

@@ -200,6 +200,7 @@ impl Reclaimer {
             let is_replayable = !state.is_deleted
                 && !state.has_unmarked_redirect(region)
                 && state.reset_count == state.durable_reset_count
+                && !state.checkpoint.has_superseding_merge(region)
                 && !state.compaction.is_moved(region);
             if !is_replayable || state.has_unapplied_part(region) {
                 return None;

@@ -198,7 +198,7 @@ impl ReplicaState {
             && catalog.find_layer(old_stamp) == catalog.find_layer(new_stamp)
     }
 
-    fn find_home(&self, region: Region, stamp: Lsn) -> Option<Extent> {
+    pub fn find_home(&self, region: Region, stamp: Lsn) -> Option<Extent> {
         let entry = self.map.find_entry(region)?;
         entry.get_home().filter(|_| self.is_replaceable(entry.home_stamp, stamp))
     }

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
+use roaring::RoaringBitmap;
 use tervol_protocol::{ReplicaId, Timestamp};
 
 use crate::file_name::FileName;
+use crate::geometry::Region;
 use crate::runtime::RunCounter;
 
 #[derive(Clone, Copy)]
@@ -23,6 +25,10 @@ pub(crate) struct CheckpointState {
     checkpoint_pin: Option<u64>,
     unflushed_segments: BTreeSet<u8>,
     has_unflushed_pages: bool,
+    /// The regions in which a merge has superseded data: since the start of the last checkpoint, and before the start of
+    /// one that is not yet durable.
+    merged_regions: RoaringBitmap,
+    captured_merged_regions: RoaringBitmap,
     pub runs: RunCounter,
 }
 
@@ -48,6 +54,7 @@ impl CheckpointState {
     /// Unless the checkpoint `covers_all_changes`, the replica still pins the WAL afterwards.
     pub fn start_checkpoint(&mut self, covers_all_changes: bool) {
         self.checkpoint_pin = self.first_change.map(|change| change.wal_head);
+        self.captured_merged_regions |= take(&mut self.merged_regions);
         if covers_all_changes {
             self.first_change = None;
         }
@@ -55,6 +62,20 @@ impl CheckpointState {
 
     pub fn finish_checkpoint(&mut self) {
         self.checkpoint_pin = None;
+    }
+
+    pub fn record_superseding_merge(&mut self, region: Region) {
+        self.merged_regions.insert(region);
+    }
+
+    /// Returns whether a crash would undo a merge in `region`, and make dead versions live again.
+    pub fn has_superseding_merge(&self, region: Region) -> bool {
+        self.merged_regions.contains(region) || self.captured_merged_regions.contains(region)
+    }
+
+    /// The checkpoint that started last must be durable.
+    pub fn release_captured_merges(&mut self) {
+        self.captured_merged_regions.clear();
     }
 
     pub fn record_data_write(&mut self, segment: u8) {

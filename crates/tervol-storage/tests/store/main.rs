@@ -7,6 +7,7 @@ mod damaged_metadata;
 mod driver;
 mod file_disk;
 mod fuzz_target;
+mod interrupted_merges;
 mod model;
 mod paging;
 mod placement;
