@@ -136,6 +136,8 @@ impl Checkpointer {
             )
         });
         let covered_snapshot_lsns = replica.read_state(|state| state.covered_snapshot_lsns.clone());
+        let cloned_snapshot_lsns =
+            replica.read_state(|state| state.clones.iter_stamps().map(|stamps| stamps.get_last_stamp()).collect());
         let freed_units = update.find_freed_units();
         if let Some(freed_units) = &freed_units {
             replica.modify_state(|state| state.discard_freed_blocks(freed_units, &dirty_addresses));
@@ -149,15 +151,17 @@ impl Checkpointer {
             join_all(files.into_iter().map(|file| self.io.flush_file(replica, file))).await;
         };
         let ((), index) = futures::join!(write_data, self.index_writer.write_index_update(replica, update));
+        let extent = index.extent;
+        let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(metadata, extent) };
+        self.manifest.reserve_entry(replica, &entry).await;
         if replica.is_deleted() {
             return;
         }
 
-        let extent = index.extent;
-        let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(metadata, extent) };
         self.manifest.modify_manifest(|manifest| {
             manifest.replicas.insert(replica.id, entry);
             manifest.covered_snapshot_lsns.insert(replica.id, covered_snapshot_lsns);
+            manifest.cloned_snapshot_lsns.insert(replica.id, cloned_snapshot_lsns);
         });
         let (old_extent, switch_sequence) = replica.update_state(|state| {
             state.checkpoint.finish_checkpoint();

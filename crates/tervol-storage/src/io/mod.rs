@@ -60,7 +60,7 @@ impl Io {
     }
 
     /// Repeats `attempt` while the disk has no space. Does nothing once `replica` is deleted.
-    async fn retry_until_space<F>(&self, replica: Option<&DiskReplica>, mut attempt: impl FnMut() -> F)
+    pub async fn retry_until_space<F>(&self, replica: Option<&DiskReplica>, mut attempt: impl FnMut() -> F)
     where
         F: Future<Output = Result<(), StoreError>>,
     {

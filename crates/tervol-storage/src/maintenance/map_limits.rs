@@ -17,6 +17,8 @@ use crate::write::LogWriter;
 
 /// All index logs together may grow by this many times `index_rewrite_bytes`.
 const TOTAL_LOG_FACTOR: u64 = 4;
+/// On an exhausted disk, rewrites and merges may wait for the space that trims free, so the limits are this much higher.
+const EXHAUSTED_DISK_FACTOR: usize = 2;
 
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
@@ -83,21 +85,21 @@ impl MapLimiter {
         }
         self.map_budget.start_check();
         self.groups.evict_groups();
-        let change_limit = self.memory.get_limit(MemoryKind::ChangeCount);
+        let factor = if self.space.is_disk_exhausted() { EXHAUSTED_DISK_FACTOR } else { 1 };
+        let change_limit = self.memory.get_limit(MemoryKind::ChangeCount).saturating_mul(factor);
         self.start_index_rewrites(change_limit, |state| state.map.get_tail_change_count());
         // A start reads the logs, in which even a checkpoint with one change takes a page.
         let log_limit_bytes = self.options.index_rewrite_bytes.saturating_mul(TOTAL_LOG_FACTOR) as usize;
-        self.start_index_rewrites(log_limit_bytes, |state| {
+        self.start_index_rewrites(log_limit_bytes.saturating_mul(factor), |state| {
             state.index_extent.checkpoint_offset.saturating_sub(state.index_extent.base_length) as usize
         });
 
-        // A merge ends even if lost pages keep it from freeing anything. On a full disk only trims are accepted, and
-        // the merges and rewrites wait for them.
+        // A merge ends even if lost pages keep it from freeing anything.
         let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost).saturating_add(change_limit).saturating_mul(2);
         let has_delta_excess = self.replicas.get_total_delta_cost() > delta_limit && self.replicas.is_any_merging();
         let excess_count =
             self.replicas.sum_states(|state| state.map.get_tail_change_count()).saturating_sub(change_limit);
-        let is_exhausted = (has_delta_excess || excess_count > change_limit) && !self.space.is_disk_full();
+        let is_exhausted = has_delta_excess || excess_count > change_limit;
         let was_exhausted = self.map_budget.is_exhausted();
         self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);
         if was_exhausted && !is_exhausted {
@@ -108,7 +110,7 @@ impl MapLimiter {
     /// Rewrites the index files with the largest sizes, until those of the others sum to at most `limit`.
     fn start_index_rewrites(&self, limit: usize, get_size: fn(&ReplicaState) -> usize) {
         let get_size = |state: &ReplicaState| if state.is_rewrite_requested { 0 } else { get_size(state) };
-        while self.replicas.sum_states(get_size) > limit && !self.space.is_disk_full() {
+        while self.replicas.sum_states(get_size) > limit {
             let replicas = self.replicas.list_all();
             let Some(replica) = replicas.iter().max_by_key(|replica| replica.read_state(get_size)) else { return };
             drop(self.checkpointer.request_index_rewrite(replica));

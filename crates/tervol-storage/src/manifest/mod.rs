@@ -47,6 +47,9 @@ pub(crate) struct Manifest {
     /// The stored form of each `IndexExtent::log_checksum`.
     #[serde(deserialize_with = "decode_optional_suffix")]
     log_checksums: BTreeMap<ReplicaId, FrameChecksum>,
+    /// For the checkpoints that have any, the snapshots whose versions their table pages keep for clones.
+    #[serde(deserialize_with = "decode_optional_suffix")]
+    pub cloned_snapshot_lsns: BTreeMap<ReplicaId, BTreeSet<tervol_protocol::Lsn>>,
 }
 
 /// A manifest of release 0.1.0 ends before this field.
@@ -96,6 +99,7 @@ impl Manifest {
             retired_ids: BTreeSet::new(),
             covered_snapshot_lsns: BTreeMap::new(),
             log_checksums: BTreeMap::new(),
+            cloned_snapshot_lsns: BTreeMap::new(),
         }
     }
 
@@ -124,10 +128,12 @@ impl Manifest {
 
     pub fn encode_next_version(&mut self) -> Bytes {
         self.sequence += 1;
-        self.covered_snapshot_lsns.retain(|replica_id, lsns| {
-            let content = self.replicas.get(replica_id).map(|entry| &entry.content);
-            matches!(content, Some(ManifestContent::Checkpoint(..))) && !lsns.is_empty()
-        });
+        for snapshot_lsns in [&mut self.covered_snapshot_lsns, &mut self.cloned_snapshot_lsns] {
+            snapshot_lsns.retain(|replica_id, lsns| {
+                let content = self.replicas.get(replica_id).map(|entry| &entry.content);
+                matches!(content, Some(ManifestContent::Checkpoint(..))) && !lsns.is_empty()
+            });
+        }
         self.log_checksums =
             self.iter_extents_mut().map(|(replica_id, extent)| (replica_id, extent.log_checksum)).collect();
         KEY.encode(self)
@@ -176,19 +182,25 @@ impl Manifest {
         (self.sequence, self.get_last_segment().boot_generation)
     }
 
-    /// Returns the current manifest and the index of the copy that holds it.
-    pub async fn read(disk: &DiskQueue) -> Result<(Self, usize), StoreError> {
-        let results = [Self::read_copy(disk, COPIES[0]).await, Self::read_copy(disk, COPIES[1]).await];
-        for (file, result) in COPIES.into_iter().zip(&results) {
-            if let Err(FormatError::Version { format_version }) = *result {
-                return Err(StoreError::UnsupportedVersion { file, format_version, supported_version: FORMAT_VERSION });
+    /// Returns the current manifest and the copy that holds it. `files` may include substitutes for [`COPIES`].
+    pub async fn read(disk: &DiskQueue, files: &BTreeSet<FileName>) -> Result<(Self, FileName), StoreError> {
+        let substitutes = files.range(FileName::Manifest { copy: 2 }..=FileName::Manifest { copy: u8::MAX });
+        let mut manifests = Vec::new();
+        let mut causes = Vec::new();
+        for &file in COPIES.iter().chain(substitutes) {
+            match Self::read_copy(disk, file).await {
+                Ok(manifest) => manifests.push((manifest, file)),
+                Err(FormatError::Version { format_version }) => {
+                    return Err(StoreError::UnsupportedVersion {
+                        file,
+                        format_version,
+                        supported_version: FORMAT_VERSION,
+                    });
+                }
+                Err(cause) => causes.push(cause),
             }
         }
-        match results {
-            [Err(first), Err(second)] => Err(StoreError::DamagedManifest { causes: [first, second] }),
-            [Ok(first), Ok(second)] if second.get_write_order() > first.get_write_order() => Ok((second, 1)),
-            [Ok(first), _] => Ok((first, 0)),
-            [Err(_), Ok(second)] => Ok((second, 1)),
-        }
+        let current = manifests.into_iter().rev().max_by_key(|(manifest, _)| manifest.get_write_order());
+        current.ok_or_else(|| StoreError::DamagedManifest { causes: [causes[0], causes[1]] })
     }
 }

@@ -6,12 +6,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tervol_protocol::BootId;
 
-use super::{COPIES, Manifest, SLACK_SIZE};
+use super::{Manifest, ManifestEntry, SLACK_SIZE};
 use crate::context::StoreContext;
-use crate::disk::{DiskOperation, allocate_zeroed_buffer};
+use crate::disk::{DiskOperation, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::error::StoreError;
+use crate::file_name::FileName;
+use crate::frame::{HEADER_SIZE, compute_encoded_size};
 use crate::io::Io;
-use crate::replica::ReplicaRegistry;
+use crate::replica::{DiskReplica, ReplicaRegistry};
 use crate::runtime::{RunCounter, Runtime, Signal};
 use crate::wal::Wal;
 use crate::write::LogWriter;
@@ -27,6 +29,11 @@ pub(crate) struct ManifestWriter {
     signal: Signal,
     /// Both copies have at least this many bytes allocated, and only their content is in them.
     allocated_size: Cell<usize>,
+    extension_lock: futures::lock::Mutex<()>,
+    /// The size of the last frame without its padding, plus the growth that checkpoints have reserved since.
+    reserved_size: Cell<usize>,
+    /// The files of the two copies. Set by [`Self::commit_boot`].
+    copies: Cell<[FileName; 2]>,
 }
 
 impl ManifestWriter {
@@ -42,6 +49,9 @@ impl ManifestWriter {
             runs: RefCell::default(),
             signal: Signal::default(),
             allocated_size: Cell::default(),
+            extension_lock: Default::default(),
+            reserved_size: Cell::default(),
+            copies: super::COPIES.into(),
         })
     }
 
@@ -57,7 +67,7 @@ impl ManifestWriter {
     /// Returns whether both copies are valid and current. One that is being written may not be.
     pub async fn verify_copies(&self) -> bool {
         let sequence = self.content.borrow().sequence;
-        for file in COPIES {
+        for file in self.copies.get() {
             if !Manifest::read_copy(self.io.get_disk(), file).await.is_ok_and(|copy| copy.sequence >= sequence) {
                 return false;
             }
@@ -66,15 +76,21 @@ impl ManifestWriter {
     }
 
     /// Writes the first manifest of a boot. `current_copy` may be the only intact one, so it is overwritten last.
-    pub async fn commit_boot(&self, boot_id: BootId, current_copy: usize) -> Result<(), StoreError> {
+    pub async fn commit_boot(
+        &self,
+        boot_id: BootId,
+        mut copies @ [current_copy, other_copy]: [FileName; 2],
+    ) -> Result<(), StoreError> {
         let disk = self.io.get_disk();
-        disk.execute(DiskOperation::Flush { file: COPIES[current_copy] }).await?;
-        disk.create_file(COPIES[1 - current_copy]).await?;
+        disk.execute(DiskOperation::Flush { file: current_copy }).await?;
+        disk.create_file(other_copy).await?;
         self.modify_manifest(|manifest| manifest.record_boot(boot_id));
-        let frame = self.modify_manifest(Manifest::encode_next_version);
-        for copy in [1 - current_copy, current_copy] {
-            disk.write_durably(COPIES[copy], 0, frame.clone()).await?;
+        let frame = self.encode_next_version();
+        for file in [other_copy, current_copy] {
+            disk.write_durably(file, 0, frame.clone()).await?;
         }
+        copies.sort_unstable();
+        self.copies.set(copies);
         self.allocated_size.set(frame.len());
         Ok(())
     }
@@ -96,7 +112,7 @@ impl ManifestWriter {
             let pins = self.replicas.list_all().into_iter().filter_map(|replica| replica.get_wal_pin());
             let tail = pins.fold(wal.durable_position, u64::min);
             self.modify_manifest(|manifest| manifest.truncate_wal(tail, wal));
-            self.write_copies(self.modify_manifest(Manifest::encode_next_version)).await;
+            self.write_copies(self.encode_next_version()).await;
             self.wal.set_tail(tail);
             self.log.submit_wal_batches();
             self.runs.borrow_mut().complete_run();
@@ -104,18 +120,44 @@ impl ManifestWriter {
         }
     }
 
-    async fn write_copies(&self, frame: Bytes) {
+    fn encode_next_version(&self) -> Bytes {
+        let frame = self.modify_manifest(Manifest::encode_next_version);
+        self.reserved_size.set(HEADER_SIZE + compute_encoded_size(&*self.content.borrow()));
+        frame
+    }
+
+    /// Waits until the copies have space for `entry` apart from their slack, or `replica` is deleted. The caller must insert
+    /// `entry` without a suspension. On a full disk, only its checkpoint then waits, and deletions are still committed.
+    pub async fn reserve_entry(&self, replica: &DiskReplica, entry: &ManifestEntry) {
+        let old_size = self.content.borrow().replicas.get(&replica.id).map_or(0, compute_encoded_size);
+        let growth_size = compute_encoded_size(entry).saturating_sub(old_size);
+        let compute_required_size =
+            || (self.reserved_size.get() + growth_size).max(PAGE_SIZE).next_power_of_two() + SLACK_SIZE;
+        while growth_size > 0 && !replica.is_deleted() && compute_required_size() > self.allocated_size.get() {
+            self.io.retry_until_space(Some(replica), || self.extend_copies(compute_required_size())).await;
+        }
+        self.reserved_size.update(|size| size + growth_size);
+    }
+
+    async fn extend_copies(&self, size: usize) -> Result<(), StoreError> {
+        let _lock = self.extension_lock.lock().await;
         let allocated_size = self.allocated_size.get();
-        if frame.len() > allocated_size {
-            let new_size = frame.len().next_power_of_two();
-            let zeros = allocate_zeroed_buffer(new_size + SLACK_SIZE - allocated_size).freeze();
-            for file in COPIES {
-                self.io.write_durably(file, allocated_size as u64, zeros.clone()).await;
+        if size > allocated_size {
+            let zeros = allocate_zeroed_buffer(size - allocated_size).freeze();
+            for file in self.copies.get() {
+                self.io.get_disk().write_durably(file, allocated_size as u64, zeros.clone()).await?;
             }
-            self.allocated_size.set(new_size);
+            self.allocated_size.set(size);
+        }
+        Ok(())
+    }
+
+    async fn write_copies(&self, frame: Bytes) {
+        if frame.len() > self.allocated_size.get() {
+            self.io.retry_until_space(None, || self.extend_copies(frame.len())).await;
         }
         // One after the other: a crash tears at most one, and afterwards either suffices.
-        for file in COPIES {
+        for file in self.copies.get() {
             self.io.write_durably(file, 0, frame.clone()).await;
         }
     }

@@ -22,17 +22,17 @@ pub(crate) struct LoadedStore {
     pub engine: Rc<Engine>,
     pub task_receiver: TaskReceiver,
     pub damage: Vec<Damage>,
-    /// The manifest copy that was loaded, which may be the only intact one.
-    current_copy: usize,
+    /// The manifest copy that was loaded, which may be the only intact one, and the second one of this boot.
+    copies: [FileName; 2],
 }
 
 /// Formats the directory if it holds no store and no remains of one.
 pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
-    let files = open_files(disk).await?;
+    let (files, _) = open_files(disk).await?;
     let has_content = files.iter().any(|file| file.get_replica_id().is_some())
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
-    if has_content || !matches!(Manifest::read(disk).await, Err(StoreError::DamagedManifest { .. })) {
+    if has_content || !matches!(Manifest::read(disk, &files).await, Err(StoreError::DamagedManifest { .. })) {
         return Ok(());
     }
     if !ALLOWED_WAL_BYTES.contains(&wal_bytes) || !wal_bytes.is_multiple_of(PAGE_BYTES) {
@@ -47,25 +47,38 @@ pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: D
     disk.write_durably(COPIES[0], 0, frame).await
 }
 
-async fn open_files(disk: &DiskQueue) -> Result<BTreeSet<FileName>, StoreError> {
-    let files = disk.list_files().await?;
-    for &file in &files {
-        disk.execute(DiskOperation::Open { file, should_create: false }).await?;
+/// Returns the open files, and the manifest copies that cannot be opened.
+async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, Vec<FileName>), StoreError> {
+    let mut files = BTreeSet::new();
+    let mut unusable_copies = Vec::new();
+    for file in disk.list_files().await? {
+        match disk.execute(DiskOperation::Open { file, should_create: false }).await {
+            Ok(_) => drop(files.insert(file)),
+            Err(error) if matches!(file, FileName::Manifest { .. }) && !error.is_out_of_space() => {
+                tracing::error!(%error, "a manifest copy cannot be opened; a file with another name replaces it");
+                unusable_copies.push(file);
+            }
+            Err(error) => return Err(error),
+        }
     }
-    Ok(files.into_iter().collect())
+    Ok((files, unusable_copies))
 }
 
 impl LoadedStore {
     pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
-        let files = open_files(&disk).await?;
-        let (manifest, current_copy) = Manifest::read(&disk).await?;
+        let (files, unusable_copies) = open_files(&disk).await?;
+        let (manifest, current_copy) = Manifest::read(&disk, &files).await?;
+        // A name with a damaged inode can be neither removed nor reused.
+        let mut names = (0..=u8::MAX).map(|copy| FileName::Manifest { copy });
+        let other_copy = names.find(|file| *file != current_copy && !unusable_copies.contains(file));
+        let copies = [current_copy, other_copy.expect("fewer than 255 manifest copies are unusable")];
         // Unlike damage within it, a missing WAL is an error: its preallocation is gone too.
         disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
         let (runtime, task_receiver) = Runtime::new();
         let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
         files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
         let damage = recover_replicas(&engine, &manifest).await;
-        Ok(Self { engine, task_receiver, damage, current_copy })
+        Ok(Self { engine, task_receiver, damage, copies })
     }
 
     /// Makes the recovered state and the new boot generation durable. Allocates no space.
@@ -74,9 +87,13 @@ impl LoadedStore {
         let disk = io.get_disk();
         // After a process crash, what was just read may be only in a volatile cache.
         disk.execute(DiskOperation::Flush { file: FileName::Wal }).await?;
-        self.engine.manifest.commit_boot(boot_id, self.current_copy).await?;
+        self.engine.manifest.commit_boot(boot_id, self.copies).await?;
 
         for file in open_files.list_files() {
+            if matches!(file, FileName::Manifest { .. }) && !self.copies.contains(&file) {
+                open_files.remove_file(file);
+                disk.execute(DiskOperation::Remove { file }).await?;
+            }
             let Some(replica_id) = file.get_replica_id() else { continue };
             let replica = replicas.find_by_id(replica_id);
             if let Some(replica) = replica.as_ref().filter(|replica| !replica.is_quarantined()) {

@@ -54,6 +54,7 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Ve
     replay.check_log_continuity();
     replay.check_clones();
     replay.repeat_retirements();
+    replay.mark_garbage_of_deleted_clones();
     replay.load_redirected_records().await;
     replay.quarantine_damaged_replicas();
     replay.retire_replaced_replicas();
@@ -314,6 +315,17 @@ impl Replay<'_> {
                 self.engine.manifest.modify_manifest(|manifest| manifest.retired_ids.insert(replica.id));
             } else {
                 self.engine.lifecycle.retire_replica(&replica);
+            }
+        }
+    }
+
+    /// The deletion of a clone is durable before the checkpoint that marks the regions of its source as garbage.
+    fn mark_garbage_of_deleted_clones(&self) {
+        for (replica_id, lsns) in &self.manifest.cloned_snapshot_lsns {
+            if let Some(source) = self.replicas.find_by_id(*replica_id)
+                && !source.read_state(|state| lsns.iter().all(|lsn| state.is_snapshot_retained(*lsn)))
+            {
+                self.replicas.change_replica(&source, |state| state.map.mark_all_garbage());
             }
         }
     }

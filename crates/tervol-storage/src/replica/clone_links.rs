@@ -91,9 +91,7 @@ impl ReplicaRegistry {
         self.change_replica(source, |state| {
             let Some(stamps) = state.clones.stamps.remove(&clone.cache_key) else { return };
             state.clones.update_last_stamp();
-            let is_retained = state.has_snapshot(&stamps)
-                || state.clones.iter_stamps().any(|other| other.get_last_stamp() == stamps.get_last_stamp());
-            if !is_retained {
+            if !state.is_snapshot_retained(stamps.get_last_stamp()) {
                 state.map.mark_all_garbage();
             }
         });

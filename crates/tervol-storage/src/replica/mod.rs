@@ -238,8 +238,17 @@ impl ReplicaState {
 
     /// Returns whether the replica has the snapshot with `stamps`, so that further clones of it may appear.
     pub fn has_snapshot(&self, stamps: &StampSet) -> bool {
+        self.has_snapshot_at(stamps.get_last_stamp())
+    }
+
+    fn has_snapshot_at(&self, lsn: Lsn) -> bool {
         let mut snapshots = self.metadata.volume_state.catalog.iter_snapshots();
-        !self.metadata.is_retired && snapshots.any(|snapshot| snapshot.lsn == stamps.get_last_stamp())
+        !self.metadata.is_retired && snapshots.any(|snapshot| snapshot.lsn == lsn)
+    }
+
+    /// Returns whether the replica or one of its clones reads the snapshot with `lsn`.
+    pub fn is_snapshot_retained(&self, lsn: Lsn) -> bool {
+        self.has_snapshot_at(lsn) || self.clones.iter_stamps().any(|stamps| stamps.get_last_stamp() == lsn)
     }
 
     /// False during a rebuild or a quarantine, and after the deletion.

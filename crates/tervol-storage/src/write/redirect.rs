@@ -63,10 +63,16 @@ impl Appender {
             let chunk = (length as u64 >= min_bytes).then(|| allocator.reserve_units(UnitKind::Chunk, 1)).flatten();
             chunk.map_or_else(|| Piece::Inline(payload.data.slice(start..start + length)), Piece::Chunk)
         };
-        let pieces: Vec<_> = get_regions(&blocks).map(plan_piece).collect();
+        let mut pieces: Vec<_> = get_regions(&blocks).map(plan_piece).collect();
         state.streams.insert_stream(Stream { blocks: stream_start..blocks.end, open_chunk });
         if pieces.iter().all(|piece| piece.get_chunk().is_none()) {
             return None;
+        }
+        // As a dirty block, a slice would keep the whole payload in memory, although the WAL counts only its own size.
+        for piece in &mut pieces {
+            if let Piece::Inline(data) = piece {
+                *data = bytes::Bytes::copy_from_slice(data);
+            }
         }
         let write = RedirectedWrite::new(record.position, *first_block, payload.checksums.clone(), pieces);
         Some(Rc::new(Redirect::new(write)))

@@ -178,3 +178,24 @@ async fn salvage_a_quarantined_replica_after_further_boots() {
     assert!(!summary.is_complete && summary.is_suspect);
     assert!(std::fs::read(&output).unwrap() == Content::from_records(&records).head.read_blocks(0..2000).data);
 }
+
+/// Like a file with a damaged inode, a directory can be neither opened for writing nor unlinked.
+#[tokio::test]
+async fn keep_two_manifest_copies_if_one_cannot_be_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_records(FileDisk::open(path).unwrap()).await;
+    for name in ["manifest.1", "manifest.0"] {
+        wait_for_unlock(path);
+        std::fs::remove_file(path.join(name)).unwrap();
+        std::fs::create_dir(path.join(name)).unwrap();
+        run_store(FileDisk::open(path).unwrap(), async |store, recovery| {
+            assert!(!recovery.replicas[0].header.is_suspect);
+            store.apply_through(REPLICA, Lsn(201));
+            store.checkpoint(REPLICA).await;
+            let expected = Content::from_records(&create_records()).head.read_blocks(0..400);
+            assert!(store.read_blocks(REPLICA, 0..400).await.unwrap() == expected);
+        })
+        .await;
+    }
+}

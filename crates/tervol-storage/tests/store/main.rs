@@ -12,6 +12,7 @@ mod model;
 mod paging;
 mod placement;
 mod rebuild_property;
+mod resource_bounds;
 mod scenarios;
 mod sequential;
 mod snapshots;
