@@ -51,8 +51,14 @@ impl Primary {
                 return None;
             }
             let verdict = if self.frontend.writes.is_next_trim() {
-                self.space_gate.record_trim();
-                SpaceVerdict::Admit
+                let has_snapshots = local.log.get_applied_state().catalog.iter_snapshots().next().is_some();
+                let needs_space = has_snapshots && self.frontend.writes.has_next_payload();
+                self.space_gate.decide_trim_admission(
+                    context.server,
+                    &mut self.peers,
+                    needs_space,
+                    local.log.get_last_lsn(),
+                )
             } else {
                 self.space_gate.decide_admission(context.server, &mut self.peers)
             };

@@ -1,9 +1,12 @@
 //! Decides what happens to a write while a member's disk is full.
 
-use tervol_protocol::Timestamp;
+use tervol_protocol::{Lsn, Timestamp};
 
 use super::Peer;
 use crate::ServerState;
+
+/// While a member is full, the partial trims of a volume may take this many blocks of its reserve.
+const MAX_RESERVE_TRIM_COUNT: u64 = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SpaceVerdict {
@@ -22,19 +25,44 @@ struct Shortage {
 #[derive(Default)]
 pub(super) struct SpaceGate {
     shortage: Option<Shortage>,
+    /// The trims that have needed space since no member was full, and the LSN that precedes the last of them.
+    reserve_trim_count: u64,
+    reserve_trim_lsn: Lsn,
+}
+
+fn is_full_backup(server: &ServerState, peer: &Peer) -> bool {
+    peer.link.is_disk_full && peer.is_healthy_backup(server)
+}
+
+fn has_full_member(server: &ServerState, peers: &[Peer]) -> bool {
+    server.is_disk_full || peers.iter().any(|peer| is_full_backup(server, peer))
 }
 
 impl SpaceGate {
-    /// The next write waits until the backups have had time to report the space that the trim frees.
-    pub fn record_trim(&mut self) {
+    /// A partial trim `needs_space` if it writes a block whose old version a snapshot may keep. The call is repeated with
+    /// the same `last_lsn` while the trim waits.
+    pub fn decide_trim_admission(
+        &mut self,
+        server: &ServerState,
+        peers: &mut [Peer],
+        needs_space: bool,
+        last_lsn: Lsn,
+    ) -> SpaceVerdict {
+        if needs_space {
+            self.reserve_trim_count += u64::from(std::mem::replace(&mut self.reserve_trim_lsn, last_lsn) != last_lsn);
+            if self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT || !has_full_member(server, peers) {
+                return self.decide_admission(server, peers);
+            }
+        }
+        // The next write waits until the backups have had time to report the space that the trim frees.
         self.shortage = None;
+        SpaceVerdict::Admit
     }
 
     /// If this server and one backup have room, detaches the full backups, which the membership rule then evicts.
     pub fn decide_admission(&mut self, server: &ServerState, peers: &mut [Peer]) -> SpaceVerdict {
-        let is_full_backup = |peer: &Peer| peer.link.is_disk_full && peer.is_healthy_backup(server);
-        if !server.is_disk_full && !peers.iter().any(is_full_backup) {
-            self.shortage = None;
+        if !has_full_member(server, peers) {
+            *self = Self::default();
             return SpaceVerdict::Admit;
         }
         // A backup reports its space in acknowledgments, so an earlier state may be outdated.
@@ -48,7 +76,7 @@ impl SpaceGate {
             _ if duration < report_delay => SpaceVerdict::Wait,
             (true, 2..) if duration < server.timeouts.full_disk_handover => SpaceVerdict::Wait,
             (false, 1..) => {
-                peers.iter_mut().filter(|peer| is_full_backup(peer)).for_each(|peer| peer.link.detach());
+                peers.iter_mut().filter(|peer| is_full_backup(server, peer)).for_each(|peer| peer.link.detach());
                 self.shortage = None;
                 SpaceVerdict::Admit
             }

@@ -187,6 +187,19 @@ impl WriteQueue {
         !matches!(self.ready.front(), Some((_, Change::Write { is_trim: false, .. })))
     }
 
+    /// Returns whether `change` is a partial trim of bytes that are zero already.
+    fn is_redundant_trim(&self, change: &Change) -> bool {
+        let Change::Write { offset, payload, is_trim: true } = change else { return false };
+        let start = (offset % BLOCK_BYTES) as usize;
+        let edge = self.edge_blocks.get(&(offset / BLOCK_BYTES));
+        matches!(edge.map(|edge| &edge.content), Some(EdgeContent::Known(data)) if data[start..].starts_with(&payload.data))
+    }
+
+    /// Returns whether the next record has a payload.
+    pub fn has_next_payload(&self) -> bool {
+        self.ready.front().is_some_and(|(_, change)| change.get_data_bytes() > 0 && !self.is_redundant_trim(change))
+    }
+
     /// Gives the next ready change its LSN, or fails it.
     pub fn sequence_next(
         &mut self,
@@ -199,7 +212,9 @@ impl WriteQueue {
         self.queued_bytes -= change.get_data_bytes();
         let edge_blocks = change.iter_edge_blocks();
         let body = match change {
-            Change::Write { is_trim: false, .. } if is_disk_full => Err(OperationError::NoSpace),
+            // The empty record orders the reply after the records that made those bytes zero.
+            _ if self.is_redundant_trim(&change) => Ok(RecordBody::Trim { blocks: Vec::new() }),
+            Change::Write { .. } if is_disk_full => Err(OperationError::NoSpace),
             Change::Write { offset, payload, .. } => self.expand_write(offset, payload),
             Change::Trim(blocks) => Ok(RecordBody::Trim { blocks: clip_trim(local, context, blocks) }),
         };

@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tervol_controller::SnapshotCommandKind;
 use tervol_controller::api::ServerMode;
+use tervol_gateway::IoError;
 use tervol_protocol::BLOCK_BYTES;
-use tervol_sim::{Client, Simulation, SimulationConfig};
+use tervol_sim::{Client, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
 
@@ -14,6 +16,8 @@ define_tests!(
     wait_for_room_to_rebuild,
     wait_for_room_to_drain,
     deliver_trims_to_evicted_full_replica,
+    keep_reserve_despite_partial_trims,
+    limit_partial_trims_under_snapshot,
     leave_filling_server
 );
 
@@ -92,6 +96,40 @@ fn deliver_trims_to_evicted_full_replica(seed: u64) -> Outcome {
     write_range(&mut simulation, client, 0..WRITE_BYTES)?;
     assert_eq!(simulation.get_count("controller.eviction"), 1);
     simulation.finish().map(drop)
+}
+
+/// Trims 512 bytes of more blocks than the reserve holds.
+fn keep_reserve_despite_partial_trims(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 3)?;
+    let store = &simulation.get_config().store;
+    let block_count = 2 * (store.wal_bytes + store.reserve_margin_bytes) / BLOCK_BYTES;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(BLOCK_BYTES as i64)));
+    for block in 0..block_count {
+        let trim = simulation.submit_trim(client, block * BLOCK_BYTES..block * BLOCK_BYTES + 512);
+        simulation.wait_for_success(TIMEOUT, trim)?;
+    }
+    simulation.finish().map(drop)
+}
+
+/// Each of these trims needs a new block, so only a bounded number may use the reserve.
+fn limit_partial_trims_under_snapshot(seed: u64) -> Outcome {
+    const MAX_TRIM_COUNT: u64 = 1024;
+    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.store.reserve_margin_bytes = 16 << 20;
+    let (mut simulation, client, members) = start_cluster(config)?;
+    write_range(&mut simulation, client, 0..(MAX_TRIM_COUNT + 1) * BLOCK_BYTES)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64)));
+    simulation.run_for(Duration::from_secs(2))?;
+    let mut trim_first_sector = |block: u64| {
+        let trim = simulation.submit_trim(client, block * BLOCK_BYTES..block * BLOCK_BYTES + 512);
+        simulation.wait_for_success(TIMEOUT, trim)
+    };
+    (0..MAX_TRIM_COUNT).try_for_each(&mut trim_first_sector)?;
+    // The checker accepts this error for no trim.
+    let result = trim_first_sector(MAX_TRIM_COUNT);
+    assert!(matches!(result, Err(Violation::UnexpectedError { error: IoError::NoSpace, .. })), "result={result:?}");
+    Ok(())
 }
 
 fn leave_filling_server(seed: u64) -> Outcome {
