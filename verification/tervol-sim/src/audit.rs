@@ -61,10 +61,6 @@ impl Audit {
         Err(Difference::Detected(reason.to_owned()))
     }
 
-    pub fn has_source(&self, replica_id: ReplicaId) -> bool {
-        self.store.list_file_owners(replica_id).len() > 1
-    }
-
     pub fn locate_block(&mut self, replica_id: ReplicaId, block: u64) -> Option<(FileName, u64)> {
         self.disk.run_until(&self.queue, self.store.locate_block(replica_id, block))
     }

@@ -70,11 +70,6 @@ impl Ledger {
             || self.records.entry(record.position).or_insert_with(|| record.clone()) == record
     }
 
-    pub fn is_written_after(&self, block: u64, lsn: Lsn) -> bool {
-        let mut writes = self.records.values().filter(|record| matches!(record.body, RecordBody::Write { .. }));
-        writes.any(|record| record.position.lsn > lsn && record.overlaps_blocks(&(block..block + 1)))
-    }
-
     pub fn find_last_snapshot_record(&self, epoch: Epoch) -> Option<Position> {
         self.snapshot_lsns.get(&epoch).map(|&lsn| Position { epoch, lsn })
     }

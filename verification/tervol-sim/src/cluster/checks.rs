@@ -120,7 +120,6 @@ impl Simulation {
     }
 
     pub(super) fn clear_corruption(&mut self, server: usize) {
-        self.servers[server].was_repaired |= self.servers[server].is_corrupted;
         self.checker.has_seen_damage |= std::mem::take(&mut self.servers[server].is_corrupted);
     }
 
@@ -160,8 +159,7 @@ impl Simulation {
             let server = &self.servers[self.find_server(location)];
             let ledger = &self.checker.ledgers[&volume_id];
             let audit = Audit::open_flushed(&server.get_disk(volume_id).content, &self.config.store);
-            let may_inherit_damage = self.may_inherit_damage(server, replica_id);
-            let is_damaged = server.is_corrupted || may_inherit_damage || server.replacement_time.is_some();
+            let is_damaged = server.is_corrupted || server.replacement_time.is_some();
             let is_holder = match audit.and_then(|mut audit| audit.compare_replica(replica_id, ledger)) {
                 Ok(last) if ledger.is_in_log(position, last) => true,
                 Err(Difference::Silent(difference)) => {

@@ -321,16 +321,10 @@ impl Simulation {
         let timeout = self.config.failure_timeout;
         for server in 0..self.servers.len() {
             let state = &self.servers[server];
-            if state.is_destroyed || !(state.is_corrupted || state.was_repaired) {
+            if state.is_destroyed || !state.is_corrupted || self.compare_members(server).is_ok() {
                 continue;
             }
-            match self.compare_members(server) {
-                Ok(_) => continue,
-                Err(_) if state.is_corrupted => self.restart_server(server, crate::CrashKind::Process),
-                Err((true, Violation::ReplicaDiffers { replica_id, .. }))
-                    if self.may_inherit_damage(state, replica_id) => {}
-                Err((_, violation)) => return Err(violation),
-            }
+            self.restart_server(server, crate::CrashKind::Process);
             let result =
                 self.poll_until((timeout * HEALING_TIMEOUTS, timeout * 2), "all damage is repaired", |simulation| {
                     simulation.are_volumes_healthy() && !matches!(simulation.compare_members(server), Err((true, _)))

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom;
 use tervol_controller::AdminRequest;
 use tervol_controller::api::{RecoveryOutcome, RecoveryPlan, WriteLoss};
-use tervol_protocol::{
-    AttachmentGeneration, BLOCK_BYTES, BLOCKS_PER_REGION, Lsn, Position, ReplicaLocation, VolumeConfig,
-};
+use tervol_protocol::{AttachmentGeneration, Position, ReplicaLocation, VolumeConfig};
 use tervol_storage::FileName;
 
 use super::{Simulation, parse_volume_name};
@@ -53,7 +51,7 @@ impl Simulation {
         trace!(self, "ADMIN {plan:?}");
         let config = self.get_cluster_state().find_volume(name).expect("the volume exists").config.clone();
         let survivor = (0..self.servers.len()).find(|server| Address::Server(*server).to_string() == plan.server);
-        if !self.is_damage_explained(&config, survivor.expect("the server exists"), &plan) {
+        if !plan.damaged_byte_ranges.is_empty() && !self.servers[survivor.expect("the server exists")].is_corrupted {
             return Err(Violation::FalseDifference { volume_id: config.volume_id, outcome: format!("{plan:?}") });
         }
         let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
@@ -72,28 +70,6 @@ impl Simulation {
             });
         }
         Ok(is_recovered.then_some(plan))
-    }
-
-    /// A base lane overwrites blocks in place without the WAL, so a crash before the learner's next checkpoint leaves
-    /// them with their old checksums. That concerns only the blocks that a resumed rebuild would send again: those of
-    /// unverified regions that were written after their watermark. Any other damage must have been injected.
-    fn is_damage_explained(&self, config: &VolumeConfig, survivor: usize, plan: &RecoveryPlan) -> bool {
-        if plan.damaged_byte_ranges.is_empty() || self.servers[survivor].is_corrupted {
-            return true;
-        }
-        let replica = parse_volume_name(&config.name).and_then(|volume| self.inspect_replica(survivor, volume));
-        let Some(coverage) = replica.map(|replica| replica.coverage).filter(|coverage| !coverage.is_complete) else {
-            return false;
-        };
-        let ledger = &self.checker.ledgers[&config.volume_id];
-        let mut blocks =
-            plan.damaged_byte_ranges.iter().flat_map(|bytes| bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES);
-        blocks.all(|block| {
-            let region = block / BLOCKS_PER_REGION;
-            let watermark = coverage.watermarks.iter().find(|watermark| watermark.end_region > region);
-            region >= coverage.verified_region
-                && ledger.is_written_after(block, watermark.map_or(Lsn(0), |watermark| watermark.lsn))
-        })
     }
 
     fn find_outcome(&self) -> Option<(u64, RecoveryOutcome)> {

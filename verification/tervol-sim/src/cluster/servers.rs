@@ -41,8 +41,6 @@ pub(super) struct Server {
     pub replacement_time: Option<Duration>,
     /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
     pub is_corrupted: bool,
-    /// All replicas were repaired after such a fault. A source may still have a lost table page that no replica reads.
-    pub was_repaired: bool,
     /// The server never returns.
     pub is_destroyed: bool,
 }
@@ -60,7 +58,6 @@ impl Server {
             latency_factor: 1,
             replacement_time: None,
             is_corrupted: false,
-            was_repaired: false,
             is_destroyed: false,
         }
     }

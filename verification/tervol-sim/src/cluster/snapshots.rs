@@ -6,13 +6,12 @@ use std::sync::Arc;
 use tervol_controller::api::{CloneRequest, SnapshotRequest};
 use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, SnapshotRecord};
 use tervol_protocol::{
-    AttachmentGeneration, Epoch, ReplicaId, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation,
-    SnapshotReport, VolumeConfig, VolumeId,
+    AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotReport,
+    VolumeConfig, VolumeId,
 };
 
-use super::{Server, Simulation, get_volume_name, parse_volume_name};
+use super::{Simulation, get_volume_name, parse_volume_name};
 use crate::Violation;
-use crate::audit::Audit;
 use crate::ledger::SnapshotImage;
 
 #[derive(Default)]
@@ -48,14 +47,6 @@ impl Simulation {
         let idempotency_token = Some(self.allocate_token());
         let request = CloneRequest { name: get_volume_name(volume), snapshot: snapshot.into(), idempotency_token };
         (volume, AdminRequest::CloneVolume { source_name: get_volume_name(source), request })
-    }
-
-    /// A clone can inherit a lost page that a repair has replaced. So can a source that was rebuilt from a clone's files.
-    pub(super) fn may_inherit_damage(&self, server: &Server, replica_id: ReplicaId) -> bool {
-        let is_clone = self.checker.snapshots.source_ids.contains_key(&self.checker.volume_ids[&replica_id]);
-        let open_audit =
-            || Audit::open_flushed(&server.get_disk(self.checker.volume_ids[&replica_id]).content, &self.config.store);
-        server.was_repaired && (is_clone || open_audit().is_ok_and(|audit| audit.has_source(replica_id)))
     }
 
     pub fn has_shared_files(&self, location: &tervol_protocol::ReplicaLocation) -> bool {
