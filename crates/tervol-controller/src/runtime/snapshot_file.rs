@@ -1,23 +1,27 @@
 //! The latest snapshot. It has a file of its own, so that writing it does not delay the log.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use openraft::type_config::alias::SnapshotOf;
+use rustix::fs::{Mode, OFlags};
 use tervol_protocol::compute_checksum;
 
 use super::TypeConfig;
 
 const FILE_NAME: &str = "controller.snapshot";
+const TEMPORARY_FILE_NAME: &str = "controller.partial";
 
 pub(super) type Snapshot = SnapshotOf<TypeConfig, Vec<u8>>;
 
 /// `read` and `save` block.
 pub(super) struct SnapshotFile {
     directory: PathBuf,
+    /// Files are resolved relative to it, because `directory` can come to name that of another controller.
+    directory_handle: File,
     /// Serializes writers, so that a slow build cannot overwrite a newer snapshot that was installed meanwhile.
     write_lock: Mutex<()>,
     /// The index of the first log entry that the stored snapshot does not include.
@@ -30,9 +34,14 @@ pub(super) fn get_next_index(snapshot: &Snapshot) -> u64 {
 
 impl SnapshotFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Option<Snapshot>)> {
-        let file = Self { directory: directory.into(), write_lock: Mutex::default(), next_index: AtomicU64::new(0) };
+        let file = Self {
+            directory: directory.into(),
+            directory_handle: File::open(directory)?,
+            write_lock: Mutex::default(),
+            next_index: AtomicU64::new(0),
+        };
         // The last process may have been killed between its rename and its flush, and the log is purged up to the snapshot.
-        File::open(directory)?.sync_all()?;
+        file.directory_handle.sync_all()?;
         let snapshot = file.read()?;
         file.next_index.store(snapshot.as_ref().map_or(0, get_next_index), Ordering::Release);
         Ok((file, snapshot))
@@ -42,12 +51,17 @@ impl SnapshotFile {
         self.next_index.load(Ordering::Acquire)
     }
 
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        Ok(rustix::fs::openat(&self.directory_handle, name, flags | OFlags::CLOEXEC, Mode::from(0o666))?.into())
+    }
+
     pub fn read(&self) -> io::Result<Option<Snapshot>> {
         let path = self.directory.join(FILE_NAME);
         let is_expected = self.get_next_index() > 0;
-        let bytes = match fs::read(&path) {
+        let mut bytes = Vec::new();
+        match self.open_file(FILE_NAME, OFlags::RDONLY) {
             Err(error) if error.kind() == ErrorKind::NotFound && !is_expected => return Ok(None),
-            result => result?,
+            result => result?.read_to_end(&mut bytes)?,
         };
         match bytes.split_first_chunk() {
             Some((checksum, content)) if compute_checksum(content).to_le_bytes() == *checksum => {
@@ -64,13 +78,12 @@ impl SnapshotFile {
             return Ok(());
         }
         let content = encode_with_header(&snapshot.meta, &snapshot.snapshot)?;
-        let temporary_path = self.directory.join(FILE_NAME).with_extension("partial");
-        let mut file = File::create(&temporary_path)?;
+        let mut file = self.open_file(TEMPORARY_FILE_NAME, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
         file.write_all(&compute_checksum(&content).to_le_bytes())?;
         file.write_all(&content)?;
         file.sync_all()?;
-        fs::rename(temporary_path, self.directory.join(FILE_NAME))?;
-        File::open(&self.directory)?.sync_all()?;
+        rustix::fs::renameat(&self.directory_handle, TEMPORARY_FILE_NAME, &self.directory_handle, FILE_NAME)?;
+        self.directory_handle.sync_all()?;
         self.next_index.store(get_next_index(snapshot), Ordering::Release);
         Ok(())
     }
@@ -88,7 +101,20 @@ pub(super) fn decode_with_header<T: serde::de::DeserializeOwned>(bytes: &[u8]) -
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    #[test]
+    fn save_no_snapshot_in_a_new_directory_with_the_same_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, _) = SnapshotFile::open(directory.path()).unwrap();
+        fs::remove_dir_all(directory.path()).unwrap();
+        fs::create_dir(directory.path()).unwrap();
+        let result = file.save(&Snapshot { meta: Default::default(), snapshot: vec![1] });
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
 
     /// procfs fails every flush.
     #[test]
