@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustc_hash::FxHashMap;
-use rustix::fs::{FallocateFlags, FlockOperation, OFlags, SeekFrom};
+use rustix::fs::{AtFlags, FallocateFlags, FlockOperation, OFlags, SeekFrom, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use tervol_protocol::ReplicaId;
 
@@ -23,7 +23,7 @@ pub(crate) struct Directory {
     files: Mutex<FxHashMap<FileName, OpenFile>>,
     /// Whether the file system honors `RWF_NOWAIT`. Known once a file has been opened.
     supports_nowait: OnceLock<bool>,
-    /// A file has been opened without `O_DIRECT`.
+    /// A file has been opened without `O_DIRECT`, or its file system may ignore that flag.
     is_buffered: AtomicBool,
     spare_files: Mutex<SpareFiles>,
 }
@@ -93,6 +93,10 @@ impl Directory {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 self.is_buffered.store(true, Ordering::Relaxed);
                 self.root.open_file(self.shard, file, flags)
+            }
+            Ok(handle) if may_buffer_writes(&handle) => {
+                self.is_buffered.store(true, Ordering::Relaxed);
+                Ok(handle)
             }
             result => result,
         }
@@ -214,6 +218,21 @@ impl Directory {
     }
 }
 
+/// Some file systems accept `O_DIRECT` and use the page cache anyway, such as ext4 with `data=journal`.
+fn may_buffer_writes(file: &File) -> bool {
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok();
+    let status = status.filter(|status| status.stx_mask & StatxFlags::DIOALIGN.bits() != 0);
+    let magic = rustix::fs::fstatfs(file).map_or(0, |statistics| statistics.f_type as u32);
+    !is_direct_io_certain(status.map(|status| status.stx_dio_offset_align), magic)
+}
+
+/// `offset_alignment` is that of statx(2), which some file systems report since Linux 6.1. It is zero without direct I/O.
+fn is_direct_io_certain(offset_alignment: Option<u32>, file_system_magic: u32) -> bool {
+    const XFS_MAGIC: u32 = 0x5846_5342;
+    const FUSE_MAGIC: u32 = 0x6573_5546;
+    offset_alignment.map_or([XFS_MAGIC, FUSE_MAGIC].contains(&file_system_magic), |alignment| alignment > 0)
+}
+
 /// The kernel checks the flag before the offset, which is beyond every file so that no I/O follows.
 fn probe_nowait(file: &File) -> bool {
     let result = rustix::io::preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], 1 << 62, ReadWriteFlags::NOWAIT);
@@ -273,6 +292,15 @@ mod tests {
         assert!(!open.is_finished());
         drop(request_handle);
         assert!(open.join().unwrap().is_ok());
+    }
+
+    #[test]
+    fn assume_buffering_unless_the_file_system_rules_it_out() {
+        const EXT4_MAGIC: u32 = 0xef53;
+        let results = [Some(512), Some(0), None].map(|alignment| is_direct_io_certain(alignment, EXT4_MAGIC));
+        assert_eq!(results, [true, false, false]);
+        assert!(is_direct_io_certain(None, u32::from_be_bytes(*b"XFSB")));
+        assert!(may_buffer_writes(&File::open("/proc/self/status").unwrap()));
     }
 
     /// `/dev/null` refuses `O_DIRECT`, accepts every write and fails every flush.
