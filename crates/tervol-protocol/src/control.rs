@@ -254,6 +254,7 @@ pub struct Registration {
     /// The boots that opened this disk, one per generation, from this one backward. Older ones are omitted.
     pub recent_boot_ids: Vec<BootId>,
     /// As recovered at this start. They never decrease on an intact disk.
+    #[serde(alias = "wal_position")]
     pub wal_positions: crate::WalPositions,
     pub capacity_bytes: u64,
     pub free_bytes: u64,

@@ -39,6 +39,12 @@ impl Leader {
                 let address = holder.address.clone();
                 let host = holder.host.clone();
                 let is_same_disk = holder.disk_id == registration.disk_id;
+                // A moved disk looks like a copy. It repeats its registration until the holder is heard or long absent.
+                let is_holder_known = state.get_servers()[&server_id].is_name_contested
+                    || self.servers.get_observation(server_id).was_heard_since(Timestamp::default());
+                if is_same_disk && !is_holder_known {
+                    return;
+                }
                 return self.outbox.send(
                     NodeId::Server(server_id),
                     ControlCommand::NameInUse { boot_id, is_same_disk, address, host },

@@ -32,6 +32,11 @@ pub(super) enum Change {
 }
 
 impl Change {
+    /// Older entries and snapshots stay readable. The new version keeps an older build from reading newer ones.
+    pub fn put_format_version() -> Self {
+        Self::put_json(FORMAT_VERSION_KEY, &FORMAT_VERSION)
+    }
+
     pub fn put_json(key: &'static str, value: &impl Serialize) -> Self {
         Self::PutValue(key, serde_json::to_vec(value).expect("stored values have no non-string map keys"))
     }
@@ -74,16 +79,14 @@ impl Database {
         let (writes, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         let database = Self { path, file, writes };
         match database.read_json::<u32>(FORMAT_VERSION_KEY)? {
-            Some(FORMAT_VERSION) => {}
-            Some(version) if !(OLDEST_FORMAT_VERSION..FORMAT_VERSION).contains(&version) => {
+            Some(OLDEST_FORMAT_VERSION..=FORMAT_VERSION) => {}
+            Some(version) => {
                 return Err(io::Error::other(format!(
                     "format_version={version} is not supported: expected {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
                 )));
             }
-            // Older entries and snapshots stay readable. The new version keeps an older build from reading newer ones.
-            _ => {
-                commit_changes(&database.file, [&Change::put_json(FORMAT_VERSION_KEY, &FORMAT_VERSION)])
-                    .map_err(io::Error::other)?;
+            None => {
+                commit_changes(&database.file, [&Change::put_format_version()]).map_err(io::Error::other)?;
                 for ancestor in fs::canonicalize(directory)?.ancestors().take(2) {
                     File::open(ancestor)?.sync_all()?;
                 }

@@ -72,8 +72,9 @@ impl Enrollment {
             }
             recorded.group_id = cluster_id.0;
         }
-        let change = Change::put_json(ENROLLMENT_KEY, &recorded);
-        database.write(vec![change]).await.map_err(|error| database.wrap_error(error))?;
+        // Until here, a failed upgrade leaves the directory to the previous release.
+        let changes = vec![Change::put_format_version(), Change::put_json(ENROLLMENT_KEY, &recorded)];
+        database.write(changes).await.map_err(|error| database.wrap_error(error))?;
         Ok(recorded)
     }
 

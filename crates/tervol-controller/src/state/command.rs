@@ -21,6 +21,7 @@ pub enum Command {
         registration: Box<Registration>,
         previous_boot_id: Option<BootId>,
         /// The highest WAL positions that the leader heard from the previous boot.
+        #[serde(alias = "previous_wal_position")]
         previous_wal_positions: tervol_protocol::WalPositions,
         /// False only in entries of format version 2, whose replay must not restore a vote.
         #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
@@ -273,6 +274,7 @@ pub enum MoveCause {
     #[display("capacity is rebalanced")]
     Rebalance,
     #[display("the server stays slow")]
+    #[serde(alias = "SlowBackup")]
     SlowServer,
     #[display("the server is filling up")]
     Filling,

@@ -230,7 +230,12 @@ impl Transaction<'_> {
             _ => {}
         }
         if reason.is_failed_proof() {
-            record.config.has_failed_proof = true;
+            if self.state.has_fences {
+                record.config.has_failed_proof = true;
+            } else {
+                // An entry of format 2 must have the effect that another member's snapshot includes.
+                record.config.origin = None;
+            }
             let replica = record.replicas.get_mut(&replica_id)?;
             let was_member = replica.joined_revision.is_some() && !replica.is_disk_replaced;
             let is_counted = !was_member || matches!(reason, SessionEndReason::DigestMismatch { .. });

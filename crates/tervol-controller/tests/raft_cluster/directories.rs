@@ -14,15 +14,15 @@ fn open_database(directory: &Path) -> redb::Database {
     redb::Database::open(directory.join("controller.redb")).unwrap()
 }
 
-fn read_enrollment(directory: &Path) -> serde_json::Map<String, serde_json::Value> {
+fn read_value<T: serde::de::DeserializeOwned>(directory: &Path, key: &str) -> T {
     let database = open_database(directory);
     let table = database.begin_read().unwrap().open_table(VALUE_TABLE).unwrap();
-    serde_json::from_slice(table.get("enrollment").unwrap().unwrap().value()).unwrap()
+    serde_json::from_slice(table.get(key).unwrap().unwrap().value()).unwrap()
 }
 
 /// Removes what format 3 has added to the enrollment.
 fn convert_to_format_2(directory: &Path) {
-    let mut enrollment = read_enrollment(directory);
+    let mut enrollment: serde_json::Map<_, _> = read_value(directory, "enrollment");
     enrollment.remove("group_id").unwrap();
     let database = open_database(directory);
     let transaction = database.begin_write().unwrap();
@@ -72,8 +72,14 @@ async fn refuse_log_with_missing_entry() {
     drop(table);
     transaction.commit().unwrap();
     drop(database);
+    convert_to_format_2(cluster.get_directory(&leader));
     check_start_refused(&cluster, &leader, &format!("expected_index={index}")).await;
-    assert!(runtime::read_surviving_state(cluster.get_directory(&leader)).await.is_err());
+    // The refused process may not have released its lock yet.
+    let copy = tempfile::tempdir().unwrap();
+    std::fs::write(copy.path().join("controller.redb"), cluster.read_database(&leader)).unwrap();
+    assert_eq!(read_value::<u32>(copy.path(), "format_version"), 2, "a failed upgrade must permit a downgrade");
+    let error = runtime::read_surviving_state(copy.path()).await.unwrap_err();
+    assert!(error.to_string().contains("expected_index"), "error={error}");
 }
 
 #[tokio::test]

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tervol_harness::process::run_command;
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::{self, NbdClient};
 
@@ -175,7 +176,10 @@ fn check_export(cluster: &LocalCluster, name: &str, window: &Window) -> Result<N
 }
 
 fn check_fixture(archive_path: &Path) -> Result<()> {
-    let (cluster, expected) = extract_fixture(archive_path)?;
+    check_extracted_fixture(archive_path, extract_fixture(archive_path)?)
+}
+
+fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalCluster, Expectation)) -> Result<()> {
     cluster.start_all_nodes()?;
     for (command, expected) in &expected.outputs {
         let actual = serde_json::from_str(&run_line(&cluster, &format!("{command} --json"))?)?;
@@ -183,7 +187,7 @@ fn check_fixture(archive_path: &Path) -> Result<()> {
     }
     for (name, window) in &expected.exports {
         let is_volume = !name.contains('@');
-        if is_volume && !archive_path.ends_with("stored-data-0.1.0.tar.gz") {
+        if is_volume && !archive_path.to_string_lossy().ends_with("-0.1.0.tar.gz") {
             // The killed gateway of the archive holds the volume, and had another `socket_path`. Version 0.1.0 did not
             // record that, so its attachments must continue without an operator.
             run_line(&cluster, &format!("volume detach {name} --force"))?;
@@ -237,6 +241,27 @@ fn recover_controllers_from_released_directories() -> Result<()> {
     }
     cluster.close();
     Ok(())
+}
+
+#[test]
+fn kill_nodes_during_migration() -> Result<()> {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/used-cluster-0.1.0.tar.gz");
+    let (cluster, expected) = extract_fixture(&archive_path)?;
+    let nodes = cluster.list_nodes()?;
+    for delay_milliseconds in [5, 10, 20, 40, 80, 160, 320, 640, 1280] {
+        let mut processes = Vec::new();
+        for node in nodes.iter().filter(|node| node.role != "gateway") {
+            let config_path = cluster.get_cluster_directory().join(format!("config/{}.toml", node.name));
+            let mut command = cluster.create_tervol_command();
+            command.args([&node.role, "--config"]).arg(config_path).stderr(Stdio::null());
+            processes.push((&node.name, ChildGuard::spawn(&mut command)?));
+        }
+        std::thread::sleep(Duration::from_millis(delay_milliseconds));
+        for (name, mut process) in processes {
+            process.check_running().with_context(|| format!("node={name} delay_milliseconds={delay_milliseconds}"))?;
+        }
+    }
+    check_extracted_fixture(&archive_path, (cluster, expected))
 }
 
 #[test]
