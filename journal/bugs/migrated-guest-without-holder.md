@@ -10,7 +10,8 @@ destination of a pending handoff locked nobody out, and returned a torn image.
 
 **Fix.** A standby now exists only beside its source's attachment. `publish_volume`, through which every change passes, promotes a standby that is
 alone, and ends an unused handoff whose source holds nothing. `config.attachment` is therefore the holder for every check. A gateway refuses a
-`VOLUME+TOKEN` lock on a standby. Since the controller now promotes without a request, a gateway's pending detach and a repeated attach request both
+`VOLUME+TOKEN` lock on a standby, and a forced reservation for the source fences the standby too.
+Since the controller now promotes without a request, a gateway's pending detach and a repeated attach request both
 follow the new generation. Log entries of format 2 are replayed under the old rules, because a promotion allocates an ID.
 
 **Rejected.** Counting the standby in each check leaves the source's gateway free to attach a new client under the guest, and needs another

@@ -270,10 +270,11 @@ impl AttachedVolume {
     /// Sends a change of the writer to the controller, and repeats it at each tick until the config shows it. Must precede
     /// [`Self::send_due_requests`].
     pub fn report_writer(&mut self, now: Timestamp, boot_id: BootId, outputs: &mut Outputs) {
-        let writer = self.write_access.find_writer_to_record().map(|writer| WriterRecord { writer, boot_id });
+        let writers = self.write_access.list_writers();
+        let writer = (!writers.is_empty()).then_some(WriterRecord { writers, boot_id });
         let is_due = writer != self.reported_writer || now >= self.next_tick;
         if is_due && self.is_holder() && writer != self.config.writer {
-            self.reported_writer = writer;
+            self.reported_writer = writer.clone();
             let volume_id = self.config.volume_id;
             outputs.send_control(ControlRequest::RecordWriter { volume_id, generation: self.get_generation(), writer });
         }

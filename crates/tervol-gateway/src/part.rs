@@ -52,6 +52,8 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
             }
             IoRequest::Trim { .. } => align_down(range.end).min(start + MAX_RANGE_BYTES),
             IoRequest::GetAllocation { .. } | IoRequest::GetChanges { .. } => block_start + MAX_RANGE_BYTES,
+            // One part is one log record, so such a write is atomic at any alignment.
+            IoRequest::Write { data, .. } if data.len() as u64 <= MAX_TRANSFER_BYTES => range.end,
             _ => block_start + MAX_TRANSFER_BYTES,
         };
         let end = range.end.min(limit);

@@ -57,6 +57,9 @@ pub trait Export: Send + 'static {
         false
     }
 
+    /// Called before the server closes the connection of a client that may still run, and so reconnect.
+    fn mark_client_unreachable(&self) {}
+
     /// Starts `command`. From an NBD connection, its range is within the export and not empty.
     fn submit_command(&mut self, tag: usize, command: Command);
 

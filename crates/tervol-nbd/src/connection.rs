@@ -323,7 +323,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
                 None => match pin!(self.stream.read_buf(&mut self.parser.get_receive_buffer())).poll(context)? {
                     Poll::Pending => {
                         if let Some(reservation) = &self.reservation {
-                            self.payload_timer.check_stall(context, reservation)?;
+                            let result = self.payload_timer.check_stall(context, reservation);
+                            result.inspect_err(|_| self.export.mark_client_unreachable())?;
                         }
                         break;
                     }

@@ -10,6 +10,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::unix::UCred;
@@ -37,6 +38,13 @@ impl ClientSocket {
 
     pub fn get_peer_credentials(&self) -> UCred {
         self.peer_credentials
+    }
+
+    /// Whether the client has closed its end, even if some of its input is unread.
+    pub fn is_peer_closed(&self) -> io::Result<bool> {
+        let mut descriptors = [PollFd::new(self, PollFlags::empty())];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+        Ok(descriptors[0].revents().contains(PollFlags::HUP))
     }
 
     /// Drops the registered wakers. The new registration reports the socket's current readiness.

@@ -98,11 +98,11 @@ pub struct GatewayReport {
 }
 
 /// An attachment that the controllers record for a gateway, possibly for an earlier process of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedAttachment {
     pub volume_id: VolumeId,
     pub generation: AttachmentGeneration,
-    pub writer: Option<NbdPeer>,
+    pub writers: Vec<NbdPeer>,
     pub is_multi_writer: bool,
 }
 

@@ -34,9 +34,16 @@ pub struct Writer {
     pub lock_token: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterRecord {
-    pub writer: Writer,
-    /// The gateway's process that reported `writer`.
+    /// Sorted, and not empty. Only a multi-writer volume or a shared lock token has several.
+    pub writers: Vec<Writer>,
+    /// The gateway's process that reported `writers`.
     pub boot_id: BootId,
+}
+
+impl WriterRecord {
+    pub fn iter_peers(&self) -> impl Iterator<Item = NbdPeer> {
+        self.writers.iter().map(|writer| writer.peer)
+    }
 }

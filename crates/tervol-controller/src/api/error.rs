@@ -43,7 +43,10 @@ pub enum ApiError {
     AttachedElsewhere { name: String },
     #[error("no gateway other than {gateway:?} holds volume {name:?}, so it needs no handoff")]
     NoHandoffSource { name: String, gateway: String },
-    #[error("volume {name:?} has a pending handoff to gateway {gateway:?}: cancel it first")]
+    #[error(
+        "volume {name:?} has a pending handoff to gateway {gateway:?}: cancel it first, or if the guest already runs \
+         there, complete it with `tervol volume attach --force`"
+    )]
     HandoffPending { name: String, gateway: String },
     #[error("volume {name:?} has no pending handoff: the destination may already have taken over")]
     NoHandoff { name: String },

@@ -235,7 +235,8 @@ impl<'a> StatusReader<'a> {
             replicas: members.chain(learners).collect(),
             rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
             attachment: config.attachment.map(|attachment| AttachmentStatus {
-                writer: config.writer.map(|record| record.writer.peer.to_string()),
+                writer: (config.writer.as_ref())
+                    .map(|record| Vec::from_iter(record.iter_peers().map(|peer| peer.to_string())).join(", ")),
                 gateway: self.state.find_gateway_name(attachment.gateway_id).map(str::to_owned),
                 gateway_id: format!("{:x}", attachment.gateway_id.0),
                 generation: attachment.generation.0,

@@ -63,7 +63,11 @@ impl VolumeRecord {
         if self.fences.may_have_lost_fence(gateway_id) && !is_admitted {
             return Err(AttachError::Fenced { name: name.clone() });
         }
-        self.fences.check_gateway(&self.config, gateway_id, instance)?;
+        match self.fences.check_gateway(&self.config, gateway_id, instance) {
+            // A fence is against old clients, and none of them has the token of this import.
+            Err(AttachError::Fenced { .. }) if self.import_token.is_some() => {}
+            result => result?,
+        }
         if self.is_held_by_other(gateway_id) && !self.is_handoff_destination(gateway_id) {
             return Err(AttachError::AttachedElsewhere { name: name.clone() });
         }
@@ -115,6 +119,9 @@ impl Transaction<'_> {
         };
         if let Some(instance) = instance {
             self.state.has_fences = true;
+            if record.import_token.is_none() {
+                record.fences.lift_fence(gateway_id);
+            }
             record.fences.record_attachment(&record.config, gateway_id, instance);
         }
         record.cancelled_destination_id.take_if(|destination_id| *destination_id == gateway_id);

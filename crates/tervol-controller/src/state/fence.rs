@@ -12,6 +12,28 @@ use super::{Transaction, VolumeRecord};
 
 /// Each reboot that leaves a volume attached adds an entry.
 const DISPLACED_INSTANCE_CAPACITY: usize = 64;
+/// Each deletion of a volume with a fence adds an entry, which the next volume of that name removes.
+const RELEASED_NAME_CAPACITY: usize = 16_384;
+
+/// The fenced gateways of deleted volumes by volume name, newest first. A client reconnects by that name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct NameFences(VecDeque<(String, BTreeSet<GatewayId>)>);
+
+impl NameFences {
+    pub fn save_fences(&mut self, record: &VolumeRecord) {
+        if !record.fences.fenced_gateways.is_empty() {
+            self.0.push_front((record.config.name.clone(), record.fences.fenced_gateways.clone()));
+            self.0.truncate(RELEASED_NAME_CAPACITY);
+        }
+    }
+
+    pub fn transfer_fences(&mut self, record: &mut VolumeRecord) {
+        let index = self.0.iter().position(|(name, _)| *name == record.config.name);
+        if let Some((_, gateway_ids)) = index.and_then(|index| self.0.remove(index)) {
+            record.fences.fenced_gateways.extend(gateway_ids);
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fences {
@@ -79,7 +101,6 @@ impl Fences {
         gateway_id: GatewayId,
         instance: GatewayInstance,
     ) {
-        self.lift_fence(gateway_id);
         if let Some(holder) = self.find_holder(config, gateway_id) {
             self.displaced_instances.push_front(holder);
         }

@@ -17,7 +17,7 @@ impl VolumeRecord {
         Some(RecordedAttachment {
             volume_id: config.volume_id,
             generation: attachment.generation,
-            writer: config.writer.map(|record| record.writer.peer),
+            writers: config.writer.iter().flat_map(|record| record.iter_peers()).collect(),
             is_multi_writer: config.is_multi_writer,
         })
     }

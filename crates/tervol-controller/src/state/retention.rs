@@ -20,6 +20,7 @@ pub(super) struct RetentionState {
     clock_seconds: u64,
     /// By retention ID, and therefore oldest first.
     volume_ids: BTreeMap<u64, VolumeId>,
+    pub name_fences: super::fence::NameFences,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +212,7 @@ impl Transaction<'_> {
         let deletion = record.deletion.take()?;
         let volume_id = record.config.volume_id;
         name.clone_into(&mut record.config.name);
+        self.state.retention.name_fences.transfer_fences(&mut record);
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         let detail = format!("volume_id={volume_id} retention_id={retention_id}");
         self.log_event(EventKind::VolumeRestored, Some(name), None, detail);

@@ -109,7 +109,7 @@ impl Transaction<'_> {
                 self.publish_volume(record)
             }
             Command::RecordWriter { volume_id, generation, writer } => {
-                self.record_writer(*volume_id, *generation, *writer)
+                self.record_writer(*volume_id, *generation, writer.clone())
             }
             Command::SetPendingBalance(scope) => {
                 self.state.pending_balance = *scope;

@@ -94,7 +94,7 @@ impl VolumeRecord {
             }
             // Success tells the operator that the source may resume, which is false after a takeover.
             VolumeUpdate::SetHandoff { gateway: None } => {
-                if self.handoff_gateway.is_none() {
+                if self.handoff_gateway.is_none() && self.cancelled_destination_id.is_none() {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
@@ -120,7 +120,7 @@ impl VolumeRecord {
     /// Fences every gateway but `kept_id`, and ends a handoff to another one.
     pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
         self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
-        self.config.writer = self.config.attachment.and(self.config.writer);
+        self.config.writer = self.config.attachment.and(self.config.writer.take());
         self.config.standby.take_if(|standby| Some(standby.gateway_id) != kept_id);
         self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
         self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
@@ -157,7 +157,8 @@ impl Transaction<'_> {
             }
             VolumeUpdate::Attach { gateway, is_forced } => {
                 let gateway_id = GatewayId::from_name(gateway);
-                if record.is_held_by_other(gateway_id) {
+                // In log entries of format 2, a forced reservation for a handoff's source kept the standby.
+                if record.is_held_by_other(gateway_id) || *is_forced && self.state.has_fences {
                     record.revoke_gateways(Some(gateway_id));
                 }
                 record.fences.lift_fence(gateway_id);
@@ -172,11 +173,12 @@ impl Transaction<'_> {
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
                 record.fences.lift_fence(GatewayId::from_name(gateway));
                 record.handoff_gateway = Some(gateway.clone());
+                record.cancelled_destination_id = None;
                 (EventKind::Handoff, format!("gateway={gateway} may take over"))
             }
             VolumeUpdate::SetHandoff { gateway: None } => {
-                record.config.standby = None;
-                (EventKind::Handoff, format!("cancelled for gateway={}", record.handoff_gateway.take()?))
+                let Some(gateway) = record.cancel_handoff() else { return self.publish_volume(record) };
+                (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
             }
             VolumeUpdate::SetRebuildPriority(is_enabled) => {
                 record.config.has_rebuild_priority = *is_enabled;

@@ -105,7 +105,9 @@ impl Transaction<'_> {
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
         self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
         let config = VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members);
-        Some(VolumeRecord::new(config, creation_token, self.state.revision))
+        let mut record = VolumeRecord::new(config, creation_token, self.state.revision);
+        self.state.retention.name_fences.transfer_fences(&mut record);
+        Some(record)
     }
 
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId, with_snapshots: bool) -> Option<()> {
@@ -121,7 +123,9 @@ impl Transaction<'_> {
 
     /// Returns the gateways whose grants of exactly this name have ended.
     pub(super) fn release_name(&mut self, name: &str) -> Vec<String> {
-        self.state.volume_ids_by_name.remove(name);
+        if let Some(record) = self.state.volume_ids_by_name.remove(name).and_then(|id| self.state.volumes.get(&id)) {
+            self.state.retention.name_fences.save_fences(record);
+        }
         self.state.last_deletion_revision = Revision(self.allocate_id());
         self.remove_volume_grants(name)
     }

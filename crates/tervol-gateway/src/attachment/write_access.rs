@@ -30,7 +30,11 @@ impl WriteAccess {
         Self { connected_writers: BTreeMap::new(), absent_writers: absent_writers.into_iter().collect() }
     }
 
-    pub fn find_conflicting_writer(&self, writer: Writer) -> Option<Writer> {
+    pub fn find_conflicting_writer(&self, writer: Writer, is_multi_writer: bool) -> Option<Writer> {
+        if is_multi_writer {
+            // A TCP connection that its client has abandoned can still deliver writes, after those of its successor.
+            return self.connected_writers.values().copied().find(|other| *other == writer && is_remote(other));
+        }
         let other_absent_writers = self.iter_absent_writers().filter(|other| *other != writer);
         self.connected_writers
             .values()
@@ -79,9 +83,9 @@ impl WriteAccess {
         self.connected_writers.values().copied().filter(is_remote).chain(self.iter_absent_writers()).collect()
     }
 
-    /// Returns the writer that the gateway's next process must wait for. It could not recognize an unknown one.
-    pub fn find_writer_to_record(&self) -> Option<Writer> {
-        let mut writers = self.iter_absent_writers().chain(self.connected_writers.values().copied());
-        writers.find(|writer| writer.peer != NbdPeer::Unknown)
+    /// Returns the writers that the gateway's next process must wait for, sorted.
+    pub fn list_writers(&self) -> Vec<Writer> {
+        let writers = self.iter_absent_writers().chain(self.connected_writers.values().copied());
+        BTreeSet::from_iter(writers).into_iter().collect()
     }
 }

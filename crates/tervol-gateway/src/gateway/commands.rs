@@ -79,14 +79,14 @@ impl GatewayCore {
         });
         let result = result.map_err(ControlError::from).map(|(config, generation)| {
             let volume_id = config.volume_id;
-            let absent_writer = self.find_inherited_writer(&config);
+            let absent_writers = self.find_inherited_writers(&config).unwrap_or_default();
             self.end_attachment(volume_id, IoError::Fenced);
             self.control_requests.finish_detach_if(volume_id, |_| true);
             self.outputs.counters.attachments += 1;
             let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
             volume.client_count = attach.clients.len();
             volume.lock_token = attach.lock_token;
-            volume.write_access = WriteAccess::new(absent_writer);
+            volume.write_access = WriteAccess::new(absent_writers);
             self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
             let summary = volume.get_summary();
             self.volumes.insert(volume_id, volume);

@@ -20,8 +20,9 @@ impl GatewayCore {
         if lock_token.is_some() && !volume.is_holder() && !matches!(peer, NbdPeer::Host(_)) {
             return Err(AttachError::AttachedElsewhere { name: volume.config.name.clone() }.into());
         }
-        let conflicting_writer = volume.write_access.find_conflicting_writer(Writer { peer, lock_token });
-        if let Some(writer) = conflicting_writer.filter(|_| !volume.config.is_multi_writer) {
+        let conflicting_writer =
+            volume.write_access.find_conflicting_writer(Writer { peer, lock_token }, volume.config.is_multi_writer);
+        if let Some(writer) = conflicting_writer {
             tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");
             return Ok(false);
         }
@@ -43,27 +44,27 @@ impl GatewayCore {
         tracing::warn!(volume = volume.config.name, %peer, "the writer is unreachable; if it is gone, run `volume detach --force`");
     }
 
-    /// Returns the writers of the client's volume that have yet to reconnect.
-    pub(crate) fn list_absent_writers(&mut self, client_id: ClientId) -> Vec<Writer> {
-        self.find_client_volume(client_id).iter().flat_map(|volume| volume.write_access.iter_absent_writers()).collect()
+    /// Returns the writers that have yet to reconnect.
+    pub(crate) fn list_absent_writers(&self) -> Vec<Writer> {
+        self.volumes.values().flat_map(|volume| volume.write_access.iter_absent_writers()).collect()
     }
 
     /// `writer` must be unable to reconnect.
-    pub(crate) fn remove_absent_writer(&mut self, client_id: ClientId, writer: Writer) {
-        let Some(volume) = self.find_client_volume(client_id) else { return };
-        volume.write_access.remove_absent_writer(writer);
+    pub(crate) fn remove_absent_writer(&mut self, writer: Writer) {
+        self.volumes.values_mut().for_each(|volume| volume.write_access.remove_absent_writer(writer));
+        self.deadline = Timestamp::default();
     }
 
-    /// Returns the writer that a new attachment with `config` takes over from the one that it replaces.
-    pub(super) fn find_inherited_writer(&self, config: &VolumeConfig) -> Option<Writer> {
+    /// Returns the writers that a new attachment with `config` takes over from the one that it replaces.
+    pub(super) fn find_inherited_writers(&self, config: &VolumeConfig) -> Option<Vec<Writer>> {
         config.attachment.filter(|holder| holder.gateway_id == self.gateway_id)?;
-        let record = config.writer?;
+        let record = config.writer.as_ref()?;
         let is_absent = match self.volumes.get(&config.volume_id) {
             Some(volume) => volume.write_access.has_absent_writers(),
             // A writer of this process has closed its connections, but the new attachment has preceded the detach.
             None => record.boot_id != self.boot_id,
         };
-        is_absent.then_some(record.writer)
+        is_absent.then(|| record.writers.clone())
     }
 
     fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {

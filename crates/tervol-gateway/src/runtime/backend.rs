@@ -12,8 +12,9 @@ use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
 use super::export_filter::ExportFilter;
+use super::release::remove_exited_writers;
 use super::shards::Shards;
-use super::socket_peer::{build_user_filter, has_process_exited, identify_process};
+use super::socket_peer::{build_user_filter, identify_process};
 use crate::gateway::pinned_name::strip_pin;
 use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
@@ -165,7 +166,7 @@ impl Backend for VolumeBackend {
             result => result,
         };
         let mut export = result.map_err(convert_control_error)?.check_pin(pinned_name)?;
-        export.remove_exited_writers().await;
+        remove_exited_writers(&export.shared).await;
         let peer = is_writer.then_some(self.peer);
         let may_write = export.shared.update_state(|state| state.core.admit_client(export.client_id, peer));
         export.writer = may_write.map_err(convert_control_error)?.then_some(self.peer);
@@ -219,16 +220,6 @@ impl VolumeExport {
         );
         Err(ExportError::Refused { reason })
     }
-
-    async fn remove_exited_writers(&self) {
-        let absent_writers = self.shared.lock_state().core.list_absent_writers(self.client_id);
-        for writer in absent_writers {
-            let has_exited = tokio::task::spawn_blocking(move || has_process_exited(writer.peer)).await;
-            if has_exited.unwrap_or(false) {
-                self.shared.lock_state().core.remove_absent_writer(self.client_id, writer);
-            }
-        }
-    }
 }
 
 impl Export for VolumeExport {
@@ -251,6 +242,10 @@ impl Export for VolumeExport {
 
     fn is_read_only(&self) -> bool {
         self.writer.is_none()
+    }
+
+    fn mark_client_unreachable(&self) {
+        self.shared.lock_state().core.mark_client_unreachable(self.client_id);
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {

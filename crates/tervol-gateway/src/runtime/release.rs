@@ -1,13 +1,24 @@
-//! Decides when to release the attachments that an earlier process of this gateway has left.
+//! Decides when to release the attachments that an earlier process of this gateway or an absent writer has left.
 
 use std::time::Duration;
 
 use tervol_protocol::{GatewayInstance, NbdPeer, RecordedAttachment, Release};
 
+use super::driver::SharedCore;
 use super::socket_peer::has_process_exited;
 
 /// How long a client that the gateway cannot identify has to reconnect.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub(super) async fn remove_exited_writers(shard: &SharedCore) {
+    let absent_writers = shard.lock_state().core.list_absent_writers();
+    for writer in absent_writers {
+        let has_exited = tokio::task::spawn_blocking(move || has_process_exited(writer.peer)).await;
+        if has_exited.unwrap_or(false) {
+            shard.update_state(|state| state.core.remove_absent_writer(writer));
+        }
+    }
+}
 
 /// `unused_duration` is how long a client could have reconnected. Blocks on `/proc`.
 pub(super) fn plan_release(
@@ -15,13 +26,13 @@ pub(super) fn plan_release(
     instance: GatewayInstance,
     unused_duration: Duration,
 ) -> Option<Release> {
-    let RecordedAttachment { volume_id, generation, writer, is_multi_writer } = *attachment;
+    let RecordedAttachment { volume_id, generation, ref writers, is_multi_writer } = *attachment;
     // A running process and a client over TLS keep their claim.
-    if writer.is_some_and(|peer| !has_process_exited(peer)) {
+    if writers.iter().any(|peer| *peer != NbdPeer::Unknown && !has_process_exited(*peer)) {
         return None;
     }
-    // A `start_id` of 0 means that `/proc` hides the process, which then only seems to have exited.
-    let has_writer_exited = !is_multi_writer && matches!(writer, Some(NbdPeer::Process { start_id: 1.., .. }));
+    // A `start_id` of 0 means that `/proc` hides the process.
+    let has_writer_exited = !is_multi_writer && matches!(writers[..], [NbdPeer::Process { start_id: 1.., .. }]);
     let release = Release { volume_id, generation, instance, has_writer_exited };
     (has_writer_exited || unused_duration >= RECONNECT_TIMEOUT).then_some(release)
 }
@@ -41,12 +52,13 @@ mod tests {
             (Some(exited), false, [Some(true), Some(true)]),
             (Some(exited), true, [None, Some(false)]),
             (Some(NbdPeer::Process { pid: i32::MAX, start_id: 0 }), false, [None, Some(false)]),
+            (Some(NbdPeer::Unknown), false, [None, Some(false)]),
             (None, false, [None, Some(false)]),
         ] {
             let attachment = RecordedAttachment {
                 volume_id: Default::default(),
                 generation: Default::default(),
-                writer,
+                writers: Vec::from_iter(writer),
                 is_multi_writer,
             };
             let releases = [Duration::ZERO, RECONNECT_TIMEOUT]

@@ -10,7 +10,7 @@ use tervol_protocol::{
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::release::plan_release;
+use super::release::{plan_release, remove_exited_writers};
 use super::shards::Shards;
 use crate::GatewayOptions;
 
@@ -49,6 +49,7 @@ impl Reporter {
         let GatewayOptions { name, boot_id, instance, .. } = self.options.clone();
         let mut report = GatewayReport { name, boot_id, instance, duration, ..GatewayReport::default() };
         for shard in shards.get_all() {
+            remove_exited_writers(shard).await;
             let mut state = shard.lock_state();
             // A shard that stops has dropped the volumes of its clients.
             if state.is_stopping {

@@ -4,6 +4,8 @@ use std::sync::LazyLock;
 
 use nix::unistd::{Uid, User};
 use procfs::process::{Process, StatFlags};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use tervol_protocol::{GatewayId, NbdPeer};
 use tokio::net::unix::UCred;
 
@@ -25,7 +27,12 @@ pub(super) fn identify_process(credentials: UCred) -> NbdPeer {
 }
 
 pub(super) fn has_process_exited(peer: NbdPeer) -> bool {
-    matches!(peer, NbdPeer::Process { pid, start_id } if find_start_id(pid) != Some(start_id))
+    match peer {
+        // `/proc` hides this process.
+        NbdPeer::Process { pid, start_id: 0 } => Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH)),
+        NbdPeer::Process { pid, start_id } => find_start_id(pid) != Some(start_id),
+        NbdPeer::Host(_) | NbdPeer::Unknown => false,
+    }
 }
 
 /// Returns `None` if the process has exited, or if `/proc` hides the processes of other users.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
-use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls};
 use tervol_protocol::{GatewayId, NbdPeer};
-use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
+use tervol_transport::{CertificateInfo, Credentials, Role, TrustError, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -119,13 +118,17 @@ async fn serve_socket(
     };
     let result = tokio::select! {
         biased;
-        error = config.credentials.wait_for_refusal(&peer) => return Err(error.into()),
+        error = config.credentials.wait_for_refusal(&peer) => {
+            // Only a revocation is permanent.
+            if !matches!(error, TrustError::Revoked { .. }) {
+                backend.mark_peer_unreachable();
+            }
+            return Err(error.into());
+        }
         result = serve_stream => result,
     };
-    // After an ICMP error, Linux reports that in place of the timeout.
-    if let Err(ConnectionError::Io(error)) = &result
-        && !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
-    {
+    // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
+    if result.is_err() {
         backend.mark_peer_unreachable();
     }
     drop(backend);

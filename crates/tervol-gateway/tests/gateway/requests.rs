@@ -231,3 +231,11 @@ fn window_follows_the_volumes_own_throughput() {
     }
     assert_eq!(get_operations(&scenario.take_requests()).len(), 3);
 }
+
+#[test]
+fn send_unaligned_write_of_maximum_transfer_size_as_one_operation() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.gateway.submit_request(client_id, 0, build_write(512, MAX_TRANSFER_BYTES, 1));
+    let ranges: Vec<_> = get_operations(&scenario.take_requests()).into_iter().map(Operation::get_range).collect();
+    assert_eq!(ranges, [(512, MAX_TRANSFER_BYTES)]);
+}

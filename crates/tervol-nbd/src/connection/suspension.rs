@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::handshake::Handshake;
 use crate::socket::ClientSocket;
 use crate::wire::Negotiated;
 use crate::{Backend, Export};
+
+/// A connection is not read under backpressure, but a client that has exited must give up its right to write.
+const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -94,10 +98,16 @@ impl<E: Export> IdleConnection<E> {
         mut self,
         mut phases: watch::Receiver<Phase>,
     ) -> Result<Option<Self>, ConnectionError> {
+        let mut hangup_checks = tokio::time::interval(HANGUP_CHECK_INTERVAL);
+        hangup_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let phase = *phases.borrow_and_update();
             self.is_slow &= phase != Phase::Running;
             let transmission = &mut self.transmission;
+            // Requests that waited for a new phase or process could overwrite the writes of the client's next connection.
+            if transmission.stream.is_peer_closed()? {
+                return Ok(None);
+            }
             transmission.request_limit = match phase {
                 Phase::Draining => 0,
                 Phase::Retrying if self.is_slow => 1,
@@ -106,6 +116,11 @@ impl<E: Export> IdleConnection<E> {
             let poll_transmission = poll_fn(|context| {
                 if transmission.poll_until_closed(context)?.is_ready() {
                     return Poll::Ready(Ok::<_, ConnectionError>(false));
+                }
+                while transmission.get_request_count() > 0 && hangup_checks.poll_tick(context).is_ready() {
+                    if transmission.stream.is_peer_closed()? {
+                        return Poll::Ready(Ok(false));
+                    }
                 }
                 let is_drained = phase == Phase::Draining
                     && transmission.in_flight.is_empty()

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use tervol_nbd::client::{Command, NbdClient};
-use tervol_nbd::{Backend, IdleConnection, Listener, Server, format_export_uri};
+use tervol_nbd::{Backend, IdleConnection, Listener, MAX_CONNECTION_REQUESTS, Server, format_export_uri};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::memory_backend::MemoryBackend;
+use crate::memory_backend::{MemoryBackend, TestServer};
 
 const SIZE_BYTES: usize = 4 << 20;
 const PAUSE_DURATION: Duration = Duration::from_millis(5);
@@ -63,6 +63,23 @@ async fn continue_connection_from_saved_state() {
 }
 
 #[tokio::test]
+async fn discard_requests_of_connection_that_closed_during_suspension() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    let client = tokio::select! {
+        never = server.serve_connections() => match never {},
+        result = spawn_blocking(move || NbdClient::connect(&format_export_uri(&path, "db"))) => result.unwrap().unwrap(),
+    };
+    server.suspend_connections(PAUSE_DURATION).await;
+    client.split().0.send_request(1, Command::Write { offset: 0, data: b"stale" }).unwrap();
+    while backend.lock_disk().open_count > 0 {
+        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
+    }
+    assert_eq!(backend.lock_disk().command_count, 0);
+}
+
+#[tokio::test]
 async fn suspend_only_after_requests_in_flight_have_completed() {
     let directory = tempfile::tempdir().unwrap();
     let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
@@ -82,4 +99,17 @@ async fn suspend_only_after_requests_in_flight_have_completed() {
     server.suspend_connections(PAUSE_DURATION).await;
     assert_eq!(server.get_idle_connections().len(), 1);
     client.await.unwrap();
+}
+
+#[test]
+fn close_export_of_client_that_exits_under_backpressure() {
+    let server = TestServer::start(4096);
+    server.lock_disk().is_stalled = true;
+    let (mut sender, receiver) = NbdClient::connect(&server.get_uri("db")).unwrap().split();
+    for cookie in 0..=MAX_CONNECTION_REQUESTS as u64 {
+        sender.send_request(cookie, Command::Read { offset: 0, length: 1 }).unwrap();
+    }
+    server.wait_until(|disk| disk.command_count == MAX_CONNECTION_REQUESTS);
+    drop((sender, receiver));
+    server.wait_until(|disk| disk.open_count == 0);
 }

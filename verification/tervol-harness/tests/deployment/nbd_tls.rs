@@ -203,6 +203,35 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
 }
 
 #[test]
+fn refuse_second_writing_connection_of_one_host_on_multi_writer_volume() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "volume multi-writer db on")?;
+    let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    assert_error(run_tool(&cluster, &format!("qemu-io {arguments} -c flush")), "Permission denied");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_for_writer_after_connection_reset() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    let rules = format!(
+        "add table ip faults; add chain ip faults input {{ type filter hook input priority 0; }}; \
+         add rule ip faults input tcp sport {NBD_PORT} reject with tcp reset"
+    );
+    run_command(cluster.get_network().create_command("nft").arg(rules))?;
+    qemu.stdin.as_mut().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+    wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
+    assert_error(volume.connect().map(drop), "may reconnect");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn keep_volume_for_unreachable_writer_until_it_reconnects() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;

@@ -20,6 +20,14 @@ fn write_block(uri: &str) -> Result<()> {
     Ok(NbdClient::connect(uri)?.write_at(0, &[1; 4096])?)
 }
 
+/// The lock is refused for another cause while the volume has a connection.
+fn wait_for_absent_writer(uri: &str) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let result = format!("{:?}", NbdClient::connect(&uri.replace("/db?", "/db+5?")).map(drop));
+        result.contains("may reconnect").then_some(()).with_context(|| format!("the lock has result={result}"))
+    })
+}
+
 #[test]
 fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
     let cluster = start_with_gateways(2)?;
@@ -43,6 +51,64 @@ fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
         run_line(&cluster, "volume attach db --gateway gateway-1")?;
         write_block(&uri)?;
     }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_for_writer_whose_stalled_connection_was_closed() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri;
+    let socket_path = uri.split_once("?socket=").context("the URI has no socket")?.1;
+    let handshake = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02db".as_slice();
+    let write_header = [b"\x25\x60\x95\x13\0\0\0\x01".as_slice(), &[0; 16], &(32_u32 << 20).to_be_bytes()].concat();
+    let mut socket = std::os::unix::net::UnixStream::connect(socket_path)?;
+    socket.write_all(&[handshake, &write_header, &vec![0; 8 << 20]].concat())?;
+    // The second read waits for the memory of the incomplete write.
+    let mut readers = Vec::new();
+    for _ in 0..2 {
+        let (mut sender, receiver) = NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?.split();
+        sender.send_request(1, tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 })?;
+        readers.push((sender, receiver));
+    }
+    wait_for_log(&cluster, "gateway-1", "no byte of a write's payload")?;
+    drop(readers);
+    wait_for_absent_writer(&uri)?;
+    write_block(&uri)?;
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn release_volume_when_absent_writer_exits() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let qemu = start_qemu_writer(&cluster, "--qemu")?;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&qemu), Signal::STOP)?;
+    cluster.restart_node("gateway-1")?;
+    drop(wait_until(TIMEOUT, || volume.connect())?);
+    drop(qemu);
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_multi_writer_volume_for_each_writer_across_restart() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "volume multi-writer db on")?;
+    let qemu = start_qemu_writer(&cluster, "--qemu")?;
+    let _client = volume.connect()?;
+    wait_until(TIMEOUT, || {
+        let writers = show_volume(&cluster, "db")?["attachment"]["writer"].to_string();
+        writers.contains(", ").then_some(()).with_context(|| format!("writers={writers} has one entry"))
+    })?;
+    cluster.kill_node("gateway-1")?;
+    drop(qemu);
+    cluster.start_node("gateway-1")?;
+    wait_for_absent_writer(&volume.uri)?;
     cluster.close();
     Ok(())
 }

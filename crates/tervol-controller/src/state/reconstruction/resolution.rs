@@ -114,7 +114,7 @@ impl<'a> Evidence<'a> {
         if let Some(previous) = self.find_attached_config().filter(|_| self.is_confirmed(state)) {
             config.attachment = previous.attachment;
             config.takeover = previous.takeover;
-            config.writer = previous.writer;
+            config.writer = previous.writer.clone();
         }
         Some(config)
     }

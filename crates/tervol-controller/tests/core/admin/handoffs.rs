@@ -1,4 +1,4 @@
-//! The holder of a volume during and after a handoff from gateway 1 to gateway 2.
+//! The holder and the fences of a volume. Each handoff is from gateway 1 to gateway 2.
 
 use tervol_controller::api::ApiError;
 use tervol_controller::{AdminRequest, Command, VolumeUpdate};
@@ -94,6 +94,42 @@ fn end_unused_handoff_when_source_detaches() {
     detach_holder(&mut fixture);
     attach_gateway(&mut fixture, 3).unwrap();
     assert_eq!(attach_gateway(&mut fixture, 2), Err(AttachError::AttachedElsewhere { name: "db".into() }));
+}
+
+#[test]
+fn keep_fence_for_next_volume_of_same_name() {
+    let mut fixture = create_fixture();
+    attach_gateway(&mut fixture, 1).unwrap();
+    update_volume(&mut fixture, VolumeUpdate::Detach { is_forced: true }).unwrap();
+    for _ in 0..2 {
+        fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
+        fixture.create_volume("db").unwrap();
+        assert_eq!(attach_gateway(&mut fixture, 1), Err(AttachError::Fenced { name: "db".into() }));
+    }
+    reserve_volume(&mut fixture, 1, false);
+    attach_gateway(&mut fixture, 1).unwrap();
+}
+
+#[test]
+fn fence_standby_at_forced_reservation() {
+    for index in [1, 3] {
+        let mut fixture = create_pending_handoff();
+        attach_gateway(&mut fixture, 2).unwrap();
+        reserve_volume(&mut fixture, index, true);
+        assert_eq!(fixture.get_config().standby, None);
+        assert_eq!(attach_gateway(&mut fixture, 2), Err(AttachError::Fenced { name: "db".into() }));
+    }
+}
+
+#[test]
+fn accept_repeated_cancellation_until_destination_attaches() {
+    let mut fixture = create_pending_handoff();
+    for _ in 0..2 {
+        assert_eq!(set_handoff(&mut fixture, None), Ok(()));
+    }
+    detach_holder(&mut fixture);
+    attach_gateway(&mut fixture, 2).unwrap();
+    assert_destination_is_holder(&mut fixture);
 }
 
 /// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
