@@ -15,8 +15,6 @@ mod servers;
 mod shards;
 mod socket_peer;
 mod tls_listener;
-mod vhost_server;
-mod vhost_sockets;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -36,7 +34,6 @@ pub use self::shards::Shards;
 pub use self::socket_peer::get_kernel_boot_id;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
-pub use self::vhost_sockets::get_vhost_user_directory;
 use crate::GatewayOptions;
 
 #[derive(Clone, Debug)]

@@ -1,4 +1,4 @@
-//! Black-box tests and benchmarks. The harness reaches Tervol only through its command line, NBD, vhost-user and signals.
+//! Black-box tests and benchmarks. The harness reaches Tervol only through its command line, NBD and signals.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -21,7 +21,6 @@
 
 pub mod acceptance;
 pub mod bench;
-pub mod blkio_client;
 pub mod checker;
 pub mod cluster;
 pub mod command_times;

@@ -24,7 +24,7 @@ pub struct LinuxGuest {
 }
 
 impl LinuxGuest {
-    /// Returns when the guest accepts commands. `disk` is an NBD URI, or the path of a vhost-user socket.
+    /// Returns when the guest accepts commands. `disk` is an NBD URI.
     pub fn boot(disk: &str, extra_arguments: &[&str]) -> Result<Self> {
         let mut guest = Self::spawn(disk, extra_arguments)?;
         guest.read_output().context("the guest did not boot")?;
@@ -74,21 +74,9 @@ impl LinuxGuest {
 
 fn list_disk_arguments(disk: &str) -> Vec<String> {
     let disk = disk.replace(',', ",,");
-    if !disk.starts_with('/') {
-        // By default, QEMU pauses the guest at some write errors, which would hide them from its log.
-        let options =
-            "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
-        return vec!["-drive".into(), format!("file={disk},{options}")];
-    }
-    let arguments = [
-        ["-object", "memory-backend-memfd,id=memory,size=256M,share=on"],
-        ["-machine", "memory-backend=memory"],
-        // The guest uses one queue per processor.
-        ["-smp", "2"],
-        ["-chardev", &format!("socket,id=disk,path={disk},reconnect=1")],
-        ["-device", "vhost-user-blk-pci,chardev=disk"],
-    ];
-    arguments.as_flattened().iter().map(ToString::to_string).collect()
+    // By default, QEMU pauses the guest at some write errors, which would hide them from its log.
+    let options = "format=raw,node-name=disk,if=virtio,cache=none,discard=unmap,werror=report,file.reconnect-delay=120";
+    vec!["-drive".into(), format!("file={disk},{options}")]
 }
 
 /// Returns the directory of the kernel and the initramfs.

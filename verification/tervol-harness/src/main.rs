@@ -6,7 +6,6 @@ use tervol_harness::acceptance::{self, AcceptanceArguments};
 use tervol_harness::bench::cpu_cost::{self, CpuCostArguments};
 use tervol_harness::bench::external::{self, ExternalArguments};
 use tervol_harness::bench::failover::{self, FailoverArguments};
-use tervol_harness::bench::frontends::{self, FrontendArguments};
 use tervol_harness::bench::main_job::{self, MainJobArguments};
 use tervol_harness::bench::matrix::storm::{self, StormArguments};
 use tervol_harness::bench::matrix::{self, MatrixArguments};
@@ -46,8 +45,6 @@ enum Arguments {
     Neighbor(NeighborArguments),
     /// Offer several times what links or disks carry, and measure throughput, fairness, memory and false failures
     Overload(OverloadArguments),
-    /// Compare the latency and CPU time of vhost-user-blk and NBD on one volume
-    Frontends(FrontendArguments),
     /// Measure what a rebuild sends and retains
     Retention(RetentionArguments),
     /// Run closed-loop load without a fault, and fail if it causes a failover, an eviction or a rebuild
@@ -87,7 +84,6 @@ fn main() -> Result<()> {
         Arguments::CpuCost(arguments) => cpu_cost::run_benchmark(&arguments),
         Arguments::Neighbor(arguments) => neighbor::run_benchmark(&arguments),
         Arguments::Overload(arguments) => overload::run_benchmark(&arguments),
-        Arguments::Frontends(arguments) => frontends::run_benchmark(&arguments),
         Arguments::Retention(arguments) => retention::run_experiment(&arguments),
         Arguments::Saturation(arguments) => saturation::run_benchmark(&arguments),
         Arguments::Scaling(arguments) => scaling::run_benchmark(&arguments),

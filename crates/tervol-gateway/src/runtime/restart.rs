@@ -167,13 +167,8 @@ impl Restarter {
             never = servers.serve_connections() => match never {},
             result = self.check_program(state_file) => result?,
         }
-        tokio::select! {
-            never = servers.vhost.serve_connections() => match never {},
-            result = timeout(DRAIN_TIMEOUT, servers.nbd.suspend_connections(PAUSE_DURATION)) => {
-                result.map_err(|_| RestartError::DrainTimeout)?;
-            }
-        }
-        servers.vhost.suspend_connections().await;
+        let suspension = servers.nbd.suspend_connections(PAUSE_DURATION);
+        timeout(DRAIN_TIMEOUT, suspension).await.map_err(|_| RestartError::DrainTimeout)?;
         // The check has permitted closing connections over TLS only if it saw one.
         if let (0, connection_count @ 1..) = (checked_tls_count, self.tls_connections.get_count()) {
             return Err(RestartError::TlsConnections { connection_count });

@@ -1,7 +1,5 @@
 //! `tervol volume`
 
-mod socket;
-
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -71,8 +69,6 @@ pub enum VolumeCommand {
         #[command(flatten)]
         arguments: super::uri::UriArguments,
     },
-    /// Create the vhost-user-blk socket and print its path; using it attaches the volume
-    Socket(socket::SocketCommand),
     /// Show a volume's health, replicas and rebuilds
     Show {
         name: String,
@@ -91,7 +87,7 @@ pub enum VolumeCommand {
     Import(super::image::ImportCommand),
     /// Write a volume to a new sparse raw image
     Export(super::image::ExportCommand),
-    /// Grow a volume online. Guests on vhost-user, and NBD connections that are opened afterwards, have the new size
+    /// Grow a volume online. NBD connections that are opened afterwards have the new size
     Resize {
         name: String,
         /// A multiple of 4 KiB, such as 2GiB
@@ -168,7 +164,6 @@ impl VolumeCommand {
                 drop(spinner);
                 print_line(format_args!("Resized {name} to {}", format_bytes(size.0)))
             }
-            Self::Socket(command) => command.run_command(client).await,
             Self::Limits(command) => command.run_command(client).await,
             Self::Attachment(command) => command.run_command(client).await,
             Self::Recover(command) => command.run_command(client).await,

@@ -6,7 +6,6 @@ pub mod cpu_cost;
 mod disk_limit;
 pub mod external;
 pub mod failover;
-pub mod frontends;
 mod link_limit;
 pub mod main_job;
 pub mod matrix;

@@ -5,4 +5,3 @@ mod linux_guest;
 mod migration;
 mod nbd_tools;
 mod postgres;
-mod vhost_user;
