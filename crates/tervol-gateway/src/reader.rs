@@ -1,6 +1,6 @@
 //! One client's read-only view of a snapshot. It holds no attachment, and fails over between the in-sync replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tervol_protocol::{
     Lane, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision,
@@ -17,8 +17,6 @@ pub(crate) struct SnapshotReader {
     timeouts: Timeouts,
     pub listing: SnapshotListing,
     pub snapshot: SnapshotSummary,
-    /// The snapshots that requests have compared this one with.
-    base_ids: BTreeSet<SnapshotId>,
     pub queue: RequestQueue,
     /// Indexes the voting members, the primary first, modulo their count.
     server_index: usize,
@@ -33,8 +31,8 @@ pub(crate) struct SnapshotReader {
     outage_start: Option<Timestamp>,
     /// Nothing is sent before this time.
     retry_time: Option<Timestamp>,
-    /// The first and the latest of a series of answers that found a damaged block.
-    damage_times: Option<(Timestamp, Timestamp)>,
+    /// When an answer first found a damaged block, by the sequence of the unanswered operation.
+    damage_times: BTreeMap<u64, Timestamp>,
     /// A replica failed, so the members or the snapshots may have changed.
     pub is_listing_stale: bool,
 }
@@ -46,7 +44,6 @@ impl SnapshotReader {
             timeouts,
             listing,
             snapshot,
-            base_ids: BTreeSet::new(),
             queue: RequestQueue::default(),
             server_index: 0,
             last_sequence: 0,
@@ -56,12 +53,12 @@ impl SnapshotReader {
             last_progress: Timestamp::default(),
             outage_start: None,
             retry_time: None,
-            damage_times: None,
+            damage_times: BTreeMap::new(),
             is_listing_stale: false,
         }
     }
 
-    /// Adopts `listing`, which is current as of `revision`. Fails if a snapshot that this reader uses is gone.
+    /// Adopts `listing`, which is current as of `revision`. Fails if the snapshot is gone.
     pub fn update_listing(&mut self, revision: Revision, listing: Option<SnapshotListing>) -> Result<(), IoError> {
         let config = &self.listing.config;
         if revision < config.revision {
@@ -69,8 +66,7 @@ impl SnapshotReader {
         }
         let listing = listing.filter(|listing| listing.config.volume_id == config.volume_id);
         self.listing = listing.ok_or(IoError::VolumeDeleted)?;
-        let is_intact = self.base_ids.iter().chain([&self.snapshot.id]).all(|id| self.is_listed(*id));
-        is_intact.then_some(()).ok_or(IoError::SnapshotDeleted)
+        self.is_listed(self.snapshot.id).then_some(()).ok_or(IoError::SnapshotDeleted)
     }
 
     fn is_listed(&self, id: SnapshotId) -> bool {
@@ -87,9 +83,6 @@ impl SnapshotReader {
             (_, None) => Err(IoError::InvalidRange { offset, length }),
             _ if length == 0 => Ok(request.get_empty_output()),
             (_, Some(end)) => {
-                if let IoRequest::GetChanges { base_id, .. } = request {
-                    self.base_ids.insert(base_id);
-                }
                 return self.queue.push_request(self.client_id, tag, &request, offset..end, outputs);
             }
         };
@@ -113,12 +106,13 @@ impl SnapshotReader {
             return;
         }
         match reply.result {
-            Some(Err(OperationError::Unreadable)) if self.record_damage(now) => self.switch_server(now, outputs),
+            Some(Err(OperationError::Unreadable)) if self.record_damage(now, reply.tag.sequence) => {
+                self.switch_server(now, outputs)
+            }
             Some(result) => {
                 self.last_progress = now;
                 self.outage_start = None;
-                self.unanswered_operations.remove(&reply.tag.sequence);
-                self.send_times.remove(&reply.tag.sequence);
+                self.remove_operation(reply.tag.sequence);
                 self.queue.finish_operation(now, reply.tag.sequence, result, outputs);
             }
             // The server may be just about to learn of this reader or of the snapshot.
@@ -128,11 +122,36 @@ impl SnapshotReader {
     }
 
     /// Returns whether another replica, or a repair, may still provide the block.
-    fn record_damage(&mut self, now: Timestamp) -> bool {
-        let series = self.damage_times.filter(|(_, latest)| now - *latest < self.timeouts.damage_series_timeout);
-        let first = series.map_or(now, |(first, _)| first);
-        self.damage_times = Some((first, now));
-        now - first < self.timeouts.damaged_read_timeout
+    fn record_damage(&mut self, now: Timestamp, sequence: u64) -> bool {
+        now - *self.damage_times.entry(sequence).or_insert(now) < self.timeouts.damaged_read_timeout
+    }
+
+    fn remove_operation(&mut self, sequence: u64) {
+        self.unanswered_operations.remove(&sequence);
+        self.send_times.remove(&sequence);
+        self.damage_times.remove(&sequence);
+    }
+
+    fn has_deleted_base(&self, operation: &Operation) -> bool {
+        matches!(operation, Operation::GetChanges { base_id, .. } if !self.is_listed(*base_id))
+    }
+
+    /// Starts what the limits allow, and fails the comparisons with a snapshot that is gone.
+    fn start_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
+        while let Some((&sequence, _)) =
+            self.unanswered_operations.iter().find(|(_, operation)| self.has_deleted_base(operation))
+        {
+            self.remove_operation(sequence);
+            self.queue.fail_operation(now, sequence, IoError::SnapshotDeleted, outputs);
+        }
+        while let Some(operation) = self.queue.start_operation(now, self.last_sequence + 1) {
+            self.last_sequence += 1;
+            if self.has_deleted_base(&operation) {
+                self.queue.fail_operation(now, self.last_sequence, IoError::SnapshotDeleted, outputs);
+            } else {
+                self.unanswered_operations.insert(self.last_sequence, operation);
+            }
+        }
     }
 
     pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
@@ -187,10 +206,7 @@ impl SnapshotReader {
             outputs.network.push_back(NetworkOutput::SetAddress { node_id: destination, address: address.clone() });
         }
         let first_sequence = if self.send_times.is_empty() { 0 } else { self.last_sequence + 1 };
-        while let Some(operation) = self.queue.start_operation(now, self.last_sequence + 1) {
-            self.last_sequence += 1;
-            self.unanswered_operations.insert(self.last_sequence, operation);
-        }
+        self.start_operations(now, outputs);
         for (&sequence, operation) in self.unanswered_operations.range(first_sequence..) {
             self.send_times.insert(sequence, now);
             let tag = ReaderTag { reader_id: self.client_id.0, sequence, attempt: self.attempt };
@@ -204,3 +220,6 @@ impl SnapshotReader {
         self.get_silence_deadline()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -220,6 +220,14 @@ impl RequestQueue {
         }
     }
 
+    /// Fails an operation that no server can answer.
+    pub fn fail_operation(&mut self, now: Timestamp, sequence: u64, error: IoError, outputs: &mut Outputs) {
+        if let Some(part_key) = self.in_flight_parts.remove(&sequence) {
+            self.in_flight_bytes -= self.parts[part_key].part.get_transfer_bytes();
+            self.finish_part(now, part_key, Err(error), outputs);
+        }
+    }
+
     fn finish_part(
         &mut self,
         now: Timestamp,

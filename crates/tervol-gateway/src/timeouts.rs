@@ -13,8 +13,6 @@ pub(crate) struct Timeouts {
     min_retry_delay: Duration,
     /// How long the read of a snapshot waits for the repair of its blocks.
     pub damaged_read_timeout: Duration,
-    /// After this long without damage, `damaged_read_timeout` starts again.
-    pub damage_series_timeout: Duration,
 }
 
 impl Timeouts {
@@ -28,7 +26,6 @@ impl Timeouts {
             stream_timeout: failure_timeout * 10,
             min_retry_delay: period / 100,
             damaged_read_timeout: failure_timeout * 30,
-            damage_series_timeout: failure_timeout * 5,
         }
     }
 

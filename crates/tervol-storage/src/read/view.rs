@@ -54,7 +54,18 @@ impl PageBuffers {
             let length = (range.end - range.start) as usize * PAGE_SIZE;
             async move { (range, reader.io.read_file(class, file, offset, length).await) }
         };
-        Self(join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(read_range)).await)
+        let mut buffers = join_all(coalesce_pages(pages, MAX_READ_GAP, max_length).into_iter().map(&read_range)).await;
+        // One bad sector fails a whole read. Reporting its other pages as damaged would repair the wrong blocks.
+        let failed_reads = buffers.extract_if(.., |(range, buffer)| buffer.is_none() && range.end - range.start > 1);
+        let failed_pages: Vec<_> = failed_reads.flat_map(|(range, _)| range).collect();
+        if !failed_pages.is_empty() {
+            // The kernel would merge concurrent reads of adjacent pages again.
+            for page in failed_pages {
+                buffers.push(Box::pin(read_range(page..page + 1)).await);
+            }
+            buffers.sort_unstable_by_key(|(range, _)| range.start);
+        }
+        Self(buffers)
     }
 
     pub fn find_page(&self, page: u64) -> Option<&[u8]> {

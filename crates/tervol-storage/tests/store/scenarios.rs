@@ -272,6 +272,23 @@ fn report_an_unreadable_block_as_damaged() {
 }
 
 #[test]
+fn report_only_the_block_of_a_bad_sector_as_damaged() {
+    let mut driver = start_with_records(&[create_write(1, 0..256)]);
+    write_checkpoint(&mut driver);
+    const BAD_OFFSET: u64 = 20 * BLOCK_BYTES;
+    assert_eq!(locate_block(&mut driver, 20).1, BAD_OFFSET);
+    driver.select_fault = |operation| match *operation {
+        DiskOperation::Read { file: FileName::Data { .. }, offset, length }
+            if (offset..offset + length as u64).contains(&BAD_OFFSET) =>
+        {
+            Fault::Fail
+        }
+        _ => Fault::None,
+    };
+    assert_eq!(read_blocks(&mut driver, 8..40), Err(ReadError::Damaged { blocks: 20..21 }));
+}
+
+#[test]
 fn report_a_hung_wal_at_once_and_a_hung_data_file_within_ten_seconds() {
     let mut driver = start_with_records(&create_block_writes(1));
     driver.select_fault =

@@ -235,7 +235,6 @@ impl Simulation {
                 let is_write = matches!(kind, OperationKind::Write | OperationKind::WriteZeros);
                 (is_write && self.checker.is_no_space_allowed, "no_space_errors")
             }
-            IoError::Unreadable => (self.servers.iter().any(|server| server.is_corrupted), "unreadable_errors"),
             _ => (false, ""),
         };
         match is_allowed {

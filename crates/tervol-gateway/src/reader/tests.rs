@@ -1,0 +1,72 @@
+use std::time::Duration;
+
+use tervol_protocol::{
+    BLOCK_BYTES, BLOCK_SIZE, ClusterId, DEFAULT_FAILURE_TIMEOUT, Member, OperationOutput, Payload, ReplicaId,
+    ReplicaLocation, ServerId, VolumeConfig, VolumeId,
+};
+
+use super::*;
+use crate::GuestEvent;
+
+const BASE_ID: SnapshotId = SnapshotId(1);
+const READ: IoRequest = IoRequest::Read { offset: 0, length: BLOCK_BYTES };
+
+fn create_reader() -> SnapshotReader {
+    let location = ReplicaLocation { replica_id: ReplicaId(1), server_id: ServerId(1), address: String::new() };
+    let members = vec![Member { location, has_vote: true }];
+    let config = VolumeConfig::new(ClusterId(1), VolumeId(1), "db".into(), BLOCK_BYTES, members);
+    let snapshots =
+        [BASE_ID, SnapshotId(2)].map(|id| SnapshotSummary { id, name: id.0.to_string(), size_bytes: BLOCK_BYTES });
+    let listing = SnapshotListing { config, snapshots: snapshots.to_vec() };
+    SnapshotReader::new(ClientId(1), Timeouts::new(DEFAULT_FAILURE_TIMEOUT), listing, snapshots[1].clone())
+}
+
+/// Sends what is due at `seconds`, and answers the newest operation.
+fn answer_read(reader: &mut SnapshotReader, seconds: u64, is_damaged: bool, outputs: &mut Outputs) {
+    let now = Timestamp(Duration::from_secs(seconds));
+    reader.send_due_reads(now, outputs);
+    let tag = ReaderTag { reader_id: 1, sequence: reader.last_sequence, attempt: reader.attempt };
+    let result = match is_damaged {
+        true => Err(OperationError::Unreadable),
+        false => Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into()))),
+    };
+    reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result: Some(result) }, outputs);
+}
+
+fn list_errors(outputs: &Outputs) -> Vec<Option<IoError>> {
+    let find_error = |event: &GuestEvent| match event {
+        GuestEvent::Completed { result, .. } => result.clone().err(),
+        _ => unreachable!("a reader only completes requests"),
+    };
+    outputs.events.iter().map(find_error).collect()
+}
+
+#[test]
+fn time_out_each_damaged_read_separately() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    for tag in 0..20 {
+        reader.submit_request(tag, READ, 0, BLOCK_BYTES, &mut outputs);
+        answer_read(&mut reader, 3 * tag, true, &mut outputs);
+        answer_read(&mut reader, 3 * tag + 2, false, &mut outputs);
+    }
+    reader.submit_request(20, READ, 0, BLOCK_BYTES, &mut outputs);
+    (60..90).step_by(2).for_each(|seconds| answer_read(&mut reader, seconds, true, &mut outputs));
+    assert_eq!(list_errors(&outputs), [None; 20]);
+    answer_read(&mut reader, 90, true, &mut outputs);
+    assert_eq!(list_errors(&outputs)[20..], [Some(IoError::Unreadable)]);
+}
+
+#[test]
+fn fail_only_comparisons_with_deleted_base() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    let comparison = IoRequest::GetChanges { offset: 0, length: BLOCK_BYTES, base_id: BASE_ID };
+    reader.submit_request(0, comparison.clone(), 0, BLOCK_BYTES, &mut outputs);
+    reader.send_due_reads(Timestamp::default(), &mut outputs);
+    reader.submit_request(1, comparison, 0, BLOCK_BYTES, &mut outputs);
+    reader.submit_request(2, READ, 0, BLOCK_BYTES, &mut outputs);
+    let mut listing = reader.listing.clone();
+    listing.snapshots.remove(0);
+    assert_eq!(reader.update_listing(listing.config.revision, Some(listing)), Ok(()));
+    answer_read(&mut reader, 0, false, &mut outputs);
+    assert_eq!(list_errors(&outputs), [Some(IoError::SnapshotDeleted), Some(IoError::SnapshotDeleted), None]);
+}
