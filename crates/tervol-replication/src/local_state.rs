@@ -28,6 +28,17 @@ impl LocalState {
         self.can_vote() && !self.log.is_recovering()
     }
 
+    /// Returns whether the replica follows the log of an admitted rebuild session.
+    pub fn has_current_session(&self) -> bool {
+        let session_id = self.config.find_learner(self.replica_id).and_then(|learner| learner.session_id);
+        session_id == Some(self.coverage.session.id) && !self.log.is_recovering()
+    }
+
+    /// Returns whether a peer's current versions may be merged into this replica.
+    pub fn is_repairable(&self) -> bool {
+        self.is_readable() || self.has_current_session()
+    }
+
     pub fn mark_suspect(&mut self, context: &mut Context) {
         if !self.header.is_suspect {
             self.header.is_suspect = true;

@@ -107,6 +107,8 @@ pub(crate) struct Repairer {
     repairs: VecDeque<Repair>,
     /// This replica's part of `RepairBudget::write_count`.
     write_count: usize,
+    /// The applied LSN when the last merge ended.
+    last_write_lsn: Lsn,
     /// The peers for whose budget this volume is queued.
     busy_peers: BTreeSet<ServerId>,
     pub read_backs: ReadBackHistory,
@@ -151,6 +153,15 @@ impl Repairer {
                 is_refused: false,
             });
         }
+    }
+
+    pub fn cancel_repairs(&mut self) {
+        self.repairs.clear();
+    }
+
+    /// Returns whether a job that started at `lsn` may have read a repair from memory instead of the disk.
+    pub fn has_written_since(&self, lsn: Lsn) -> bool {
+        self.write_count > 0 || self.last_write_lsn >= lsn
     }
 
     pub fn is_busy(&self) -> bool {
@@ -201,8 +212,8 @@ impl Repairer {
 
     /// Returns true if a repair waits for the budget.
     pub fn drive_repairs(&mut self, local: &LocalState, context: &mut Context) -> bool {
-        if !local.can_vote() {
-            self.repairs.clear();
+        if !local.can_vote() && !local.has_current_session() {
+            self.cancel_repairs();
         }
         self.merge_replies(local, context);
         let previous_peers = std::mem::take(&mut self.busy_peers);
@@ -249,8 +260,10 @@ impl Repairer {
                 }
             }
             RepairMessage::Reply { blocks, end_block, current_lsn, versions, .. } => {
-                let is_usable =
-                    is_readable && blocks.start < end_block && end_block <= blocks.end && versions::is_valid(&versions);
+                let is_usable = local.is_repairable()
+                    && blocks.start < end_block
+                    && end_block <= blocks.end
+                    && versions::is_valid(&versions);
                 let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
                     return;
                 };
@@ -276,6 +289,7 @@ impl Repairer {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         if let JobTag::RepairWrite { .. } = tag {
             self.write_count -= 1;
+            self.last_write_lsn = local.log.get_applied_lsn();
             context.server.repair_budget.write_count -= 1;
         }
         match (tag, output) {

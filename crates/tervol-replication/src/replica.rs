@@ -184,7 +184,12 @@ impl Replica {
         if let Role::Follower(follower) = &mut self.role {
             // An append may apply earlier records.
             self.repairer.track_overwrites(&self.local);
+            let previous_session = self.local.coverage.session;
             follower.handle_message(&mut self.local, context, source, message.session, message.body);
+            // A new session skips records, so the repairs cannot tell which replies are outdated.
+            if self.local.coverage.session != previous_session {
+                self.repairer.cancel_repairs();
+            }
         }
     }
 
@@ -269,7 +274,7 @@ impl Replica {
     /// Starts the repair of `blocks`, which failed their checksums.
     pub fn handle_damage(&mut self, context: &mut Context, blocks: Range<u64>) {
         context.server.counters.damaged_reads += 1;
-        if self.is_readable() {
+        if self.local.is_repairable() {
             self.repairer.start_repair(&self.local, blocks);
         }
     }
@@ -317,6 +322,12 @@ impl Replica {
                 if let Some(inspection) = &mut self.inspection {
                     inspection.handle_job_result(&self.local, context, (inspection_id, read), output);
                 }
+            }
+            // A proof must read the learner's disk, so the primary repeats this digest.
+            (Role::Follower(follower), tag @ JobTag::FollowerDigest { lsn, .. })
+                if !self.local.can_vote() && self.repairer.has_written_since(lsn) =>
+            {
+                follower.handle_job_result(&self.local, context, tag, JobOutput::Damaged(Range::default()))
             }
             (Role::Primary(primary), tag) => primary.handle_job_result(&self.local, context, tag, output),
             (Role::Follower(follower), tag) => follower.handle_job_result(&self.local, context, tag, output),

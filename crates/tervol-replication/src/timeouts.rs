@@ -46,6 +46,8 @@ pub struct Timeouts {
     pub delegation: Duration,
     /// After this long without any hashing, the answer to a digest record counts as lost.
     pub digest: Duration,
+    /// How long a session waits for the repair of a block that it needs.
+    pub session_repair: Duration,
     /// A session without progress is restarted. This exceeds `base_chunk` and `digest`, which name a cause.
     pub rebuild_progress: Duration,
     /// How long a report is repeated. It outlasts a change of the controller leader.
@@ -92,6 +94,7 @@ impl Timeouts {
             base_chunk: failure_timeout * 5,
             delegation: (failure_timeout * 2).max(DEFAULT_FAILURE_TIMEOUT),
             digest: failure_timeout * 10,
+            session_repair: failure_timeout * 2,
             rebuild_progress: failure_timeout * 20,
             stale_session_report: failure_timeout * 10,
             learner_checkpoint_interval: period * 10,

@@ -18,7 +18,10 @@ fn create_reader() -> SnapshotReader {
     let snapshots =
         [BASE_ID, SnapshotId(2)].map(|id| SnapshotSummary { id, name: id.0.to_string(), size_bytes: BLOCK_BYTES });
     let listing = SnapshotListing { config, snapshots: snapshots.to_vec() };
-    SnapshotReader::new(ClientId(1), Timeouts::new(DEFAULT_FAILURE_TIMEOUT), listing, snapshots[1].clone())
+    let mut reader =
+        SnapshotReader::new(ClientId(1), Timeouts::new(DEFAULT_FAILURE_TIMEOUT), listing, snapshots[1].clone());
+    reader.queue.byte_limit = BLOCK_BYTES;
+    reader
 }
 
 /// Sends what is due at `seconds`, and answers the newest operation.

@@ -2,7 +2,7 @@
 //!
 //! Stamps are equal on all replicas, so any member that has applied the base LSN can serve it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tervol_protocol::{
@@ -75,8 +75,8 @@ pub(crate) struct BaseLane {
     sent_region_count: u64,
     /// On the primary: what was read for each region that no digest has covered yet.
     pub known_versions: Option<KnownVersions>,
-    /// A block of the image is damaged on this replica.
-    pub is_damaged: bool,
+    /// The first blocks of the reads that have found damage.
+    pub failed_reads: BTreeSet<u64>,
     _counter: LaneCounter,
 }
 
@@ -107,7 +107,7 @@ impl BaseLane {
             written_bytes: progress.written_bytes,
             sent_region_count: progress.sent_region_count,
             known_versions: None,
-            is_damaged: false,
+            failed_reads: BTreeSet::new(),
             _counter: server.link_shaper.lanes.clone(),
         }
     }
@@ -249,6 +249,12 @@ impl BaseLane {
         }
     }
 
+    pub fn repeat_failed_reads(&mut self, context: &mut Context) {
+        for first_block in std::mem::take(&mut self.failed_reads) {
+            self.start_read(context, first_block);
+        }
+    }
+
     fn start_read(&self, context: &mut Context, first_block: u64) -> Buffer {
         let region = first_block / BLOCKS_PER_REGION;
         // Stamp 0 is included in a full copy, so that it replaces the learner's unreadable metadata.
@@ -273,7 +279,7 @@ impl BaseLane {
                 buffer.unsent = Some(versions);
                 buffer.continuation_block = Some(end_block).filter(|block| block / BLOCKS_PER_REGION == region);
             }
-            (buffer, _) => self.is_damaged |= buffer.is_some(),
+            (buffer, _) => self.failed_reads.extend(buffer.map(|buffer| buffer.first_block)),
         }
     }
 

@@ -203,7 +203,7 @@ impl DelegatedLane {
         }
         // The primary reads every block for the proof anyway, so this lane offloads only its link.
         if self.lane.is_limited_by_source_disk()
-            || self.lane.is_damaged
+            || !self.lane.failed_reads.is_empty()
             || self.lane.is_timed_out(server)
             || !local.can_vote()
             || local.log.is_recovering()

@@ -9,6 +9,7 @@ pub(crate) mod log_lane;
 pub(crate) mod mismatch;
 pub(crate) mod proof;
 mod receiver;
+mod repair_wait;
 pub(crate) mod source;
 pub(crate) mod versions;
 mod wait_times;

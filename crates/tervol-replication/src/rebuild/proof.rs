@@ -220,6 +220,13 @@ impl Prover {
         })
     }
 
+    /// Sequences the digests again from that of `mismatch` on.
+    pub fn rewind_to(&mut self, mismatch: &Mismatch) {
+        self.comparisons.clear();
+        self.has_sequenced_barrier = false;
+        self.next_region = mismatch.regions.as_ref().map_or(END_REGION, |regions| regions.start);
+    }
+
     /// `step_count` is a replica's result of [`crate::ReplicaIo::count_digest_steps`].
     pub fn record_steps(&mut self, replica_id: ReplicaId, step_count: u64) {
         let Some(first) = self.comparisons.front() else { return };

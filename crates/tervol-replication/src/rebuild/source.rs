@@ -14,6 +14,7 @@ use super::delegation::{BackupSource, BaseCopy};
 use super::log_lane::Coalescer;
 use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
+use super::repair_wait::RepairWait;
 use super::watchdog::Watchdog;
 use super::watermarks::find_watermark;
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
@@ -64,6 +65,8 @@ pub(crate) struct Rebuild {
     /// A member whose content the proof has shown to be wrong.
     pub wrong_member: Option<ReplicaId>,
     checkpoints: LearnerCheckpoints,
+    copy_wait: RepairWait,
+    proof_wait: RepairWait,
     coalescer: Coalescer,
     /// The guest wrote faster than the lane could carry, and the lane has not caught up since.
     is_guest_limited: bool,
@@ -92,6 +95,8 @@ impl Rebuild {
             is_witnessed,
             learner_watermarks: Vec::new(),
             wrong_member: None,
+            copy_wait: RepairWait::default(),
+            proof_wait: RepairWait::default(),
             checkpoints: LearnerCheckpoints::default(),
             coalescer: Coalescer::default(),
             is_guest_limited: false,
@@ -244,7 +249,7 @@ impl Rebuild {
         }
     }
 
-    /// Returns true if the base lane waits for the operator's rate limit.
+    /// Returns true if the base lane waits for the operator's rate limit, or the session for a repair.
     pub fn drive_session(
         &mut self,
         local: &mut LocalState,
@@ -267,7 +272,8 @@ impl Rebuild {
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
         self.check_progress(context, link, progress.can_commit);
-        is_waiting
+        let is_repair_pending = self.copy_wait.is_waiting() || self.proof_wait.is_waiting();
+        is_waiting || is_repair_pending && matches!(self.phase, Phase::Copying(_))
     }
 
     /// Ends a session that is stuck for any reason. Without commits it must wait, and a restart would discard its copy.
@@ -319,8 +325,17 @@ impl Rebuild {
         }
         let is_waiting = copy.drive_sender(local, context, limits, backups);
         self.base_progress = copy.progress;
+        let is_retry_due = self.copy_wait.poll_retry(context.server.now);
         match copy.get_local_lane() {
-            Some(lane) if lane.is_damaged => self.end_session(context, link, SessionEndReason::SourceDamaged),
+            Some(lane) if is_retry_due => lane.repeat_failed_reads(context),
+            Some(lane)
+                if lane
+                    .failed_reads
+                    .first()
+                    .is_some_and(|block| !self.copy_wait.schedule_retry(context.server, *block)) =>
+            {
+                self.end_session(context, link, SessionEndReason::SourceDamaged)
+            }
             Some(lane) if lane.is_timed_out(context.server) => {
                 self.end_session(context, link, SessionEndReason::BaseLaneTimeout)
             }
@@ -342,7 +357,8 @@ impl Rebuild {
         if is_timed_out {
             return self.end_session(context, link, SessionEndReason::ProofTimeout);
         }
-        if progress.can_sequence {
+        self.proof_wait.poll_retry(context.server.now);
+        if progress.can_sequence && !self.proof_wait.is_waiting() {
             // Digests queued behind a long log lane, or behind writes that wait for overwrites, need a deeper
             // pipeline to keep up with the copy.
             let lag_bytes = local.log.count_bytes_after(link.acknowledged_lsn);
@@ -383,12 +399,19 @@ impl Rebuild {
 
     fn handle_mismatch(&mut self, context: &mut Context, link: &mut FollowerLink, mismatch: &Mismatch) {
         let is_new_copy = find_watermark(&self.learner_watermarks, mismatch.get_regions().start).lsn == Lsn(0);
+        let is_primary_damaged = mismatch.answers[0].1.is_none();
+        context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
+        // A learner that cannot read what it has just written fails its proof. Other damage has started a repair.
+        let is_repairable =
+            is_primary_damaged || mismatch.answers[1].1.is_none() && (self.is_witnessed || !is_new_copy);
+        if is_repairable && self.proof_wait.schedule_retry(context.server, self.prover.verified_region) {
+            return self.prover.rewind_to(mismatch);
+        }
         let (reason, wrong_member) = match self.is_witnessed {
             true => mismatch.judge_witnessed_proof(),
             false => (mismatch.judge_first_proof(is_new_copy), None),
         };
         self.wrong_member = wrong_member;
-        context.server.counters.digest_mismatches += u64::from(reason.is_failed_proof());
         self.end_session(context, link, reason);
     }
 

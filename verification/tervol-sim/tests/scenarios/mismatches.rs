@@ -63,7 +63,7 @@ fn keep_former_member_with_read_errors(seed: u64) -> Outcome {
     simulation.wait_for_kind(MessageKind::RebuildStarted)?;
     simulation.fail_next_reads(b, u32::MAX);
     simulation.run_for(TIMEOUT / 2)?;
-    assert!(simulation.get_server_counters(a).digest_mismatches > 3);
+    assert!(simulation.get_server_counters(a).rebuilds_interrupted > 3);
     assert_eq!(simulation.find_replica_id(b, 0), replica_id);
     simulation.finish().map(drop)
 }

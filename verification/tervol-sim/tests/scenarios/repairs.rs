@@ -22,6 +22,8 @@ define_tests!(
     back_off_unanswered_repair,
     pause_requests_while_repair_writes_are_pending,
     serve_reads_through_bounded_repairs_from_slow_peers,
+    repair_damaged_primary_within_one_session,
+    repair_lost_region_that_only_the_learner_has_allocated,
 );
 
 /// Only the first pass starts before the scenario ends.
@@ -178,5 +180,40 @@ fn serve_reads_through_bounded_repairs_from_slow_peers(seed: u64) -> Outcome {
     }
     simulation.disable_rule(rule);
     reads.into_iter().try_for_each(|read| simulation.wait_for_success(SETTLE_DURATION, read))?;
+    simulation.finish().map(drop)
+}
+
+fn repair_damaged_primary_within_one_session(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
+    let blocks: Vec<_> = (0..20).map(|region| region * BLOCKS_PER_REGION).collect();
+    simulation.write_blocks(client, blocks.clone())?;
+    corrupt_blocks(&mut simulation, a, &blocks)?;
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(simulation.get_server_counters(a).rebuilds_started, 1);
+    simulation.finish().map(drop)
+}
+
+/// After the rollback, region 9 has no live version, so the rebuilt primary B never sends it.
+fn repair_lost_region_that_only_the_learner_has_allocated(seed: u64) -> Outcome {
+    let mut config = configure_one_scrub(seed, TIMEOUT * 10);
+    config.store.replica_delta_limit = 0;
+    config.store.cache_bytes = 0;
+    let (mut simulation, client, [_, b, c]) = start_cluster(config)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "first")?;
+    simulation.write_block(client, 9 * BLOCKS_PER_REGION)?;
+    simulation.release_client(client);
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(simulation.corrupt_table(c, 0));
+    simulation.change_snapshots(0, SnapshotCommandKind::Rollback, "first")?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    simulation.move_primary(b)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    simulation.disable_rule(rule);
     simulation.finish().map(drop)
 }
