@@ -117,13 +117,14 @@ pub enum ControlCommand {
         nonce: u64,
     },
     /// Every config that names the server. Sent after registration commits and on a fingerprint mismatch.
-    /// A local replica with an ID of at most `revision` that no config names was removed for good.
+    /// The server refuses the list if a local replica [contradicts](crate::ReplicaEvidence::contradicts_state) it.
     Assignments {
         cluster_id: ClusterId,
         boot_id: BootId,
         revision: Revision,
         configs: Vec<VolumeConfig>,
-        /// The exceptions: replicas from before a controller recovery, which the server must keep.
+        removed: crate::RemovedReplicas,
+        /// Replicas from before a controller recovery, which the server must keep.
         unclaimed_ids: Vec<ReplicaId>,
     },
     HeartbeatReply {

@@ -56,6 +56,8 @@ pub struct Holdings {
     pub max_replica_id: ReplicaId,
     /// The length of `unclaimed_ids` in the last `Assignments`.
     pub unclaimed_replica_count: usize,
+    /// The replica for which the server has refused the last `Assignments`.
+    pub contradiction: Option<crate::ReplicaEvidence>,
 }
 
 /// All replicas of a server from before `generation`. They are durably sealed, so their logs no longer change.

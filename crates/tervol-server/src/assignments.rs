@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
     ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, NetworkOutput, NodeId,
-    Position, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica, VolumeConfig, VolumeId, VolumeState,
+    Position, RemovedReplicas, ReplicaEvidence, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica,
+    VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
 use crate::clones::{clone_stored_replica, iter_origin_holders};
 use crate::effects::ReplicaKey;
-use crate::inventory::{describe_displaced_replica, describe_stored_replica, seal_replicas};
+use crate::inventory::{compute_last_state, describe_displaced_replica, get_last_position, seal_replicas};
 use crate::replicas::ReplicaSet;
 
 pub(crate) struct Assignments {
@@ -33,6 +34,8 @@ pub(crate) struct Assignments {
     unclaimed_ids: BTreeSet<ReplicaId>,
     /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
     displaced: BTreeMap<ReplicaId, InventoryEntry>,
+    /// Why the last full list was refused. No command changes a replica until another list is accepted.
+    contradiction: Option<ReplicaEvidence>,
 }
 
 impl Assignments {
@@ -51,6 +54,7 @@ impl Assignments {
             max_revision,
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
+            contradiction: None,
         }
     }
 
@@ -78,7 +82,7 @@ impl Assignments {
     }
 
     pub fn is_received(&self) -> bool {
-        self.revision.is_some()
+        self.revision.is_some() && self.contradiction.is_none()
     }
 
     fn iter_replica_ids(&self, set: &ReplicaSet) -> impl Iterator<Item = ReplicaId> {
@@ -92,6 +96,7 @@ impl Assignments {
             revision: self.max_revision,
             max_replica_id: max_replica_id.unwrap_or_default(),
             unclaimed_replica_count: self.unclaimed_ids.len(),
+            contradiction: self.contradiction,
         }
     }
 
@@ -118,16 +123,58 @@ impl Assignments {
         }
     }
 
+    fn find_contradiction(
+        &self,
+        set: &ReplicaSet,
+        revision: Revision,
+        configs: &[VolumeConfig],
+        removed: &RemovedReplicas,
+    ) -> Option<ReplicaEvidence> {
+        let listed: BTreeMap<_, _> =
+            configs.iter().filter_map(|config| Some((self.find_assigned_id(config)?, config))).collect();
+        let running = set.replicas.values().map(|replica| {
+            let VolumeConfig { volume_id, epoch, primary, revision, .. } = *replica.get_config();
+            ReplicaEvidence { replica_id: replica.get_id(), volume_id, epoch, has_primary: primary.is_some(), revision }
+        });
+        let stopped = self.recovered.values().map(|stored| ReplicaEvidence {
+            replica_id: stored.replica_id,
+            volume_id: stored.header.volume_id,
+            epoch: stored.header.sealed_epoch,
+            has_primary: get_last_position(stored).epoch == stored.header.sealed_epoch,
+            revision: find_max_revision(stored),
+        });
+        // A single config can overtake a list. The disk's content precedes this boot's registration, and so every list.
+        running
+            .filter(|evidence| evidence.revision <= revision)
+            .chain(stopped)
+            .find(|evidence| evidence.contradicts_state(revision, listed.get(&evidence.replica_id).copied(), removed))
+    }
+
+    fn find_assigned_id(&self, config: &VolumeConfig) -> Option<ReplicaId> {
+        config
+            .iter_locations()
+            .find(|location| location.server_id == self.server_id)
+            .map(|location| location.replica_id)
+    }
+
     pub fn apply_full_list(
         &mut self,
         set: &mut ReplicaSet,
         revision: Revision,
         configs: Vec<VolumeConfig>,
+        removed: &RemovedReplicas,
         unclaimed_ids: Vec<ReplicaId>,
     ) {
         if self.revision > Some(revision) {
             return;
         }
+        if let Some(evidence) = self.find_contradiction(set, revision, &configs, removed) {
+            if self.contradiction.replace(evidence).is_none() {
+                tracing::error!(%revision, ?evidence, "refusing controllers whose state lacks a change of a local replica");
+            }
+            return;
+        }
+        self.contradiction = None;
         self.max_revision = self.max_revision.max(revision);
         self.unclaimed_ids = unclaimed_ids.into_iter().collect();
         self.waiting_clones.retain(|_, config| config.revision > revision);
@@ -144,7 +191,7 @@ impl Assignments {
     }
 
     pub fn apply_config(&mut self, set: &mut ReplicaSet, config: VolumeConfig) {
-        if self.revision.is_some_and(|revision| config.revision > revision) {
+        if self.is_received() && Some(config.revision) > self.revision {
             self.max_revision = self.max_revision.max(config.revision);
             self.install_config(set, config);
             self.delete_recovered(set, self.max_removed_id);
@@ -203,15 +250,12 @@ impl Assignments {
         let volume_id = config.volume_id;
         let existing = set.replicas.get(&volume_id);
         let known_config = existing.map(Replica::get_config).or(self.waiting_clones.get(&volume_id));
-        if known_config.is_some_and(|known| known.revision >= config.revision) {
+        if known_config.is_some_and(|known| known.revision >= config.revision || known.epoch > config.epoch) {
             return;
         }
         self.waiting_clones.remove(&volume_id);
         let existing_id = existing.map(Replica::get_id);
-        let assigned_id = config
-            .iter_locations()
-            .find(|location| location.server_id == self.server_id)
-            .map(|location| location.replica_id);
+        let assigned_id = self.find_assigned_id(&config);
         if existing_id != assigned_id {
             self.delete_replica(set, volume_id);
         }
@@ -273,9 +317,10 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
     Some(StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() })
 }
 
-/// Replica IDs, session IDs and attachment generations are all drawn from the revision counter.
+/// Replica IDs, session IDs, snapshot IDs and attachment generations are all drawn from the revision counter.
 fn find_max_revision(stored: &StoredReplica) -> Revision {
-    let attachment_generation = describe_stored_replica(stored).attachment_generation;
-    let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(attachment_generation.0);
+    let state = compute_last_state(stored);
+    let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(state.attachment_generation.0);
+    let max_id = state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.0).fold(max_id, u64::max);
     Revision(max_id).max(Revision::from_generation(stored.header.sealed_epoch.get_generation()))
 }

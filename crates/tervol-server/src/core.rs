@@ -191,10 +191,10 @@ impl RunningServer {
             ControlCommand::RegistrationRequired { boot_id, nonce, .. } if boot_id == options.boot_id => {
                 registration::send_registration(&mut self.set, options, &self.history, nonce);
             }
-            ControlCommand::Assignments { boot_id, revision, configs, unclaimed_ids, .. }
+            ControlCommand::Assignments { boot_id, revision, configs, removed, unclaimed_ids, .. }
                 if boot_id == options.boot_id =>
             {
-                self.assignments.apply_full_list(&mut self.set, revision, configs, unclaimed_ids);
+                self.assignments.apply_full_list(&mut self.set, revision, configs, &removed, unclaimed_ids);
             }
             ControlCommand::TakeInventory { boot_id, generation, .. } if boot_id == options.boot_id => {
                 self.assignments.send_inventory(&mut self.set, generation);

@@ -43,9 +43,18 @@ pub(crate) fn describe_displaced_replica(replica: &Replica) -> InventoryEntry {
     InventoryEntry::new(replica.get_id(), &header, &Coverage::default(), positions, &state)
 }
 
-pub(crate) fn describe_stored_replica(stored: &StoredReplica) -> InventoryEntry {
+pub(crate) fn compute_last_state(stored: &StoredReplica) -> VolumeState {
     let mut state = stored.state.clone();
     stored.unapplied.iter().for_each(|record| state.apply_record(record));
-    let last_position = stored.unapplied.last().map_or(stored.applied, |record| record.position);
+    state
+}
+
+pub(crate) fn get_last_position(stored: &StoredReplica) -> Position {
+    stored.unapplied.last().map_or(stored.applied, |record| record.position)
+}
+
+fn describe_stored_replica(stored: &StoredReplica) -> InventoryEntry {
+    let state = compute_last_state(stored);
+    let last_position = get_last_position(stored);
     InventoryEntry::new(stored.replica_id, &stored.header, &stored.coverage, stored.applied..=last_position, &state)
 }

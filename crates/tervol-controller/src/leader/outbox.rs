@@ -109,6 +109,7 @@ impl Outbox {
             boot_id,
             revision,
             configs,
+            removed: server.removed_replicas.clone(),
             unclaimed_ids: state.iter_unclaimed_ids(server_id).collect(),
         };
         self.send(NodeId::Server(server_id), assignments);

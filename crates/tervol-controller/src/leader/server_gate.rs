@@ -1,6 +1,4 @@
 //! Stands between the leader and the nodes, so that no config reaches a server that knows more than the state does.
-//!
-//! A server deletes the replicas that its assignments omit. That is right only if the state has a record of all of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -16,6 +16,7 @@ mod recovery;
 mod refusal;
 mod registration;
 mod release;
+mod removal;
 mod repair_log;
 mod retention;
 mod shard_key;
@@ -102,13 +103,16 @@ impl ClusterState {
     pub fn apply(&mut self, command: &Command) -> Applied {
         let mut transaction = Transaction { state: self, applied: Applied::default() };
         transaction.execute_with_actor(command);
+        transaction.record_removed_replicas();
         transaction.applied
     }
 
     /// Derives the fields that a stored state of format 2 lacks.
     pub(crate) fn upgrade_format(mut self) -> Self {
-        for server in self.servers.values_mut() {
-            server.last_replica_id.get_or_insert(tervol_protocol::ReplicaId(self.revision.0));
+        let max_id = tervol_protocol::ReplicaId(self.revision.0);
+        for server in self.servers.values_mut().filter(|server| server.last_replica_id.is_none()) {
+            server.last_replica_id = Some(max_id);
+            server.removed_replicas = tervol_protocol::RemovedReplicas::new(max_id);
         }
         self.index_clones()
     }

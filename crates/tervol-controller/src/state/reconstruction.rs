@@ -106,6 +106,15 @@ impl ClusterState {
             || holdings.max_replica_id > last_replica_id.unwrap_or_default().max(ReplicaId(first_revision.0))
             || holdings.revision > self.revision
             || self.is_collecting_inventories() && holdings.revision >= first_revision
+            || holdings.contradiction.is_some_and(|evidence| self.is_contradicted_by(server_id, &evidence))
+    }
+
+    fn is_contradicted_by(&self, server_id: ServerId, evidence: &tervol_protocol::ReplicaEvidence) -> bool {
+        self.servers.get(&server_id).is_some_and(|server| {
+            let mut records = server.load.volumes.iter().map(|volume_id| &self.volumes[volume_id]);
+            let record = records.find(|record| record.find_replica(server_id) == Some(evidence.replica_id));
+            evidence.contradicts_state(self.revision, record.map(|record| &record.config), &server.removed_replicas)
+        })
     }
 
     pub(crate) fn iter_unclaimed_ids(&self, server_id: ServerId) -> impl Iterator<Item = ReplicaId> {

@@ -38,6 +38,8 @@ pub struct ServerRecord {
     /// This state has placed no replica with a greater ID on the server. `None` only while format 2 is decoded.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub(super) last_replica_id: Option<ReplicaId>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) removed_replicas: tervol_protocol::RemovedReplicas,
 }
 
 impl ServerRecord {
@@ -50,6 +52,7 @@ impl ServerRecord {
             absent_disks: Vec::new(),
             previous_boot_id: None,
             last_replica_id: Some(ReplicaId(0)),
+            removed_replicas: Default::default(),
             is_name_contested: false,
             logged_space_level: Default::default(),
             slow_flag: None,

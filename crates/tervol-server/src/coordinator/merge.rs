@@ -59,6 +59,7 @@ fn merge_holdings(merged: Holdings, part: Holdings) -> Holdings {
         max_replica_id: merged.max_replica_id.max(part.max_replica_id),
         // Each shard gets the whole list.
         unclaimed_replica_count: merged.unclaimed_replica_count.max(part.unclaimed_replica_count),
+        contradiction: merged.contradiction.or(part.contradiction),
     }
 }
 
