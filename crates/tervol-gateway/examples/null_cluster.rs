@@ -23,6 +23,7 @@ fn answer_message(message: Message, addresses: &[String], zeros: &Payload) -> Op
             let body = match body {
                 GuestRequestBody::Open { .. } | GuestRequestBody::OpenStandby => GuestReplyBody::Opened,
                 GuestRequestBody::Backlog { .. } => return None,
+                GuestRequestBody::GetSize { query_id } => GuestReplyBody::Size { query_id, size_bytes: 0 },
                 GuestRequestBody::Ping { request_count } => GuestReplyBody::Pong { reply_count: request_count },
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,

@@ -2,9 +2,11 @@
 
 mod flow_control;
 mod saved_state;
+mod size_queries;
 mod takeover;
 mod write_access;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,13 +18,14 @@ use tervol_protocol::{
 
 use self::flow_control::FlowControl;
 pub(crate) use self::saved_state::SavedAttachment;
+use self::size_queries::SizeQuery;
 use self::takeover::Role;
 pub(crate) use self::write_access::WriteAccess;
 use crate::failure_detector::FailureDetector;
 use crate::outputs::Outputs;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, IoError, IoRequest};
+use crate::{ClientId, IoError, IoRequest, QueryId};
 
 #[derive(Clone, Copy)]
 enum StreamState {
@@ -32,6 +35,8 @@ enum StreamState {
 
 pub(crate) struct AttachedVolume {
     pub config: VolumeConfig,
+    /// The connection to the controller has failed since its last config, so a newer one may be lost.
+    pub is_config_stale: bool,
     pub client_count: usize,
     /// That of all its clients.
     pub lock_token: Option<u64>,
@@ -42,6 +47,8 @@ pub(crate) struct AttachedVolume {
     role: Role,
     queue: RequestQueue,
     flow: FlowControl,
+    /// At most one for each connection in its handshake.
+    size_queries: VecDeque<SizeQuery>,
     last_saved: Position,
     /// `None` during an election.
     primary: Option<NodeId>,
@@ -70,6 +77,8 @@ impl AttachedVolume {
             flow: FlowControl::new(),
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
             config,
+            is_config_stale: false,
+            size_queries: VecDeque::new(),
             client_count: 0,
             lock_token: None,
             write_access: WriteAccess::default(),
@@ -112,14 +121,15 @@ impl AttachedVolume {
     }
 
     pub fn is_unused(&self) -> bool {
-        !self.has_clients_or_requests() && !self.write_access.has_absent_writers()
+        !self.has_clients_or_requests() && !self.write_access.has_absent_writers() && self.size_queries.is_empty()
     }
 
     pub fn take_activity(&mut self) -> tervol_protocol::GuestActivity {
         self.queue.take_activity()
     }
 
-    pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {
+    pub fn fail_requests(mut self, error: IoError, outputs: &mut Outputs) {
+        self.answer_size_queries(|_| true, outputs);
         self.queue.fail_requests(error, outputs);
     }
 
@@ -151,6 +161,8 @@ impl AttachedVolume {
             return false;
         }
         let previous = std::mem::replace(&mut self.config, config);
+        // The primary may have reported the size of a later config.
+        self.config.size_bytes = self.config.size_bytes.max(previous.size_bytes);
         if has_taken_over
             || previous.epoch != self.config.epoch
             || previous.find_primary_location() != self.config.find_primary_location()
@@ -210,6 +222,9 @@ impl AttachedVolume {
                 self.next_tick = now + self.timeouts.ping_interval;
                 self.detector.record_liveness(now);
                 self.send_operations(now, outputs);
+            }
+            (GuestReplyBody::Size { query_id, size_bytes }, _) => {
+                self.handle_size(QueryId(query_id), size_bytes, outputs)
             }
             (GuestReplyBody::Waiting, _) => self.detector.record_liveness(now),
             (GuestReplyBody::Completed { reply_sequence, sequence, result }, StreamState::Open { reply_count, .. })
@@ -272,8 +287,9 @@ impl AttachedVolume {
     pub fn report_writer(&mut self, now: Timestamp, boot_id: BootId, outputs: &mut Outputs) {
         let writers = self.write_access.list_writers();
         let writer = (!writers.is_empty()).then_some(WriterRecord { writers, boot_id });
+        let recorded_writer = if self.is_holder() { &self.config.writer } else { &self.config.standby_writer };
         let is_due = writer != self.reported_writer || now >= self.next_tick;
-        if is_due && self.is_holder() && writer != self.config.writer {
+        if is_due && writer != *recorded_writer {
             self.reported_writer = writer.clone();
             let volume_id = self.config.volume_id;
             outputs.send_control(ControlRequest::RecordWriter { volume_id, generation: self.get_generation(), writer });
@@ -286,6 +302,10 @@ impl AttachedVolume {
         self.report_primary(now, servers, outputs);
         if now < self.next_tick {
             return;
+        }
+        self.send_size_query(now, outputs);
+        if self.is_config_stale {
+            outputs.send_control(ControlRequest::GetVolume { volume_id: self.config.volume_id });
         }
         let is_idle = self.queue.is_empty() && matches!(self.stream_state, StreamState::Open { .. });
         let is_tick_needed = self.detector.start_tick(now, is_idle);

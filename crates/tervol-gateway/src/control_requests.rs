@@ -39,6 +39,12 @@ pub(crate) struct PendingAttach {
     next_send: Timestamp,
 }
 
+impl PendingAttach {
+    pub fn new(now: Timestamp, name: String, lock_token: Option<u64>) -> Self {
+        Self { name, lock_token, has_token_changed: false, clients: Vec::new(), next_send: now }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Detach {
     pub volume_id: VolumeId,
@@ -106,13 +112,8 @@ impl ControlRequests {
             attach.lock_token = lock_token;
             attach.clients.push(client);
         } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach = PendingAttach {
-                name: name.to_owned(),
-                lock_token,
-                has_token_changed: false,
-                clients: vec![client],
-                next_send: now,
-            };
+            let attach =
+                PendingAttach { clients: vec![client], ..PendingAttach::new(now, name.to_owned(), lock_token) };
             self.attaches.insert(client_id.0, attach);
         } else {
             outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(TOO_MANY_REQUESTS) });
@@ -122,6 +123,10 @@ impl ControlRequests {
     /// Sends an answered `attach` again under the new `request_id`.
     pub fn restart_attach(&mut self, now: Timestamp, request_id: u64, attach: PendingAttach) {
         self.attaches.insert(request_id, PendingAttach { has_token_changed: false, next_send: now, ..attach });
+    }
+
+    pub fn list_attaches(&self) -> Vec<(String, Option<u64>)> {
+        self.attaches.values().map(|attach| (attach.name.clone(), attach.lock_token)).collect()
     }
 
     pub fn count_attaches(&self) -> usize {

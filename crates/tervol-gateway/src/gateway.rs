@@ -87,12 +87,11 @@ impl GatewayCore {
 
     /// Looks up a volume without attaching it. Answered by [`GuestEvent::Listed`] with one volume or none.
     pub fn describe_volume(&mut self, now: Timestamp, name: &str) -> QueryId {
-        let Some(volume) = self.volumes.values().find(|volume| volume.config.name == name) else {
+        let Some(volume) = self.volumes.values_mut().find(|volume| volume.config.name == name) else {
             return self.start_query(now, Some(name.to_owned()));
         };
-        let result = Ok(vec![volume.get_summary()]);
         let query_id = QueryId(self.common.allocate_id());
-        self.outputs.events.push_back(GuestEvent::Listed { query_id, result });
+        volume.start_size_query(now, query_id, &mut self.outputs);
         query_id
     }
 
@@ -123,6 +122,10 @@ impl GatewayCore {
             self.deadline = now;
         }
         client_id
+    }
+
+    pub(crate) fn is_volume_attached(&self, name: &str) -> bool {
+        self.volumes.values().any(|volume| volume.config.name == name)
     }
 
     fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
@@ -318,6 +321,7 @@ impl Node for GatewayCore {
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId) {
         self.readers.handle_disconnect(now, peer, &mut self.outputs);
         for volume in self.volumes.values_mut() {
+            volume.is_config_stale |= peer == NodeId::Controller;
             volume.handle_disconnect(now, peer, &mut self.outputs);
         }
         self.deadline = now;

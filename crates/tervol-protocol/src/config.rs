@@ -63,6 +63,9 @@ pub struct VolumeConfig {
     /// The client that may write through the gateway of `attachment`. It keeps that right if the gateway restarts.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     pub writer: Option<crate::WriterRecord>,
+    /// Like `writer`, for the standby.
+    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    pub standby_writer: Option<crate::WriterRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -160,6 +163,7 @@ impl VolumeConfig {
             is_multi_writer: false,
             has_rebuild_priority: false,
             writer: None,
+            standby_writer: None,
         }
     }
 
@@ -177,6 +181,15 @@ impl VolumeConfig {
     /// Returns the holder, then the standby.
     pub fn iter_attachments(&self) -> impl Iterator<Item = Attachment> + use<> {
         self.attachment.into_iter().chain(self.standby)
+    }
+
+    pub fn find_writer_record(&self, gateway_id: GatewayId) -> Option<&crate::WriterRecord> {
+        let records = [(self.attachment, &self.writer), (self.standby, &self.standby_writer)];
+        records
+            .into_iter()
+            .find(|(attachment, _)| attachment.is_some_and(|own| own.gateway_id == gateway_id))?
+            .1
+            .as_ref()
     }
 
     pub fn has_attachment(&self, attachment: Attachment) -> bool {

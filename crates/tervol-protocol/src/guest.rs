@@ -39,6 +39,8 @@ pub enum GuestRequestBody {
     Ping { request_count: u64 },
     /// Requests queue in the gateway: for the volume's limits, or else for answers. Repeated, and not answered.
     Backlog { is_at_limit: bool },
+    /// Answered by `Size`, in any state of the stream.
+    GetSize { query_id: u64 },
 }
 
 /// Offsets and lengths are in bytes and need no alignment. Lengths are not zero.
@@ -115,6 +117,11 @@ pub enum GuestReplyBody {
     Fenced,
     /// From a former primary, unasked and for any stream: the config of the latest election.
     Redirect(Box<VolumeConfig>),
+    /// At least the size of every resize that has returned.
+    Size {
+        query_id: u64,
+        size_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

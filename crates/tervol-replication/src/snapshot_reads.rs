@@ -51,7 +51,7 @@ impl SnapshotReads {
             *attempt = tag.attempt.max(*attempt);
             return;
         }
-        let is_available = is_readable
+        let is_available = (is_readable || has_unchanged_snapshots(local))
             && local.config.readers.contains(&gateway.gateway_id)
             && local.config.find_member(local.replica_id).is_some()
             && self.attempts.len() < MAX_STREAM_REQUESTS
@@ -97,6 +97,12 @@ impl SnapshotReads {
         };
         send_reply(context, gateway, volume_id, tag, result);
     }
+}
+
+/// After a restart, the disk may be ahead of the applied LSN. That affects no snapshot unless the catalog changes too.
+fn has_unchanged_snapshots(local: &LocalState) -> bool {
+    let log = &local.log;
+    local.can_vote() && log.compute_state(log.get_last_lsn()).catalog == log.get_applied_state().catalog
 }
 
 fn send_reply(

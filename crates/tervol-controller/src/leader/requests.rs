@@ -332,10 +332,10 @@ impl Leader {
                 }
             }
             ControlRequest::RecordWriter { volume_id, generation, writer } => {
-                let holder = Some(Attachment { gateway_id, generation });
-                if find_attached_config(volume_id)
-                    .is_some_and(|config| config.attachment == holder && config.writer != writer)
-                {
+                let attachment = Attachment { gateway_id, generation };
+                if find_attached_config(volume_id).is_some_and(|config| {
+                    config.has_attachment(attachment) && config.find_writer_record(gateway_id) != writer.as_ref()
+                }) {
                     self.outbox.propose(Command::RecordWriter { volume_id, generation, writer });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);

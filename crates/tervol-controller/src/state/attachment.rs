@@ -154,6 +154,7 @@ impl Transaction<'_> {
     /// Keeps `config.attachment` the holder whenever any gateway is attached: a standby exists only beside its source's
     /// attachment, and a handoff without a standby only beside that attachment or a reservation.
     pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
+        record.config.standby_writer.take_if(|_| record.config.standby.is_none());
         // Log entries of format 2 precede `has_fences`, and their replay must allocate the same IDs as before.
         if !self.state.has_fences || !record.is_handoff_source_detached() {
             return;
@@ -181,7 +182,7 @@ impl Transaction<'_> {
         let gateway = record.handoff_gateway.take()?;
         let generation = AttachmentGeneration(self.allocate_id());
         record.config.attachment = Some(Attachment { generation, ..standby });
-        record.config.writer = None;
+        record.config.writer = record.config.standby_writer.take();
         record.config.standby = None;
         record.config.takeover = Some(Takeover { standby_generation: standby.generation, generation });
         for request in record.attach_requests.iter_mut().filter(|request| request.granted == Some(standby)) {
@@ -199,9 +200,11 @@ impl Transaction<'_> {
         generation: AttachmentGeneration,
         writer: Option<WriterRecord>,
     ) -> Option<()> {
-        let mut record = self.copy_volume(volume_id).filter(|record| record.config.writer != writer)?;
-        record.config.attachment.filter(|holder| holder.generation == generation)?;
-        record.config.writer = writer;
+        let mut record = self.copy_volume(volume_id)?;
+        let config = &mut record.config;
+        let attachment = config.iter_attachments().find(|attachment| attachment.generation == generation)?;
+        let slot = if config.standby == Some(attachment) { &mut config.standby_writer } else { &mut config.writer };
+        (*slot != writer).then(|| *slot = writer)?;
         self.publish_volume(record)
     }
 

@@ -54,9 +54,9 @@ impl GatewayCore {
             config.revision > detach.revision
                 && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })
         });
-        if let Some(volume) = self.volumes.get_mut(&config.volume_id)
-            && config.revision > volume.config.revision
-        {
+        let Some(volume) = self.volumes.get_mut(&config.volume_id) else { return };
+        volume.is_config_stale &= config.revision < volume.config.revision;
+        if config.revision > volume.config.revision {
             let volume_id = config.volume_id;
             let own = Attachment { gateway_id, generation: volume.get_generation() };
             let is_attached = volume.update_config(now, own, config, &mut self.outputs);

@@ -5,12 +5,12 @@
 //! may have another number of them.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ControlRequest, Timestamp};
+use tervol_protocol::Timestamp;
 
 use super::GatewayCore;
 use super::shards::select_shard;
 use crate::attachment::{AttachedVolume, SavedAttachment};
-use crate::control_requests::Detach;
+use crate::control_requests::{Detach, PendingAttach};
 use crate::readers::SavedClient;
 use crate::{ClientId, IoError};
 
@@ -19,6 +19,9 @@ pub struct SavedState {
     attachments: Vec<SavedAttachment>,
     detaches: Vec<Detach>,
     clients: Vec<SavedClient>,
+    /// The name and lock token of each unanswered attach. The controller may grant it, and it must then be detached.
+    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
+    attaches: Vec<(String, Option<u64>)>,
 }
 
 impl GatewayCore {
@@ -35,6 +38,7 @@ impl GatewayCore {
         SavedState {
             attachments: volumes.map(AttachedVolume::save_state).collect(),
             detaches: shards.iter().flat_map(|shard| shard.control_requests.list_detaches()).collect(),
+            attaches: shards.iter().flat_map(|shard| shard.control_requests.list_attaches()).collect(),
             clients: client_ids.iter().map(save_client).collect(),
         }
     }
@@ -47,6 +51,11 @@ impl GatewayCore {
         }
         for detach in state.detaches {
             shards[0].control_requests.start_detach(now, detach);
+        }
+        for (name, lock_token) in state.attaches {
+            let shard = &mut shards[select_shard(&*shards, &name)];
+            let request_id = shard.common.allocate_id();
+            shard.control_requests.restart_attach(now, request_id, PendingAttach::new(now, name, lock_token));
         }
         shards.iter_mut().for_each(|shard| shard.deadline = now);
         let restore_client = |client| {
@@ -62,11 +71,10 @@ impl GatewayCore {
     }
 
     fn restore_attachment(&mut self, now: Timestamp, attachment: SavedAttachment) {
-        let volume = AttachedVolume::restore_state(now, attachment, self.timeouts, &mut self.outputs);
-        let volume_id = volume.config.volume_id;
+        let mut volume = AttachedVolume::restore_state(now, attachment, self.timeouts, &mut self.outputs);
         // A config that was pushed during the restart is lost.
-        self.outputs.send_control(ControlRequest::GetVolume { volume_id });
-        self.volumes.insert(volume_id, volume);
+        volume.is_config_stale = true;
+        self.volumes.insert(volume.config.volume_id, volume);
     }
 
     fn restore_client(&mut self, now: Timestamp, client: SavedClient) -> ClientId {

@@ -57,8 +57,7 @@ impl GatewayCore {
 
     /// Returns the writers that a new attachment with `config` takes over from the one that it replaces.
     pub(super) fn find_inherited_writers(&self, config: &VolumeConfig) -> Option<Vec<Writer>> {
-        config.attachment.filter(|holder| holder.gateway_id == self.gateway_id)?;
-        let record = config.writer.as_ref()?;
+        let record = config.find_writer_record(self.gateway_id)?;
         let is_absent = match self.volumes.get(&config.volume_id) {
             Some(volume) => volume.write_access.has_absent_writers(),
             // A writer of this process has closed its connections, but the new attachment has preceded the detach.

@@ -16,7 +16,7 @@ use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
 use crate::gateway::pinned_name::strip_pin;
-use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name};
+use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name, split_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
 
 pub(super) struct VolumeBackend {
@@ -69,7 +69,13 @@ impl VolumeBackend {
     /// Returns a read-only export.
     async fn attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
         let (sender, receiver) = oneshot::channel();
-        self.shards.select_shard(name, Arc::clone).wait_for_socket_events().await;
+        let shard = self.shards.select_shard(name, Arc::clone);
+        let (volume_name, _) = split_locked_name(name);
+        if shard.lock_state().core.is_volume_attached(volume_name) {
+            // The query updates the attachment's size.
+            let _ = self.query_volumes(Some(volume_name)).await;
+        }
+        shard.wait_for_socket_events().await;
         // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
         let mut export = self.shards.select_shard(name, |shard| {
             let client_id = shard.update_state(|state| {

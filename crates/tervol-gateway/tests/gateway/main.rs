@@ -3,6 +3,7 @@
 mod attachments;
 mod failover;
 mod handoffs;
+mod lost_messages;
 mod mock_cluster;
 mod random_faults;
 mod requests;

@@ -114,6 +114,9 @@ impl MockCluster {
         if self.config.attachment.is_some_and(|attachment| attachment.generation > stream_id.generation) {
             return GuestReplyBody::Fenced;
         }
+        if let GuestRequestBody::GetSize { query_id } = request.body {
+            return GuestReplyBody::Size { query_id, size_bytes: self.config.size_bytes };
+        }
         if stream_id > self.stream_id {
             let GuestRequestBody::Open { last_saved } = request.body else { panic!("a request preceded `Opened`") };
             assert!(last_saved <= self.last_saved);

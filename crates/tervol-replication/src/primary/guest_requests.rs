@@ -1,8 +1,8 @@
 //! The entry point of every guest request: routes it to the frontend of the attachment's holder or of its standby.
 
-use tervol_protocol::{Attachment, GatewayShard, GuestRequest, GuestRequestBody, Operation, Position};
+use tervol_protocol::{Attachment, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, Operation, Position};
 
-use super::Primary;
+use super::{Primary, stream};
 use crate::Context;
 use crate::local_state::LocalState;
 
@@ -14,6 +14,14 @@ impl Primary {
         gateway: GatewayShard,
         request: GuestRequest,
     ) {
+        if let GuestRequestBody::GetSize { query_id } = request.body {
+            // A pending resize may already have returned, so the gateway must repeat its query.
+            if local.config.pending_size_bytes.is_none() {
+                let reply = GuestReplyBody::Size { query_id, size_bytes: local.config.size_bytes };
+                stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);
+            }
+            return;
+        }
         let attachment = Attachment { gateway_id: gateway.gateway_id, generation: request.stream_id.generation };
         if local.config.standby == Some(attachment) {
             return self.handle_standby_request(local, context, gateway, request);

@@ -90,9 +90,10 @@ impl ExportCommand {
         if let Some((volume, snapshot)) = name.split_once(SNAPSHOT_SEPARATOR) {
             let snapshot_id = find_snapshot_id(client, volume, snapshot).await?;
             let uri = client.resolve_snapshot_uri(volume, snapshot, snapshot_id, gateway).await?;
-            return export_image(name, uri, None, open_output(&self.output)?).await;
+            return export_image(name, uri, 0, None, open_output(&self.output)?).await;
         }
-        let is_attached = client.api.get_volume(name).await?.attachment.is_some();
+        let volume = client.api.get_volume(name).await?;
+        let is_attached = volume.attachment.is_some();
         ensure!(
             !is_attached || self.allow_attached,
             "volume {name:?} is attached, so its content may change: export a snapshot, or pass --allow-attached"
@@ -107,7 +108,7 @@ impl ExportCommand {
             let lock = VolumeLock::acquire(client, name, gateway, None).await?;
             (lock.uri.clone(), Some(lock))
         };
-        export_image(name, uri, lock, file).await?;
+        export_image(name, uri, volume.size_bytes, lock, file).await?;
         if !is_attached {
             wait_until_detached(client, name).await;
         }
@@ -138,10 +139,20 @@ pub fn open_output(path: &Path) -> Result<Option<PendingFile>> {
 }
 
 /// Copies the export at `uri`, called `name` in messages, to `output` or else to the standard output.
-async fn export_image(name: &str, uri: String, lock: Option<VolumeLock>, output: Option<PendingFile>) -> Result<()> {
+async fn export_image(
+    name: &str,
+    uri: String,
+    min_size_bytes: u64,
+    lock: Option<VolumeLock>,
+    output: Option<PendingFile>,
+) -> Result<()> {
     let start_time = Instant::now();
     let file = output.as_ref().map(PendingFile::clone_handle).transpose()?;
     let copy_image = move |uri: &str, size_bytes, bar: &ProgressBar| {
+        ensure!(
+            size_bytes >= min_size_bytes,
+            "the gateway has the outdated size_bytes={size_bytes}, not {min_size_bytes}"
+        );
         let data_bytes = match file {
             Some(file) => transfer::copy_from_export(uri, size_bytes, &file, bar)?,
             None => transfer::stream_export(uri, size_bytes, std::io::stdout().lock(), bar).map(|()| size_bytes)?,

@@ -1,6 +1,7 @@
 //! What an operator relies on: authentication, rotation, versioned formats and the package.
 
 mod audit;
+mod connections;
 mod false_success;
 mod leftovers;
 mod misread_input;

@@ -132,6 +132,21 @@ fn accept_repeated_cancellation_until_destination_attaches() {
     assert_destination_is_holder(&mut fixture);
 }
 
+#[test]
+fn keep_writer_of_standby_at_its_promotion() {
+    let mut fixture = create_pending_handoff();
+    attach_gateway(&mut fixture, 2).unwrap();
+    let VolumeConfig { volume_id, standby, .. } = fixture.get_config();
+    let writers = vec![Writer { peer: NbdPeer::Process { pid: 1, start_id: 1 }, lock_token: None }];
+    let writer = Some(WriterRecord { writers, boot_id: BootId(1) });
+    let request =
+        ControlRequest::RecordWriter { volume_id, generation: standby.unwrap().generation, writer: writer.clone() };
+    fixture.deliver(NodeId::Gateway(get_gateway_id(2)), request);
+    fixture.run_until_idle();
+    detach_holder(&mut fixture);
+    assert_eq!(fixture.get_config().writer, writer);
+}
+
 /// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
 #[test]
 fn complete_handoff_of_format_2_only_after_its_log() {

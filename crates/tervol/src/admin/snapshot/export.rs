@@ -107,7 +107,7 @@ impl Export {
     }
 }
 
-/// Holds the ranges of a few windows at a time, so memory does not grow with the volume.
+/// Plans one window at a time, so neither memory nor the number of connections grows with the volume.
 fn write_changes(
     uri: &str,
     size_bytes: u64,
@@ -119,32 +119,36 @@ fn write_changes(
         let frame = Frame::encode(&changes)?;
         writer.lock().expect("no worker panicked").write_frame(&frame).context("cannot write the stream")
     };
-    let connect_queries = || {
-        let bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
-        Ok((AllocationClient::connect(uri)?, bitmap))
-    };
+    let mut bitmap = base_name.map(|name| AllocationClient::connect_to_bitmap(uri, name)).transpose()?;
+    let mut allocation = AllocationClient::connect(uri)?;
     bar.set_length(0);
-    run_workers(split_range(0..size_bytes, MAX_RANGE_BYTES), connect_queries, |(allocation, bitmap), window| {
-        let (data_ranges, trims) = match bitmap {
-            Some(bitmap) => separate_trims(allocation, bitmap.list_data_ranges(window)?)?,
+    let plan_window = |window| {
+        let (data_ranges, trims) = match &mut bitmap {
+            Some(bitmap) => separate_trims(&mut allocation, bitmap.list_data_ranges(window)?)?,
             None => (allocation.list_data_ranges(window)?, Vec::new()),
         };
         trims.chunks(MAX_CHANGE_COUNT).try_for_each(write_frame)?;
         bar.inc_length(count_bytes(&data_ranges));
-        let connect = || Ok(NbdClient::connect(uri)?);
-        run_workers(group_ranges(data_ranges).into_iter(), connect, |client, batch| {
-            let build_read = |range: &Range<u64>| Command::Read { offset: range.start, length: get_length(range) };
-            let results = client.execute_commands(batch.iter().map(build_read));
-            let results = results.with_context(|| format!("cannot read from offset={}", batch[0].start))?;
-            let runs = batch.iter().zip(&results).flat_map(|(range, data)| list_block_runs(range.start, data));
-            let changes = runs.filter_map(|(offset, data, has_data)| match has_data {
-                true => Some(Change::Write { offset, data }),
-                false => base_name.map(|_| Change::Trim { offset, length: data.len() as u32 }),
-            });
-            write_frame(&changes.collect::<Vec<_>>())?;
-            bar.inc(count_bytes(&batch));
-            Ok(())
-        })
+        anyhow::Ok(group_ranges(data_ranges))
+    };
+    let batches = split_range(0..size_bytes, MAX_RANGE_BYTES).map(plan_window).flat_map(|result| match result {
+        Ok(batches) => batches.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    });
+    let connect = || Ok(NbdClient::connect(uri)?);
+    run_workers(batches, connect, |client, batch| {
+        let batch = batch?;
+        let build_read = |range: &Range<u64>| Command::Read { offset: range.start, length: get_length(range) };
+        let results = client.execute_commands(batch.iter().map(build_read));
+        let results = results.with_context(|| format!("cannot read from offset={}", batch[0].start))?;
+        let runs = batch.iter().zip(&results).flat_map(|(range, data)| list_block_runs(range.start, data));
+        let changes = runs.filter_map(|(offset, data, has_data)| match has_data {
+            true => Some(Change::Write { offset, data }),
+            false => base_name.map(|_| Change::Trim { offset, length: data.len() as u32 }),
+        });
+        write_frame(&changes.collect::<Vec<_>>())?;
+        bar.inc(count_bytes(&batch));
+        Ok(())
     })
 }
 
