@@ -44,7 +44,7 @@ pub(crate) struct Timeouts {
     pub first_election: Duration,
     /// How long an election waits for a better candidate than the deposed primary.
     pub preferred_candidate: Duration,
-    /// How long a quorum that depends on a restarted member waits for the others, which could expose a rollback.
+    /// How long a quorum that depends on a restarted controller waits for the others, which could expose a rollback.
     pub unconfirmed_quorum: Duration,
     pub min_session_backoff: Duration,
     pub max_session_backoff: Duration,

@@ -8,6 +8,9 @@ use tervol_protocol::{Epoch, Lsn, Position, Record, RecordBody, ReplicaHeader, V
 
 use crate::{Context, LogWrite};
 
+/// The number of epochs whose first position is kept after their records are released.
+const MAX_RELEASED_EPOCH_COUNT: usize = 64;
+
 struct Entry {
     record: Arc<Record>,
     /// Cumulative size of the log through this record.
@@ -20,6 +23,8 @@ pub(crate) struct Log {
     /// The position before the first retained record.
     floor: Position,
     floor_offset: u64,
+    /// The first known position of each recent epoch through that of `floor`, ascending.
+    released_history: VecDeque<Position>,
     entries: VecDeque<Entry>,
     durable_lsn: Lsn,
     commit_lsn: Lsn,
@@ -47,6 +52,7 @@ impl Log {
         self.entries.clear();
         self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
         self.floor = base;
+        self.released_history = [base].into();
         self.applied_state = state;
         self.durable_lsn = base.lsn;
         self.commit_lsn = base.lsn;
@@ -151,6 +157,15 @@ impl Log {
         history
     }
 
+    /// Returns whether this log, including its released records, provably does not contain `position`.
+    pub fn lacks_position(&self, position: Position) -> bool {
+        let history = self.released_history.iter().copied().chain(self.get_history());
+        let (earlier, later): (Vec<_>, Vec<_>) = history.partition(|known| known.lsn <= position.lsn);
+        position.lsn > self.get_last_lsn()
+            || earlier.last().is_some_and(|known| known.epoch != position.epoch)
+            || later.first().is_some_and(|known| known.epoch < position.epoch)
+    }
+
     /// Returns the last LSN that this log shares with one that has `history` and ends at `other_last_lsn`.
     /// Logs that agree on the epoch of an LSN agree on all records through it.
     pub fn find_common_lsn(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
@@ -244,8 +259,37 @@ impl Log {
     pub fn release_through(&mut self, lsn: Lsn) {
         while self.floor.lsn < lsn.min(self.applied_lsn) {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
+            if entry.record.position.epoch != self.floor.epoch {
+                if self.released_history.len() == MAX_RELEASED_EPOCH_COUNT {
+                    self.released_history.pop_front();
+                }
+                self.released_history.push_back(entry.record.position);
+            }
             self.floor = entry.record.position;
             self.floor_offset = entry.end_offset;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detect_a_missing_position_after_later_epochs_and_their_release() {
+        let create_position = |(epoch, lsn)| Position { epoch: Epoch(epoch), lsn: Lsn(lsn) };
+        let positions = [(1, 6), (2, 7), (3, 8), (3, 9), (5, 10)].map(create_position);
+        let records = positions.map(|position| Arc::new(Record { position, body: RecordBody::EpochStart }));
+        let mut log = Log::new(create_position((1, 5)), VolumeState::default(), records.into());
+        log.applied_lsn = log.get_last_lsn();
+        for released_lsn in 5..=10 {
+            log.release_through(Lsn(released_lsn));
+            for position in [(0, 0), (1, 2), (1, 5)].map(create_position).into_iter().chain(positions) {
+                assert!(!log.lacks_position(position), "position={position:?} released_lsn={released_lsn}");
+            }
+            for position in [(1, 7), (1, 9), (2, 3), (2, 8), (4, 10), (5, 11)].map(create_position) {
+                assert!(log.lacks_position(position), "position={position:?} released_lsn={released_lsn}");
+            }
         }
     }
 }

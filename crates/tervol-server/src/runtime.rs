@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use tervol_protocol::{GuestRequest, GuestRequestBody, Message, Node, NodeId, Operation, Timestamp};
-use tervol_storage::{DataDirectory, DiskQueue, FileDisk, StoreError};
+use tervol_storage::{DataDirectory, DiskQueue, FileDisk, Store, StoreError};
 use tervol_transport::{Network, NetworkEvent, ShardAcceptor};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -35,6 +35,8 @@ pub enum RuntimeError {
 enum ShardRequest {
     Input(ShardInput),
     Metrics(oneshot::Sender<(Counters, Gauges)>),
+    /// The shard ignores all further input, and drops the sender once its WAL is witnessed.
+    Stop(oneshot::Sender<()>),
 }
 
 enum ShardEvent {
@@ -86,13 +88,23 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
     let mut timer = pin!(sleep_until(origin));
     let mut events = Vec::<NetworkEvent>::new();
     let mut has_waited = true;
+    let mut stop_sender = None;
     loop {
         let now = Timestamp(origin.elapsed());
-        received_requests.drain(..).for_each(|request| handle_request(&mut core, &mut network, now, request));
+        for request in received_requests.drain(..) {
+            handle_request(&mut core, &mut network, now, request, &mut stop_sender);
+        }
+        if stop_sender.is_some() {
+            events.clear();
+            core.get_store().map(Store::request_wal_witness);
+        }
         events.drain(..count_batch_events(&events)).for_each(|event| event.deliver_to(&mut core, now));
         let deadline = core.advance(now);
         if let Some(error) = core.get_fatal_error() {
             return Err(RuntimeError::Fatal(error.format_message(shard)));
+        }
+        if stop_sender.take_if(|_| core.get_store().is_none_or(Store::request_wal_witness)).is_some() {
+            return std::future::pending().await;
         }
         // What has the longer path starts first: a backup's copy before the local WAL write, a read before its probe.
         if !queue.has_queued_durable_write() {
@@ -150,8 +162,15 @@ fn count_batch_events(events: &[NetworkEvent]) -> usize {
     read_indexes.nth(MAX_BATCH_READ_COUNT).unwrap_or(events.len())
 }
 
-fn handle_request(core: &mut ShardCore, network: &mut Network, now: Timestamp, request: ShardRequest) {
+fn handle_request(
+    core: &mut ShardCore,
+    network: &mut Network,
+    now: Timestamp,
+    request: ShardRequest,
+    stop_sender: &mut Option<oneshot::Sender<()>>,
+) {
     match request {
+        ShardRequest::Stop(sender) => *stop_sender = Some(sender),
         ShardRequest::Input(input) => {
             if let ShardInput::Start { first_key: Some(shard_key), .. } = input {
                 network.set_default_shard_key(shard_key);

@@ -117,9 +117,10 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         .with_credentials(credentials.clone())
         .with_readiness_notification();
     claim_data_directory(&data_directory, credentials.get_identity())?;
-    let Err(error) =
-        tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics).await;
-    Err(error).with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
+    let stop_signal = watch_signals(&STOP_SIGNALS)?;
+    tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics, stop_signal)
+        .await
+        .with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
 }
 
 pub async fn run_gateway(config_path: &Path) -> Result<()> {

@@ -234,7 +234,7 @@ impl SimulatedServer {
                     replica_id: member.location.replica_id,
                     boot_id,
                     epoch,
-                    position: Position::default(),
+                    position: Position { epoch: tervol_protocol::Epoch(epoch.0 - 1), lsn: Lsn(1) },
                     is_confirmed: replica.is_confirmed || !environment.are_restarts_unconfirmed,
                 })),
                 Some(primary) if primary.server_id == server_id => replica.lead_volume(now, environment),

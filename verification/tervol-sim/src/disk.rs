@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,12 +9,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tervol_protocol::{Position, Record, ReplicaId};
 use tervol_storage::{
-    DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName, MemoryDisk, PAGE_SIZE, WalEntry, decode_wal_frame,
+    DiskCompletion, DiskOperation, DiskOutput, DiskRequest, FileName, MemoryDisk, WalEntry, decode_wal_frame,
 };
 
 pub(crate) const CAPACITY_BYTES: u64 = 1 << 50;
-/// A batch is witnessed by the fourth after it, and one write in two may be the wrapped part of a batch.
-const UNWITNESSED_WRITE_COUNT: usize = 10;
 
 /// A copy of a server's data directory.
 #[derive(Clone)]
@@ -75,7 +72,6 @@ pub(crate) struct SimulatedDisk {
     wal_writes: VecDeque<WalWrite>,
     /// The first part of a batch that continues at the start of the ring.
     wrapped_part: Option<Bytes>,
-    recent_wal_ranges: VecDeque<Range<u64>>,
     /// Per replica, the records that were flushed with all batches before them, and not truncated since.
     flushed_positions: BTreeMap<ReplicaId, Vec<Position>>,
     /// Per replica, the ID in its last flushed creation or record.
@@ -95,7 +91,6 @@ impl SimulatedDisk {
             flipped_offsets: Vec::new(),
             wal_writes: VecDeque::new(),
             wrapped_part: None,
-            recent_wal_ranges: VecDeque::new(),
             flushed_positions: BTreeMap::new(),
             stored_ids: BTreeMap::new(),
         }
@@ -113,11 +108,6 @@ impl SimulatedDisk {
 
     pub fn record_flushed(&mut self, replica_id: ReplicaId, position: Position) {
         self.flushed_positions.entry(replica_id).or_default().push(position);
-    }
-
-    /// Returns whether damage at `offset` of the WAL could be mistaken for a torn write.
-    pub fn is_unwitnessed(&self, offset: u64) -> bool {
-        self.recent_wal_ranges.iter().any(|range| range.contains(&offset))
     }
 
     /// Accepts `request`, and passes the log records that it writes to `observe_record`.
@@ -200,10 +190,6 @@ impl SimulatedDisk {
             DiskOperation::Read { .. } if self.read_error_count > 0 => {
                 self.read_error_count -= 1;
                 return create_error();
-            }
-            DiskOperation::Write { file: FileName::Wal, offset, data, is_durable: true } => {
-                self.recent_wal_ranges.push_front(*offset..offset + data.len().next_multiple_of(PAGE_SIZE) as u64);
-                self.recent_wal_ranges.truncate(UNWITNESSED_WRITE_COUNT);
             }
             _ => {}
         }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tervol_protocol::{Epoch, ReplicaId, SealReport, Timestamp};
+use tervol_protocol::{Epoch, Position, ReplicaId, SealReport, Timestamp};
 
 use super::failover::FailoverPolicy;
 use super::servers::{Reservation, Resource};
@@ -16,11 +16,16 @@ use crate::{Command, ElectionCause};
 pub(super) struct Election {
     epoch: Epoch,
     reports: BTreeMap<ReplicaId, SealReport>,
-    /// Since when enough members have reported, confirmed or not.
-    quorum_since: Option<Timestamp>,
     /// Since when some member could be elected.
     electable_since: Option<Timestamp>,
     pending_clone_since: Option<Timestamp>,
+}
+
+/// Returns whether the member's log ends before the record that its last promotion proved, so its disk is an old copy.
+fn is_behind_proof(view: &VolumeView, report: &SealReport) -> bool {
+    view.record.replicas[&report.replica_id]
+        .proof
+        .is_some_and(|proof| report.position < Position { epoch: proof.session.epoch, lsn: proof.target_lsn })
 }
 
 impl Election {
@@ -47,6 +52,13 @@ impl Election {
             return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));
         }
         self.reports.retain(|_, report| view.state.is_report_valid(view.record, report));
+        if let Some(report) = self.reports.values().find(|report| is_behind_proof(view, report)) {
+            let SealReport { volume_id, replica_id, .. } = *report;
+            return Some((
+                Command::SurrenderVote { volume_id, replica_id, revision: view.config.revision },
+                Vec::new(),
+            ));
+        }
         let deposed_replica = view.record.last_elected.map(|primary| primary.replica_id);
         let handover_target = match view.record.election_cause {
             Some(ElectionCause::Handover { target }) => Some(target),
@@ -96,16 +108,14 @@ impl Election {
     }
 
     /// Returns the reports of the members that are known to hold every committed record.
-    fn list_electable(&mut self, view: &VolumeView) -> Vec<SealReport> {
+    ///
+    /// A restarted member cannot prove that its disk has everything that it acknowledged. A quorum that depends on one
+    /// therefore needs the reports of all expected voters, without a timeout.
+    fn list_electable(&self, view: &VolumeView) -> Vec<SealReport> {
         let quorum = compute_seal_quorum(view.config);
-        let has_quorum = self.reports.len() >= quorum;
-        self.quorum_since = has_quorum.then(|| self.quorum_since.unwrap_or(view.now));
-        let grace_period = view.timeouts.unconfirmed_quorum;
-        let is_collection_complete = self.quorum_since.is_some_and(|quorum_since| {
-            view.config.is_new
-                || self.reports.len() == view.iter_voters().count()
-                || view.has_passed(quorum_since + grace_period)
-        });
+        let is_collection_complete = self.reports.len() >= quorum
+            && (view.config.is_new
+                || view.iter_expected_voters().all(|voter| self.reports.contains_key(&voter.replica_id)));
         let is_electable = |candidate: &SealReport| {
             let iter_supporters = || self.reports.values().filter(|report| report.position <= candidate.position);
             view.record.is_from_last_primary(candidate)

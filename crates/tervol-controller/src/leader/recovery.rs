@@ -65,10 +65,20 @@ impl VolumeView<'_> {
         self.config.iter_locations().find(is_absent).map(|location| self.state.get_server_name(location.server_id))
     }
 
+    /// Names an offline voter that a running election may wait for, and how to end the wait.
+    fn describe_election_wait(&self) -> Option<String> {
+        let voter = self.iter_expected_voters().find(|voter| !self.get_server(voter).is_online())?;
+        let server = self.state.get_server_name(voter.server_id);
+        self.config.primary.is_none().then(|| {
+            format!("the election waits for {server}; start it, or run `tervol server remove {server}` if it is lost")
+        })
+    }
+
     fn check_recovery_need(&self) -> Result<(), String> {
         match self.count_online_voters() {
             voter_count @ 2.. if self.has_current_replica() => {
-                Err(format!("{voter_count} in-sync replicas are online"))
+                let suffix = self.describe_election_wait().map(|wait| format!(", and {wait}")).unwrap_or_default();
+                Err(format!("{voter_count} in-sync replicas are online{suffix}"))
             }
             _ => Ok(()),
         }
@@ -267,6 +277,9 @@ impl PlannedRecovery {
             }
         };
         if write_loss == WriteLoss::None && damage == Default::default() {
+            if let Some(wait) = view.describe_election_wait() {
+                return Err(format!("the replica on {server} is intact, and {wait}"));
+            }
             let remedy = "I/O resumes once it is copied to a second server";
             return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
         }

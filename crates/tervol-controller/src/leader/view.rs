@@ -74,6 +74,12 @@ impl<'a> VolumeView<'a> {
         self.config.members.iter().filter(|member| member.has_vote).map(|member| &member.location)
     }
 
+    /// Yields the voters that may still report. Only the operator can declare a lost server gone, by removing it.
+    pub fn iter_expected_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> {
+        self.iter_voters()
+            .filter(|voter| self.get_mode(voter) != ServerMode::Removed || self.get_server(voter).lost_since.is_none())
+    }
+
     /// Returns the current primary's latest report, if it has anything to report.
     pub fn find_report(&self) -> Option<&'a VolumeReport> {
         let report = self.get_server(self.config.find_primary_location()?).reports.get(&self.config.volume_id)?;

@@ -1,8 +1,9 @@
 use tervol_controller::Command;
-use tervol_controller::api::EventKind;
+use tervol_controller::api::{EventKind, ServerMode};
 use tervol_protocol::*;
 
 use crate::fixture::*;
+use crate::operations::set_mode;
 
 /// Returns a fixture in the election of epoch 2, with no report yet.
 fn start_election() -> (Fixture, [ServerId; 3]) {
@@ -54,19 +55,34 @@ fn elect_last_primary_alone_unless_it_restarted() {
 }
 
 #[test]
-fn wait_grace_period_when_quorum_has_unconfirmed_report() {
+fn wait_for_last_voter_when_quorum_has_unconfirmed_report() {
     for is_third_report_sent in [false, true] {
         let (mut fixture, [primary, restarted, backup]) = start_election();
+        fixture.kill_server(primary);
         fixture.seal(restarted, 8, false);
         fixture.seal(backup, 9, true);
-        fixture.run_for(TIMEOUT * 5 / 2);
+        fixture.run_for(TIMEOUT * 1000);
         assert_eq!(fixture.find_primary(), None);
         if is_third_report_sent {
+            fixture.restart_server(primary, |_| {});
             fixture.seal(primary, 10, false);
         } else {
-            fixture.run_for(TIMEOUT / 2);
+            set_mode(&mut fixture, primary, ServerMode::Removed).unwrap();
         }
         assert_eq!(fixture.find_primary(), Some(if is_third_report_sent { primary } else { backup }));
+    }
+}
+
+#[test]
+fn remove_vote_of_member_that_is_behind_its_proof() {
+    for (lsn, expected_count) in [(19, 1), (20, 0)] {
+        let (mut fixture, [primary, backup, rebuilt]) = Fixture::with_volume(3);
+        fixture.propose_members(&[primary, backup]);
+        fixture.propose_members(&[primary, backup, rebuilt]);
+        fixture.is_seal_automatic = false;
+        fixture.suspect_primary(GATEWAY);
+        fixture.seal(rebuilt, lsn, false);
+        assert_eq!(fixture.count_events(EventKind::VoteLost), expected_count);
     }
 }
 

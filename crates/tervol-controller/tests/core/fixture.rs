@@ -210,7 +210,11 @@ impl Fixture {
         };
         for config in configs {
             if self.is_seal_automatic && config.primary.is_none() {
-                self.deliver(destination, ControlRequest::SealReport(self.build_seal_report(config, server_id, 0)));
+                // No earlier proof may be ahead of this position.
+                let position =
+                    Position { epoch: Epoch(config.epoch.0 - 1), lsn: Lsn(if config.is_new { 0 } else { 20 }) };
+                let report = SealReport { position, ..self.build_seal_report(config, server_id, 0) };
+                self.deliver(destination, ControlRequest::SealReport(report));
             }
         }
     }

@@ -20,7 +20,6 @@ pub(super) struct Frontend {
     pub generation: AttachmentGeneration,
     /// A stream opens once this record is saved: the epoch's start, or a later attachment.
     attachment_lsn: Lsn,
-    epoch_start_lsn: Lsn,
 }
 
 impl Frontend {
@@ -31,7 +30,6 @@ impl Frontend {
             writes: WriteQueue::default(),
             generation: local.log.compute_state(epoch_start_lsn).attachment_generation,
             attachment_lsn: epoch_start_lsn,
-            epoch_start_lsn,
         }
     }
 
@@ -114,8 +112,8 @@ impl Frontend {
         id: StreamId,
         last_saved: Position,
     ) {
-        if last_saved.epoch < id.epoch && last_saved.lsn >= self.epoch_start_lsn {
-            // This replica was elected without a saved write, so its disk was rolled back.
+        if last_saved.epoch < id.epoch && local.log.lacks_position(last_saved) {
+            // This replica was elected without a saved write, so its disk or that of an earlier primary was rolled back.
             context.server.counters.rollbacks_detected += 1;
             return local.mark_suspect(context);
         }

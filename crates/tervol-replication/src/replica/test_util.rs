@@ -14,6 +14,7 @@ pub struct ReplicaSnapshot {
     pub applied_lsn: Lsn,
     pub commit_lsn: Lsn,
     pub durable_lsn: Lsn,
+    pub is_confirmed: bool,
     pub last_position: Position,
     pub retained_bytes: u64,
     /// Set if the replica is a primary.
@@ -29,6 +30,7 @@ impl Replica {
             coverage: self.local.coverage.clone(),
             applied_lsn: log.get_applied_lsn(),
             commit_lsn: log.get_commit_lsn(),
+            is_confirmed: self.local.is_confirmed,
             durable_lsn: log.get_durable_lsn(),
             last_position: log.get_position(log.get_last_lsn()),
             retained_bytes: log.get_retained_bytes(),

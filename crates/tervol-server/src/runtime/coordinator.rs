@@ -1,7 +1,7 @@
 //! Starts a thread for each shard, and drives the [`Coordinator`] on the calling thread.
 
-use std::convert::Infallible;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedRe
 /// The kernel releases a killed predecessor's lock only after its disk requests have completed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Everything acknowledged is already durable, so a stalled disk does not delay a stop beyond this.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Between the coordinator and the shards. It holds a message for every replica of a large server.
 const QUEUE_CAPACITY: usize = 1 << 16;
 /// The WALs of all further shards may take this part of the free space.
@@ -87,7 +89,7 @@ impl ShardThreads {
     }
 }
 
-/// Runs until a fatal error. There is no orderly shutdown, because everything acknowledged is already durable.
+/// Runs until a fatal error, or until `stop_signal` completes.
 ///
 /// `network` keeps the listener and the controllers. `configure_network` is called with the network of each shard.
 pub async fn run_server(
@@ -96,7 +98,9 @@ pub async fn run_server(
     mut network: Network,
     configure_network: impl Fn(&mut Network) + Send + Sync + 'static,
     metrics: MetricsEndpoint,
-) -> Result<Infallible, RuntimeError> {
+    stop_signal: impl Future<Output = ()>,
+) -> Result<(), RuntimeError> {
+    let mut stop_signal = pin!(stop_signal);
     let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
     let mut shards = ShardThreads {
         options,
@@ -109,9 +113,15 @@ pub async fn run_server(
         events,
         contents: Vec::new(),
     };
-    // A directory that cannot be opened gets no new files.
-    shards.open_shards(&mut network, shards.directory.count_shards()?).await?;
-    shards.open_shards(&mut network, shards.limit_shard_count()?).await?;
+    let open_all_shards = async {
+        // A directory that cannot be opened gets no new files.
+        shards.open_shards(&mut network, shards.directory.count_shards()?).await?;
+        shards.open_shards(&mut network, shards.limit_shard_count()?).await
+    };
+    tokio::select! {
+        result = open_all_shards => result?,
+        () = &mut stop_signal => return Ok(()),
+    }
     let mut coordinator =
         Coordinator::new(&shards.options, &shards.contents).map_err(|error| RuntimeError::Fatal(error.to_string()))?;
     network.set_shard_owners(coordinator.get_key_owners());
@@ -138,8 +148,21 @@ pub async fn run_server(
                 }
             }
             () = sleep_until(deadline) => {}
+            () = &mut stop_signal => break,
         }
     }
+    let stops = futures::future::join_all(shards.request_senders.iter().map(stop_shard));
+    if tokio::time::timeout(STOP_TIMEOUT, stops).await.is_err() {
+        tracing::warn!(timeout = ?STOP_TIMEOUT, "stopping before the last WAL batch is witnessed");
+    }
+    Ok(())
+}
+
+/// Returns when the WAL of `shard` is witnessed, or `shard` has ended.
+async fn stop_shard(shard: &mpsc::Sender<ShardRequest>) {
+    let (sender, receiver) = oneshot::channel();
+    let _ = shard.send(ShardRequest::Stop(sender)).await;
+    let _ = receiver.await;
 }
 
 async fn serve_scrapes(mut metrics: MetricsEndpoint, shards: Vec<mpsc::Sender<ShardRequest>>) {

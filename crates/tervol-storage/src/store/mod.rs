@@ -114,6 +114,12 @@ impl Store {
         self.engine.checkpointer.start_checkpoint_round();
     }
 
+    /// Before a stop: lets the next [`Self::start_due_work`] write a batch that shows its predecessors to be durable, so
+    /// that damage to them cannot look like a torn write. Returns whether no such batch is needed any more.
+    pub fn request_wal_witness(&self) -> bool {
+        self.engine.log.request_witness()
+    }
+
     /// Sets the clock, so that the completions that are processed next are timed correctly.
     pub fn set_time(&self, now: Timestamp) {
         let StoreContext { runtime, throttle, .. } = &self.engine.context;

@@ -89,6 +89,10 @@ impl Wal {
         !self.ring.borrow().queue.is_empty()
     }
 
+    pub fn is_witnessed(&self) -> bool {
+        !self.ring.borrow().needs_witness && !self.has_queued_entry() && !self.has_submitted_batch()
+    }
+
     pub fn has_submitted_batch(&self) -> bool {
         !self.ring.borrow().submitted_batches.is_empty()
     }

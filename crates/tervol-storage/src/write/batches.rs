@@ -1,6 +1,7 @@
 //! Adds entries and commit markers to the WAL, and writes its batches.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tervol_protocol::{RecordBody, ReplicaId};
@@ -9,6 +10,9 @@ use super::queue::LogWriter;
 use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::wal::{MAX_BATCH_BYTES, WalEntry, WalTicket};
+
+/// From the completion of the last batch to the batch that witnesses it.
+const WITNESS_DELAY: Duration = Duration::from_millis(100);
 
 impl LogWriter {
     /// Bypasses the queue of the replica.
@@ -46,7 +50,8 @@ impl LogWriter {
     /// Adds commit markers to the queued entries and submits them. Once the log is idle, one last batch carries the
     /// remaining markers and witnesses its predecessors.
     pub fn close_wal_batch(self: &Rc<Self>) {
-        let is_idle = !self.wal.has_submitted_batch() && self.throttle.is_foreground_idle();
+        let is_idle = !self.wal.has_submitted_batch()
+            && (self.throttle.is_foreground_idle() || self.runtime.get_time() >= self.witness_deadline.get());
         if is_idle || self.wal.has_queued_entry() {
             while let Some(replica_id) = self.wal.pop_marker_request() {
                 self.push_commit_marker(replica_id);
@@ -57,6 +62,12 @@ impl LogWriter {
             self.runtime.spawn_task(self.clone().write_wal_batch(position, frame));
         }
         self.submit_wal_batches();
+    }
+
+    /// Makes the witness batch due at once. Returns whether all entries are durable and witnessed.
+    pub fn request_witness(&self) -> bool {
+        self.witness_deadline.take();
+        self.wal.is_witnessed()
     }
 
     pub fn submit_wal_batches(self: &Rc<Self>) {
@@ -80,6 +91,7 @@ impl LogWriter {
             self.io.write_durably(FileName::Wal, 0, wrapped_part).await;
         }
         self.wal.complete_batch(position + frame_size as u64);
+        self.witness_deadline.set(self.runtime.get_time() + WITNESS_DELAY);
         self.record_durable_bytes(frame_size as u64);
         self.admit_writes();
         self.submit_wal_batches();

@@ -3,7 +3,7 @@
 //! A write changes its replica's log only when it enters the WAL, so checkpoints and recovery never see a queued one.
 //! A redirected write is ready once its data is durable, and until then delays only the later writes of its replica.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -74,13 +74,25 @@ pub(crate) struct LogWriter {
     pub(super) replicas: Rc<ReplicaRegistry>,
     pub(super) throttle: Rc<Throttle>,
     pub(super) io: Rc<Io>,
+    /// When the WAL counts as idle, however much is being read.
+    pub(super) witness_deadline: Cell<Timestamp>,
     queue: RefCell<WriteQueue>,
 }
 
 impl LogWriter {
     pub fn new(context: &StoreContext) -> Rc<Self> {
         let StoreContext { runtime, wal, space, map_budget, replicas, throttle, io, .. } = context.clone();
-        Rc::new(Self { runtime, wal, space, map_budget, replicas, throttle, io, queue: WriteQueue::new().into() })
+        Rc::new(Self {
+            runtime,
+            wal,
+            space,
+            map_budget,
+            replicas,
+            throttle,
+            io,
+            witness_deadline: Cell::default(),
+            queue: WriteQueue::new().into(),
+        })
     }
 
     /// Returns the size of the writes that are not yet durable.

@@ -25,6 +25,17 @@ fn start_nodes(scenario: &Scenario, role: &str) -> Result<()> {
     scenario.list_node_names(role)?.iter().try_for_each(|name| scenario.start_node(name))
 }
 
+/// Ends the election's wait for the offline member on `server`: removes `server` until a primary is elected.
+fn elect_without_server(scenario: &Scenario, server: &str) -> Result<()> {
+    scenario.wait_for(|status| status.primary.is_none())?;
+    let mut removal = scenario.create_tervol_command().args(["server", "remove", server]).spawn()?;
+    let election = scenario.wait_for(|status| status.primary.is_some());
+    removal.kill()?;
+    removal.wait()?;
+    election?;
+    scenario.run_tervol(&["server", "activate", server]).map(drop)
+}
+
 #[test]
 fn restart_servers_in_every_order() -> Result<()> {
     let options = FaultOptions { server_count: 3, has_faulty_disks: true, ..FaultOptions::default() };
@@ -42,7 +53,7 @@ fn restart_servers_in_every_order() -> Result<()> {
         steps.splice(seed as usize % 3..seed as usize % 3, ["controller-3", "controller-1", "controller-2"]);
         steps.into_iter().try_for_each(|name| scenario.start_node(name))?;
         // Two of the three replicas suffice for every saved write.
-        scenario.wait_for(|status| status.primary.is_some())?;
+        elect_without_server(&scenario, last)?;
         scenario.volume.read_back()?;
         scenario.start_load()?;
         scenario.start_node(last)?;
@@ -70,6 +81,7 @@ fn check_power_loss_during_rebuild(is_primary_lost: bool) -> Result<()> {
     assert!(scenario.find_events(mark, EventKind::PrimaryElected, None)?.is_empty());
 
     scenario.start_node(survivor)?;
+    elect_without_server(&scenario, &members[usize::from(!is_primary_lost)])?;
     scenario.wait_for_event(mark, EventKind::PrimaryElected, survivor)?;
     scenario.limit_rebuild_rate(None)?;
     scenario.start_load()?;

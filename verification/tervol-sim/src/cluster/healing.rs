@@ -87,7 +87,13 @@ impl Simulation {
     pub(crate) fn wait_until_stable(&mut self) -> Result<(), Violation> {
         self.activate_servers()?;
         let initial_bytes = self.list_base_lane_bytes();
-        let result = self.wait_for_stable_configs(self.config.failure_timeout * HEALING_TIMEOUTS);
+        let mut result = self.wait_for_stable_configs(self.config.failure_timeout * HEALING_TIMEOUTS);
+        if let (Err(Violation::Timeout { timeout, .. }), Some(server)) = (&result, self.find_awaited_destroyed_server())
+        {
+            self.count_state("removals_of_awaited_servers");
+            self.request_server_mode(server, tervol_controller::api::ServerMode::Removed);
+            result = self.wait_for_stable_configs(*timeout);
+        }
         let is_healthy_or_moving = |config: &VolumeConfig| {
             self.is_config_healthy(config)
                 || config.retiring_member.is_some()
@@ -111,6 +117,18 @@ impl Simulation {
         }
         self.count_state("repairs_at_rate_limit");
         self.wait_for_stable_configs(copy_duration)
+    }
+
+    /// Returns a destroyed voter of an election in which another voter has restarted. Only its removal ends that wait.
+    fn find_awaited_destroyed_server(&self) -> Option<usize> {
+        self.iter_configs().filter(|config| config.primary.is_none()).find_map(|config| {
+            let voters = config.members.iter().filter(|member| member.has_vote);
+            let mut replicas = voters.clone().filter_map(|voter| self.inspect_location(&voter.location));
+            let mut servers = voters.map(|voter| self.find_server(&voter.location));
+            servers
+                .find(|server| self.servers[*server].is_destroyed)
+                .filter(|_| replicas.any(|replica| !replica.is_confirmed))
+        })
     }
 
     /// Returns what one server would send, by the reference model, if it held the only replica of every volume.

@@ -314,7 +314,7 @@ impl Simulation {
         self.servers[server].is_corrupted = true;
     }
 
-    /// Flips a bit in a random file, except in the last WAL batches, where damage is an undetectable rollback.
+    /// Flips a bit in a random file.
     pub fn corrupt_random_page(&mut self, server: usize) {
         let disks = &mut self.servers[server].disks;
         let list_files = |shard: usize| disks[shard].content.list_files().into_iter().map(move |file| (shard, file));
@@ -325,12 +325,10 @@ impl Simulation {
         // Headers and short structures are at the start of a page.
         let length = if self.random.random() { 64 } else { PAGE_SIZE as u64 };
         let offset = page_offset + self.random.random_range(0..length);
-        if file != FileName::Wal || !disk.is_unwitnessed(offset) {
-            disk.content.flip_bit(file, offset, self.random.random());
-            disk.flipped_offsets.extend(file.get_replica_id().map(|_| (file, offset)));
-            self.servers[server].is_corrupted = true;
-            trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
-        }
+        disk.content.flip_bit(file, offset, self.random.random());
+        disk.flipped_offsets.extend(file.get_replica_id().map(|_| (file, offset)));
+        self.servers[server].is_corrupted = true;
+        trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
     }
 
     fn schedule_disk_completion(&mut self, server: usize, shard: usize, request_id: u64, service_time: Duration) {

@@ -267,8 +267,7 @@ impl FaultInjector<'_> {
         self.simulation.wipe_disk(server);
     }
 
-    /// A rollback that the controllers' record does not reveal is survivable only while all other holders answer, so
-    /// it is the only fault until the cluster has recovered.
+    /// Rolls `server` back so briefly that the controllers' record may not reveal it, and pauses the next server meanwhile.
     fn roll_back_undetectably(&mut self, server: usize) -> Result<(), Violation> {
         self.simulation.end_faults();
         self.simulation.wait_until_stable()?;
@@ -278,12 +277,20 @@ impl FaultInjector<'_> {
         let max_delay = config.workload.burst_interval * 64;
         self.simulation.run_for(sample_duration(&mut self.random, max_delay / 16, max_delay))?;
         self.simulation.restore_disk(server, &snapshot);
+        let paused = Address::Server((server + 1) % self.simulation.get_config().server_count);
+        self.simulation.pause_node(paused);
         self.simulation.run_for(sample_duration(
             &mut self.random,
             self.failure_timeout / 512,
             self.failure_timeout * 2,
         ))?;
         self.simulation.start_server(server);
+        self.simulation.run_for(sample_duration(
+            &mut self.random,
+            self.failure_timeout / 8,
+            self.failure_timeout * 16,
+        ))?;
+        self.simulation.resume_node(paused);
         self.simulation.wait_until_stable()
     }
 }

@@ -1,5 +1,7 @@
 //! A holder of a saved write comes back without it, while the other holder is paused.
 
+mod lost_tails;
+
 use std::time::Duration;
 
 use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig};
@@ -124,6 +126,8 @@ fn elect_holder_whose_absent_disk_returns(seed: u64) -> Outcome {
     let disk = simulation.snapshot_disk(b);
     simulation.wipe_disk(b);
     simulation.start_server(b);
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(simulation.request_server_mode(a, tervol_controller::api::ServerMode::Removed));
     simulation.run_for(Duration::from_secs(20))?;
     assert!(simulation.get_volume_config(0).primary.is_none());
     simulation.restore_disk(b, &disk);

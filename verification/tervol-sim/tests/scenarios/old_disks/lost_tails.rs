@@ -1,0 +1,67 @@
+//! A restarted member lacks a saved write, and the controllers' record of its disk does not show that.
+
+use std::time::Duration;
+
+use tervol_controller::api::ServerMode;
+use tervol_sim::{Address, Client, CrashKind, LinkFault, Simulation, SimulationConfig, WriteId};
+
+use crate::support::*;
+
+define_tests!(wait_for_paused_holder_in_set_of_three, wait_for_crashed_holder_in_set_of_two, elect_after_removal);
+
+/// Saves a write on the primary and `b`, and leaves `b` stopped on a copy from before the write.
+fn roll_back_saved_write(simulation: &mut Simulation, client: Client, b: usize) -> Outcome<WriteId> {
+    simulation.cut_link(Address::Server(b), Address::Controller, LinkFault::Drop);
+    let snapshot = simulation.snapshot_disk(b);
+    let write_id = simulation.write_block(client, 1)?;
+    simulation.restore_disk(b, &snapshot);
+    simulation.restore_link(Address::Server(b), Address::Controller);
+    simulation.restart_gateway();
+    Ok(write_id)
+}
+
+/// Checks that no primary is elected until the faults end, and that block 1 then has the `expected` value.
+fn check_wait_for_holder(mut simulation: Simulation, expected: WriteId) -> Outcome {
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!((simulation.find_primary(0), simulation.get_count("controller.vote_lost")), (None, 0));
+    simulation.end_faults();
+    let client = simulation.attach_volume(0, 0, true)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+fn wait_for_paused_holder_in_set_of_three(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let append_rule = simulation.drop_appends_to(c);
+    let expected = roll_back_saved_write(&mut simulation, client, b)?;
+    simulation.pause_node(Address::Server(a));
+    simulation.disable_rule(append_rule);
+    simulation.start_server(b);
+    check_wait_for_holder(simulation, expected)
+}
+
+fn wait_for_crashed_holder_in_set_of_two(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    let expected = roll_back_saved_write(&mut simulation, client, b)?;
+    simulation.crash_server(a, CrashKind::Process);
+    [b, c].into_iter().for_each(|server| simulation.start_server(server));
+    check_wait_for_holder(simulation, expected)
+}
+
+/// B's disk is intact. The operator's removal of A ends the wait, without a forced recovery.
+fn elect_after_removal(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_cluster(SimulationConfig::new(seed))?;
+    let expected = simulation.write_block(client, 1)?;
+    simulation.destroy_server(a);
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.start_server(b);
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(simulation.find_primary(0), None);
+    assert!(simulation.request_server_mode(a, ServerMode::Removed));
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
