@@ -8,6 +8,7 @@ mod driver;
 mod file_disk;
 mod fuzz_target;
 mod interrupted_merges;
+mod known_issues;
 mod model;
 mod paging;
 mod placement;
