@@ -105,7 +105,7 @@ fn format_write_loss(RecoveryPlan { server, lsn, write_loss, .. }: &RecoveryPlan
         }
         WriteLoss::SinceDeparture { unix_milliseconds: None } => {
             format!(
-                "ALL WRITES ARE LOST after LSN {lsn}. Their number is unknown: {server} may have fallen behind, or has a damaged log or an old disk"
+                "Any after LSN {lsn} ARE LOST. Their number is unknown: {server} may have fallen behind, or has a damaged log or an old disk"
             )
         }
     }
