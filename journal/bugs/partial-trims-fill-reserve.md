@@ -6,9 +6,13 @@
 
 **Cause.** A partial trim becomes a write of the whole block, and trims are admitted on a full disk. Without free space no checkpoint completes, and the WAL stops.
 
-**Fix.** A partial trim of bytes that are already zero becomes an empty record. Any other replaces a block of data, and so needs lasting space only in a volume with
-snapshots or an image. While a member is full, such a volume gets 1,024 of them, and the rest are admitted like writes.
+**Fix.** A partial trim of bytes that are already zero becomes an empty record. Any other may need a new block. While a member is full, each primary
+admits 1,024 of those, and treats the rest like writes.
 
-**Cost.** Beyond that number, a partial trim can fail with ENOSPC.
+**Failed attempt.** The first fix counted only the trims of volumes with snapshots. Another model tester then used up the reserve through a clone, and through a
+source whose cloned snapshot was deleted. A primary cannot know which blocks a backup shares, so all volumes now count.
 
-**Tests.** The simulator scenarios `keep_reserve_despite_partial_trims` and `limit_partial_trims_under_snapshot`.
+**Cost.** Beyond that number, a partial trim can fail with ENOSPC, even where it would overwrite in place.
+
+**Tests.** The simulator scenarios `keep_reserve_despite_partial_trims`, `limit_partial_trims_under_snapshot` and
+`limit_partial_trims_of_blocks_shared_with_clone`.

@@ -51,8 +51,7 @@ impl Primary {
                 return None;
             }
             let verdict = if self.frontend.writes.is_next_trim() {
-                let has_snapshots = local.log.get_applied_state().catalog.iter_snapshots().next().is_some();
-                let needs_space = has_snapshots && self.frontend.writes.has_next_payload();
+                let needs_space = self.frontend.writes.has_next_payload();
                 self.space_gate.decide_trim_admission(
                     context.server,
                     &mut self.peers,

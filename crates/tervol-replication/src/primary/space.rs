@@ -39,8 +39,8 @@ fn has_full_member(server: &ServerState, peers: &[Peer]) -> bool {
 }
 
 impl SpaceGate {
-    /// A partial trim `needs_space` if it writes a block whose old version a snapshot may keep. The call is repeated with
-    /// the same `last_lsn` while the trim waits.
+    /// A partial trim `needs_space` if it writes a block: on any member, a snapshot or a clone may keep the old version.
+    /// The call is repeated with the same `last_lsn` while the trim waits.
     pub fn decide_trim_admission(
         &mut self,
         server: &ServerState,

@@ -18,6 +18,7 @@ define_tests!(
     deliver_trims_to_evicted_full_replica,
     keep_reserve_despite_partial_trims,
     limit_partial_trims_under_snapshot,
+    limit_partial_trims_of_blocks_shared_with_clone,
     leave_filling_server
 );
 
@@ -111,14 +112,26 @@ fn keep_reserve_despite_partial_trims(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// Each of these trims needs a new block, so only a bounded number may use the reserve.
 fn limit_partial_trims_under_snapshot(seed: u64) -> Outcome {
+    check_partial_trim_limit(seed, |_| Ok(()))
+}
+
+fn limit_partial_trims_of_blocks_shared_with_clone(seed: u64) -> Outcome {
+    check_partial_trim_limit(seed, |simulation| {
+        simulation.clone_volume(0, "old")?;
+        simulation.change_snapshots(0, SnapshotCommandKind::Delete, "old").map(drop)
+    })
+}
+
+/// Each of these trims needs a new block, so only a bounded number may use the reserve.
+fn check_partial_trim_limit(seed: u64, use_snapshot: fn(&mut Simulation) -> Outcome) -> Outcome {
     const MAX_TRIM_COUNT: u64 = 1024;
     let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
     config.store.reserve_margin_bytes = 16 << 20;
     let (mut simulation, client, members) = start_cluster(config)?;
     write_range(&mut simulation, client, 0..(MAX_TRIM_COUNT + 1) * BLOCK_BYTES)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
+    use_snapshot(&mut simulation)?;
     members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64)));
     simulation.run_for(Duration::from_secs(2))?;
     let mut trim_first_sector = |block: u64| {
