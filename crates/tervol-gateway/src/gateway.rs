@@ -212,10 +212,10 @@ impl GatewayCore {
         self.readers.find_listing(client_id)
     }
 
-    /// Returns a key that the clients of one volume share. The readers of its snapshots share another.
-    pub fn find_export_key(&self, client_id: ClientId) -> Option<u64> {
+    /// Returns a key that the writers of one volume share. Its read-only clients and those of its snapshots share another.
+    pub fn find_export_key(&self, client_id: ClientId, is_read_only: bool) -> Option<u64> {
         match self.clients.get(&client_id) {
-            Some(result) => result.ok().map(|volume_id| volume_id.0),
+            Some(result) => result.ok().map(|volume_id| if is_read_only { !volume_id.0 } else { volume_id.0 }),
             None => self.find_snapshot_listing(client_id).map(|listing| !listing.config.volume_id.0),
         }
     }

@@ -11,6 +11,8 @@ pub(crate) struct Timeouts {
     /// How long a primary may be silent about one volume while its server is alive.
     pub stream_timeout: Duration,
     min_retry_delay: Duration,
+    /// How long a new connection waits for the primary to confirm the volume's size.
+    pub size_query_timeout: Duration,
     /// How long the read of a snapshot waits for the repair of its blocks.
     pub damaged_read_timeout: Duration,
 }
@@ -25,6 +27,7 @@ impl Timeouts {
             control_timeout: failure_timeout * 10,
             stream_timeout: failure_timeout * 10,
             min_retry_delay: period / 100,
+            size_query_timeout: period * 2,
             damaged_read_timeout: failure_timeout * 30,
         }
     }

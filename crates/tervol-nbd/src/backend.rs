@@ -40,10 +40,6 @@ pub trait Export: Send + 'static {
     /// As of the opening.
     fn get_size_bytes(&self) -> u64;
 
-    fn get_current_size_bytes(&self) -> u64 {
-        self.get_size_bytes()
-    }
-
     /// Returns the runtime to which the connection moves after its handshake.
     fn get_runtime(&self) -> Handle {
         Handle::current()

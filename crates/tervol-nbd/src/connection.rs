@@ -31,7 +31,7 @@ pub const MAX_CONNECTION_REQUESTS: usize = 1024;
 /// Nor while they hold more than this many bytes. The last request admitted can add one more payload.
 const MAX_CONNECTION_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
 /// After this many bytes in one direction, the connection yields to other tasks.
-pub const BATCH_BYTES: usize = 512 << 10;
+const BATCH_BYTES: usize = 512 << 10;
 const MAX_WRITE_SLICES: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
@@ -341,6 +341,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
 }
 
 /// Reschedules the task after the runtime has polled its sockets, so that a backlog does not delay other connections.
-pub fn yield_task(context: &mut Context<'_>) {
+fn yield_task(context: &mut Context<'_>) {
     let _ = pin!(tokio::task::yield_now()).poll(context);
 }

@@ -23,10 +23,9 @@ mod wire;
 pub use backend::*;
 pub use connection::suspension::{ConnectionState, IdleConnection};
 pub use connection::{
-    BATCH_BYTES, ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls,
-    serve_connection, yield_task,
+    ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls, serve_connection,
 };
 pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
-pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool, Reservation, needs_reservation};
+pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool};
 pub use server::Server;
 pub use wire::ProtocolError;

@@ -6,9 +6,6 @@ use super::AttachedVolume;
 use crate::outputs::Outputs;
 use crate::{GuestEvent, QueryId};
 
-/// A query is repeated at each tick. With the default failure timeout, this many take 2 s.
-const MAX_TICK_COUNT: u32 = 10;
-
 pub(super) struct SizeQuery {
     query_id: QueryId,
     /// From then on the config's size is the answer, so that an unavailable volume still accepts connections.
@@ -18,8 +15,7 @@ pub(super) struct SizeQuery {
 impl AttachedVolume {
     /// Answered by [`GuestEvent::Listed`]. `query_id` must exceed the earlier ones.
     pub fn start_size_query(&mut self, now: Timestamp, query_id: QueryId, outputs: &mut Outputs) {
-        self.size_queries
-            .push_back(SizeQuery { query_id, deadline: now + self.timeouts.ping_interval * MAX_TICK_COUNT });
+        self.size_queries.push_back(SizeQuery { query_id, deadline: now + self.timeouts.size_query_timeout });
         self.send_size_query(now, outputs);
     }
 

@@ -1,4 +1,4 @@
-//! Presents the core's volumes as exports, for NBD and vhost-user alike.
+//! Presents the core's volumes as NBD exports.
 
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -175,8 +175,8 @@ impl Backend for VolumeBackend {
         remove_exited_writers(&export.shared).await;
         let peer = is_writer.then_some(self.peer);
         let may_write = export.shared.update_state(|state| state.core.admit_client(export.client_id, peer));
-        export.writer = may_write.map_err(convert_control_error)?.then_some(self.peer);
-        if matches!(export.writer, Some(NbdPeer::Host(_))) {
+        export.is_read_only = !may_write.map_err(convert_control_error)?;
+        if !export.is_read_only && matches!(self.peer, NbdPeer::Host(_)) {
             self.writer.get_or_init(|| export.guard.clone());
         }
         Ok(export)
@@ -194,26 +194,20 @@ pub(super) struct VolumeExport {
     shared: Arc<SharedCore>,
     pub client_id: ClientId,
     pub size_bytes: u64,
-    /// `None` if the export is read-only.
-    pub writer: Option<NbdPeer>,
+    is_read_only: bool,
 }
 
 impl VolumeExport {
     /// Returns an empty, read-only export.
     fn new(shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard = Arc::new(ClientGuard { shared: shared.clone(), client_id });
-        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, writer: None }
+        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true }
     }
 
     /// `client_id` is one that the core has restored.
-    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64, writer: Option<NbdPeer>) -> Self {
-        shared.update_state(|state| {
-            state.mailboxes.insert(client_id, Mailbox::default());
-            if let Some(peer) = writer {
-                state.core.add_writer(client_id, peer);
-            }
-        });
-        Self { size_bytes, writer, ..Self::new(shared, client_id) }
+    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64, is_read_only: bool) -> Self {
+        shared.update_state(|state| state.mailboxes.insert(client_id, Mailbox::default()));
+        Self { size_bytes, is_read_only, ..Self::new(shared, client_id) }
     }
 
     fn check_pin(self, pinned_name: &str) -> Result<Self, ExportError> {
@@ -233,21 +227,18 @@ impl Export for VolumeExport {
         self.size_bytes
     }
 
-    fn get_current_size_bytes(&self) -> u64 {
-        self.shared.lock_state().core.find_size_bytes(self.client_id).unwrap_or(self.size_bytes)
-    }
-
     fn get_runtime(&self) -> tokio::runtime::Handle {
         self.shared.runtime.clone()
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {
         let state = self.shared.lock_state();
-        self.shared.memory_pool.get_export_memory(state.core.find_export_key(self.client_id).unwrap_or_default())
+        let key = state.core.find_export_key(self.client_id, self.is_read_only);
+        self.shared.memory_pool.get_export_memory(key.unwrap_or_default())
     }
 
     fn is_read_only(&self) -> bool {
-        self.writer.is_none()
+        self.is_read_only
     }
 
     fn mark_client_unreachable(&self) {

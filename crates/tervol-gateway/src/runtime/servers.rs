@@ -66,7 +66,7 @@ impl Servers {
         let shards = backend.shards.get_all();
         let mut nbd_connections = Vec::new();
         for (&(shard_index, client_id), (socket, size_bytes, saved)) in clients.iter().zip(state.nbd_connections) {
-            let export = VolumeExport::restore(&shards[shard_index], client_id, size_bytes, None);
+            let export = VolumeExport::restore(&shards[shard_index], client_id, size_bytes, saved.is_read_only());
             let connection = IdleConnection::restore(adopt_descriptor(socket)?, export, saved)?;
             if let Some(peer) = connection.find_writer().map(identify_process) {
                 shards[shard_index].lock_state().core.add_writer(client_id, peer);

@@ -40,6 +40,12 @@ pub struct ConnectionState {
     output: Bytes,
 }
 
+impl ConnectionState {
+    pub fn is_read_only(&self) -> bool {
+        self.negotiated.is_read_only
+    }
+}
+
 /// A connection in the transmission phase without a request in flight.
 pub struct IdleConnection<E> {
     transmission: Transmission<ClientSocket, E>,

@@ -70,10 +70,13 @@ impl Client {
         snapshot_id: Option<u64>,
         gateway: Option<&str>,
     ) -> Result<String> {
+        self.format_volume_uri(&self.pin_snapshot_name(volume, snapshot, snapshot_id).await?, gateway)
+    }
+
+    pub async fn pin_snapshot_name(&self, volume: &str, snapshot: &str, snapshot_id: Option<u64>) -> Result<String> {
         let identity = self.api.get_volume_identity(volume, None).await?;
         let name = format_snapshot_name(volume, snapshot);
-        let name = format_pinned_name(&name, &identity.cluster_id, identity.volume_id, snapshot_id);
-        self.format_volume_uri(&name, gateway)
+        Ok(format_pinned_name(&name, &identity.cluster_id, identity.volume_id, snapshot_id))
     }
 
     pub fn get_socket_path(&self, gateway: Option<&str>) -> Result<&Path> {

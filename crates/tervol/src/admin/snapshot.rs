@@ -88,8 +88,7 @@ impl SnapshotCommand {
             Self::Import(command) => command.run_command(client).await,
             Self::Uri { names, arguments } => {
                 let (volume, snapshot) = names.resolve_names()?;
-                get_snapshot(client, &volume, &snapshot).await?;
-                arguments.print_uri(client, &format_snapshot_name(&volume, &snapshot))
+                arguments.print_snapshot_uri(client, &volume, &snapshot).await
             }
         }
     }

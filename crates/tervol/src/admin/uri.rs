@@ -40,6 +40,12 @@ impl UriArguments {
         self.format.print_value(&serde_json::json!({ key: text }), |_| text.clone())
     }
 
+    /// The URI has the snapshot's IDs, so a client that reconnects cannot reach a later snapshot of that name.
+    pub async fn print_snapshot_uri(&self, client: &Client, volume: &str, snapshot: &str) -> Result<()> {
+        let snapshot_id = super::snapshot::get_snapshot(client, volume, snapshot).await?.snapshot_id;
+        self.print_uri(client, &client.pin_snapshot_name(volume, snapshot, Some(snapshot_id)).await?)
+    }
+
     fn format_uri(&self, client: &Client, export_name: &str) -> Result<String> {
         let name = self.gateway.as_deref();
         let mut candidates = client.tls_gateways.iter().filter(|(other, _)| name.is_none_or(|name| name == *other));

@@ -144,8 +144,7 @@ impl VolumeCommand {
             Self::Uri { ref name, arguments }
                 if let Some((volume, snapshot)) = name.split_once(tervol_protocol::SNAPSHOT_SEPARATOR) =>
             {
-                super::snapshot::get_snapshot(client, volume, snapshot).await?;
-                arguments.print_uri(client, name)
+                arguments.print_snapshot_uri(client, volume, snapshot).await
             }
             Self::Uri { name, arguments } => arguments.print_uri(client, &api.get_volume(&name).await?.name),
             Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),

@@ -2,13 +2,69 @@
 
 use std::fs;
 use std::io::Read;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tervol_harness::known_issue::expect_known_failure;
-use tervol_harness::process::{ChildGuard, run_command};
+use tervol_harness::process::ChildGuard;
+use tervol_harness::wait_until;
+use tervol_nbd::client::{Command as NbdCommand, NbdClient};
 
 use crate::support::*;
+
+fn run_qemu_io(arguments: &[&str], timeout: Duration) -> Result<()> {
+    let mut qemu =
+        ChildGuard::spawn(Command::new("qemu-io").args(["-f", "raw"]).args(arguments).stdout(Stdio::null()))?;
+    let status = wait_until(timeout, || qemu.try_wait()?.context("qemu-io is still running"))?;
+    ensure!(status.success(), "qemu-io has status={status}");
+    Ok(())
+}
+
+#[test]
+fn write_while_read_only_clients_receive_no_replies() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri;
+    let mut readers = Vec::new();
+    for _ in 0..2 {
+        let (mut sender, receiver) = NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?.split();
+        sender.send_request(1, NbdCommand::Read { offset: 0, length: 32 << 20 })?;
+        readers.push((sender, receiver));
+    }
+    run_qemu_io(&["-c", "write 0 4M", &uri], TIMEOUT)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn write_while_rate_limited_volume_holds_gateway_memory() -> Result<()> {
+    let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri;
+    let limited_volume = cluster.create_volume("limited", 64 * MIB)?;
+    run_line(&cluster, "volume limits limited --max-rate 1MB")?;
+    let (mut sender, _receiver) = limited_volume.connect()?.split();
+    for offset in [0, 32 * MIB] {
+        sender.send_request(offset, NbdCommand::Write { offset, data: &vec![1; 32 << 20] })?;
+    }
+    expect_known_failure("is still running", || run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(8)))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_uri_of_replaced_snapshot() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    let uri = run_line(&cluster, "snapshot uri db nightly")?;
+    NbdClient::connect(&uri)?;
+    run_line(&cluster, "snapshot delete db nightly")?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "has other IDs");
+    cluster.close();
+    Ok(())
+}
 
 #[test]
 fn get_new_size_while_gateway_is_partitioned_from_controllers() -> Result<()> {
@@ -17,7 +73,7 @@ fn get_new_size_while_gateway_is_partitioned_from_controllers() -> Result<()> {
     let _guest = volume.connect()?;
     cluster.partition_nodes(&["gateway-1"], &cluster.list_node_names("controller")?)?;
     run_line(&cluster, "volume resize db --size 2MiB")?;
-    tervol_harness::wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(MIB, &[1; 4096])?))?;
+    wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(MIB, &[1; 4096])?))?;
     cluster.close();
     Ok(())
 }
@@ -70,9 +126,7 @@ fn read_snapshot_from_only_restarted_replica() -> Result<()> {
     // The first server to stop has not learned that its last records are committed.
     servers.iter().try_for_each(|server| cluster.kill_node(server))?;
     cluster.start_node(&servers[0])?;
-    let timeout = TIMEOUT.as_secs().to_string();
-    let arguments = [&timeout, "qemu-io", "-r", "-f", "raw", "-c", "read -P 1 0 1M", &uri];
-    run_command(std::process::Command::new("timeout").arg("--signal=KILL").args(arguments))?;
+    run_qemu_io(&["-r", "-c", "read -P 1 0 1M", &uri], TIMEOUT)?;
     servers[1..].iter().try_for_each(|server| cluster.start_node(server))?;
     load.stop().check_no_wrong_blocks()?;
     cluster.close();

@@ -1,8 +1,12 @@
 //! Rotation of all credentials, and of the authority, under load.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::ChildGuard;
 use tervol_harness::{Load, LoadOptions, LocalCluster, wait_until};
 use tervol_transport::{Credentials, Role};
 
@@ -97,6 +101,27 @@ fn rotate_credentials_and_authority_under_load() -> Result<()> {
     assert_eq!(list_pids()?, expected_pids);
     cluster.wait_until_healthy("db", TIMEOUT)?;
     cluster.verify_volumes(&volumes)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_nbd_connection_over_tls_across_rotation_of_authority() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume uri db --tls")?;
+    // nbdcopy keeps its connection while it waits for input.
+    let mut command = cluster.get_network().create_command("nbdcopy");
+    let mut copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+    wait_for_recorded_writer(&cluster, "db")?;
+    run_line(&cluster, "credentials create-authority --output new.pem")?;
+    update_files(&cluster, "trust", "nbd-client.pem --authority authority.pem --authority new.pem", 1)?;
+    update_files(&cluster, "rotate", "nbd-client.pem --authority new.pem", 2)?;
+    update_files(&cluster, "trust", "nbd-client.pem --authority new.pem", 3)?;
+    copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
+    expect_known_failure("the write has failed", || {
+        copy.wait()?.success().then_some(()).context("the write has failed")
+    })?;
     cluster.close();
     Ok(())
 }

@@ -21,8 +21,8 @@ fn accept_both_forms_of_a_snapshot_and_print_exact_integers() -> Result<()> {
     for (command, expected) in [
         ("snapshot create db@first", "Created db@first"),
         ("snapshot create db second", "Created db@second"),
-        ("snapshot uri db@first", "first?socket="),
-        ("volume uri db@first", "first?socket="),
+        ("snapshot uri db@first", "nbd+unix:///db%40first%3A"),
+        ("volume uri db@first", "nbd+unix:///db%40first%3A"),
         ("volume clone db@first copy-1", "copy-1 (1.0 MiB) from db@first"),
         ("volume clone db first copy-2", "copy-2 (1.0 MiB) from db@first"),
         ("snapshot export db@first full.stream", ""),

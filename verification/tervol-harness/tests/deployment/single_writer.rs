@@ -58,6 +58,7 @@ fn refuse_fenced_gateway_after_its_restart() -> Result<()> {
 #[test]
 fn keep_volume_for_writer_whose_stalled_connection_was_closed() -> Result<()> {
     let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
     let uri = cluster.create_volume("db", 32 * MIB)?.uri;
     let socket_path = uri.split_once("?socket=").context("the URI has no socket")?.1;
     let handshake = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02db".as_slice();

@@ -116,6 +116,13 @@ pub fn start_qemu_writer(cluster: &LocalCluster, uri_options: &str) -> Result<Ch
     Ok(qemu)
 }
 
+/// Leaves 72 MiB for the requests that exceed 2 MiB.
+pub fn minimize_gateway_memory(cluster: &LocalCluster) -> Result<()> {
+    cluster.set_config_value("gateway-1", "memory_limit", "256MiB")?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(cluster, "gateway-1", "graceful restart completed")
+}
+
 pub fn wait_for_log(cluster: &LocalCluster, node: &str, expected: &str) -> Result<()> {
     wait_until(TIMEOUT, || {
         let log = std::fs::read_to_string(cluster.get_cluster_directory().join(format!("logs/{node}.log")))?;

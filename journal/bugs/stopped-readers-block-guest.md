@@ -1,0 +1,14 @@
+# Stopped read-only clients blocked a guest
+
+**Found by** a model tester.
+
+**Symptom.** Two copies of `VOLUME+read-only` were stopped, and the guest's writes got no answer.
+
+**Cause.** All connections of a volume shared one memory budget, and an unsent reply keeps its reservation.
+
+**Fix.** Read-only connections use the budget of the volume's snapshot readers instead.
+
+**Cost.** Stopped readers still delay other readers of that volume. All volumes also share the gateway's limit, which stopped or rate-limited clients of
+many volumes can fill; `write_while_rate_limited_volume_holds_gateway_memory` shows that as an expected failure.
+
+**Test.** `write_while_read_only_clients_receive_no_replies`.
