@@ -34,6 +34,8 @@ pub(crate) struct Follower {
     acknowledged_lsn: Lsn,
     is_reply_requested: bool,
     running_digest_count: usize,
+    /// The proof of the previous, interrupted session has read the regions before this one.
+    first_unread_region: u64,
     heartbeat_interval: Option<u64>,
     /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
     last_request: Option<(ControlRequest, Timestamp, Timestamp)>,
@@ -59,6 +61,7 @@ impl Follower {
             acknowledged_lsn: Lsn(0),
             is_reply_requested: false,
             running_digest_count: 0,
+            first_unread_region: 0,
             heartbeat_interval: None,
             last_request: None,
         }
@@ -113,8 +116,10 @@ impl Follower {
             || mutation::is_enabled(Mutation::SkipLearnerSessionCheck) && self.learner.is_some();
         match body {
             PrimaryMessage::StartRebuild(start) if session > current_session => {
+                let first_unread_region = if local.coverage.is_complete { 0 } else { local.coverage.verified_region };
                 if let Some(learner) = Learner::start_session(local, context, upstream, start) {
                     *self = Self { learner: Some(learner), has_seen_primary: true, ..Self::new(context.server.now) };
+                    self.first_unread_region = first_unread_region;
                     self.acknowledged_lsn = local.log.get_last_lsn();
                     self.upstream = Some(upstream);
                 }
@@ -302,7 +307,8 @@ impl Follower {
             };
             if is_addressed && record.position.epoch == upstream.session.epoch {
                 let tag = JobTag::FollowerDigest { session: upstream.session, lsn: record.position.lsn };
-                context.io.start_job(tag, Job::ComputeDigest(scope.clone()));
+                let job = Job::ComputeDigest { scope: scope.clone(), first_unread_region: self.first_unread_region };
+                context.io.start_job(tag, job);
                 self.running_digest_count += 1;
                 if let Some(learner) = &mut self.learner {
                     learner.handle_digest_start(scope);

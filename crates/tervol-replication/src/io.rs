@@ -68,7 +68,11 @@ pub enum Job {
         blocks: Range<u64>,
         stamps: RangeInclusive<Lsn>,
     },
-    ComputeDigest(DigestScope),
+    /// Also verifies the checksums of the data that the digest does not cover, from `first_unread_region` on.
+    ComputeDigest {
+        scope: DigestScope,
+        first_unread_region: u64,
+    },
     /// Does not read the given results of `ReadVersions` again.
     ComputeSourceDigest(DigestScope, Vec<BlockVersions>),
     MergeVersions(BlockVersions),

@@ -134,7 +134,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
                     self.spawn_job(tag, store.read_changes(id, base_id, target, blocks), JobOutput::Allocation)
                 }
             },
-            Job::ComputeDigest(scope) => self.spawn_job(tag, store.compute_digest(id, scope), JobOutput::Digest),
+            Job::ComputeDigest { scope, first_unread_region } => {
+                self.spawn_job(tag, store.compute_read_back_digest(id, scope, first_unread_region), JobOutput::Digest)
+            }
             Job::ComputeSourceDigest(scope, versions) => {
                 self.spawn_job(tag, store.compute_source_digest(id, scope, versions), JobOutput::Digest)
             }

@@ -3,11 +3,14 @@
 //! A repair can be dropped, or overtaken by a write. So a region with damage is read again until it has none.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::FutureExt;
 use roaring::RoaringBitmap;
-use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, Lsn, ReplicaId, Timestamp, VolumeId};
+use tervol_protocol::{
+    BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, END_REGION, Lsn, REGION_BYTES, ReplicaId, Timestamp, VolumeId,
+};
 use tervol_replication::Replica;
 use tervol_storage::{ReadError, Store};
 
@@ -30,6 +33,8 @@ struct Scan {
     volume_id: VolumeId,
     /// `None` for all regions.
     damaged_regions: Option<RoaringBitmap>,
+    /// The bounds of the scan.
+    regions: Range<u64>,
     /// `None` until the metadata has been checked.
     next_block: Option<u64>,
 }
@@ -59,10 +64,12 @@ pub(crate) struct Scrubber {
 
 impl Scan {
     fn find_region(&self, store: &Store, replica_id: ReplicaId, first_region: u64) -> Option<u64> {
-        match &self.damaged_regions {
+        let first_region = first_region.max(self.regions.start);
+        let region = match &self.damaged_regions {
             Some(regions) => regions.range(first_region as u32..).next().map(u64::from),
             None => store.find_allocated_region(replica_id, first_region),
-        }
+        };
+        region.filter(|region| *region < self.regions.end)
     }
 }
 
@@ -116,20 +123,30 @@ impl Scrubber {
         rescan
     }
 
-    /// The scan of a replica that is catching up waits, because a catch-up reads only the regions that have changed.
+    /// The scan of a replica that is catching up waits.
     fn find_readable_scan(&self, set: &ReplicaSet) -> Option<usize> {
         self.scans.iter().position(|scan| set.replicas.get(&scan.volume_id).is_some_and(Replica::is_readable))
+    }
+
+    /// Each boot starts at another replica and region, so frequent restarts do not leave the same blocks unread.
+    fn queue_pass(&mut self, set: &ReplicaSet) {
+        let create_scan =
+            |volume_id| Scan { volume_id, damaged_regions: None, regions: 0..END_REGION, next_block: None };
+        self.scans = set.replicas.keys().copied().map(create_scan).collect();
+        let (seed, scan_count) = (set.server.boot_id.0, self.scans.len().max(1) as u64);
+        self.scans.rotate_left((seed % scan_count) as usize);
+        let Some(first) = self.scans.front_mut() else { return };
+        let region_count = set.replicas[&first.volume_id].get_config().size_bytes.div_ceil(REGION_BYTES);
+        first.regions.start = seed / scan_count % region_count.max(1);
+        let remainder = Scan { regions: 0..first.regions.start, next_block: Some(0), ..create_scan(first.volume_id) };
+        self.scans.push_back(remainder);
     }
 
     fn queue_due_scans(&mut self, set: &ReplicaSet) {
         let now = set.server.now;
         if now >= self.next_pass_time && self.find_readable_scan(set).is_none() {
             self.next_pass_time = now + self.options.interval;
-            let create_scan = |&volume_id| Scan { volume_id, damaged_regions: None, next_block: None };
-            self.scans = set.replicas.keys().map(create_scan).collect();
-            // Each boot starts elsewhere, so frequent restarts do not leave the same replicas unread.
-            let first_index = set.server.boot_id.0 % self.scans.len().max(1) as u64;
-            self.scans.rotate_left(first_index as usize);
+            self.queue_pass(set);
         }
         let is_due = |volume_id: &VolumeId, rescan: &mut Rescan| {
             let mut running_rescans = self.scans.iter().filter(|scan| scan.damaged_regions.is_some());
@@ -137,7 +154,12 @@ impl Scrubber {
         };
         let due_rescans = self.rescans.extract_if(.., is_due).filter(|(_, rescan)| !rescan.regions.is_empty());
         for (volume_id, Rescan { regions, backoff, .. }) in due_rescans.collect::<Vec<_>>() {
-            self.scans.push_front(Scan { volume_id, damaged_regions: Some(regions), next_block: Some(0) });
+            self.scans.push_front(Scan {
+                volume_id,
+                damaged_regions: Some(regions),
+                regions: 0..END_REGION,
+                next_block: Some(0),
+            });
             let backoff = (2 * backoff).min(self.options.interval.max(set.server.timeouts.scrub_retry_delay));
             self.rescans.insert(volume_id, Rescan { regions: RoaringBitmap::new(), due_time: now + backoff, backoff });
         }

@@ -13,6 +13,8 @@ use crate::Context;
 use crate::local_state::LocalState;
 
 const MAX_REGIONS_PER_DIGEST: u64 = 4;
+/// The learner reads unchanged regions too. This bounds what it reads again after damage or an interruption.
+const MAX_UNCHANGED_REGIONS_PER_DIGEST: u64 = 1024;
 const MAX_COMPUTING_DIGESTS: usize = 6;
 
 struct Comparison {
@@ -130,6 +132,8 @@ impl Prover {
             // the proof of regions that do not fill a group here, so an idle prover covers whatever is copied.
             let is_idle = self.comparisons.is_empty();
             let max_end = if is_idle { watermark.end_region.min(end_region) } else { watermark.end_region };
+            let first_region = context.io.find_allocated_region(self.next_region).filter(|_| watermark.lsn > Lsn(0));
+            let max_end = first_region.map_or(max_end, |region| max_end.min(region + MAX_UNCHANGED_REGIONS_PER_DIGEST));
             while changed_count < group_size && group_end < max_end {
                 let (region, unchanged_count) = context.io.find_changed_region(group_end..max_end, watermark.lsn);
                 group_end = region.map_or(max_end, |region| region + 1);

@@ -6,7 +6,7 @@ use tervol_protocol::{BlockVersions, Digest, DigestScope, END_REGION, Lsn, Repli
 
 use super::Store;
 use crate::error::ReadError;
-use crate::geometry::{END_BLOCK, Region};
+use crate::geometry::{END_BLOCK, REGION_BLOCK_COUNT, Region};
 use crate::read::{BarrierState, count_steps};
 use crate::replica::ReplicaState;
 
@@ -75,6 +75,47 @@ impl Store {
             };
             view.check_deletion(result)
         }
+    }
+
+    /// Like [`Self::compute_digest`], and then verifies the checksums of the data that the watermark of `scope` excludes
+    /// from the digest, except before `first_region`.
+    pub fn compute_read_back_digest(
+        &self,
+        id: ReplicaId,
+        scope: DigestScope,
+        first_region: u64,
+    ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        let (store, digest) = (self.clone(), self.compute_digest(id, scope.clone()));
+        async move {
+            let digest = digest.await?;
+            if let DigestScope::Content { regions, watermark } = scope
+                && watermark > Lsn(0)
+            {
+                let replica = store.find_replica(id).ok_or(ReadError::Deleted)?;
+                let regions = regions.start.max(first_region)..regions.end;
+                count_steps(&replica, store.verify_versions(id, regions, Lsn(0)..=watermark)).await?;
+            }
+            Ok(digest)
+        }
+    }
+
+    /// Each read has its own view, so that no writeback waits for the whole range.
+    async fn verify_versions(
+        &self,
+        id: ReplicaId,
+        regions: Range<u64>,
+        stamps: RangeInclusive<Lsn>,
+    ) -> Result<(), ReadError> {
+        let mut next_region = regions.start;
+        while let Some(region) = self.find_allocated_region(id, next_region).filter(|region| *region < regions.end) {
+            next_region = region + 1;
+            let mut blocks = get_region_blocks(region..next_region);
+            while !blocks.is_empty() {
+                let read = self.read_version_prefix(id, blocks.clone(), stamps.clone(), REGION_BLOCK_COUNT);
+                (_, blocks.start) = read.await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns how often the replica's digests have resumed. It tells a slow digest from a stuck one.

@@ -23,6 +23,8 @@ pub(super) struct Checker {
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
+    /// When each learner's first session since it was last a member was admitted.
+    first_session_times: BTreeMap<ReplicaId, Duration>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
     proven_lsns: BTreeMap<ReplicaId, Lsn>,
     /// The last config version at which a primary proposed to be the only member.
@@ -217,7 +219,10 @@ impl Simulation {
                     self.report_violation(Violation::SavedWriteLost { volume_id, saved, last });
                 }
             }
-            Command::StartSession { replica_id, .. } => drop(self.checker.session_times.insert(*replica_id, self.now)),
+            Command::StartSession { replica_id, .. } => {
+                self.checker.session_times.insert(*replica_id, self.now);
+                self.checker.first_session_times.entry(*replica_id).or_insert(self.now);
+            }
             Command::ProposeMembers { proposal, .. } => {
                 for member in
                     config.members.iter().filter(|member| previous.find_member(member.location.replica_id).is_none())
@@ -257,10 +262,13 @@ impl Simulation {
             if ledger.is_in_log(target, last) { Ok(()) } else { Err(difference) }
         });
         let session_time = self.checker.session_times.get(&location.replica_id).copied();
+        let first_session_time = self.checker.first_session_times.remove(&location.replica_id);
+        let may_miss_damage =
+            server.is_corrupted && server.data_corruption_time.is_none_or(|time| Some(time) >= first_session_time);
         match result {
             Ok(()) => self.count_state("compared_promotions"),
-            // A fault can follow the proof.
-            Err(Difference::Detected(_)) if server.is_corrupted || server.replacement_time >= session_time => {
+            // A fault can follow the proof, or be in the WAL or the index log, which no proof reads.
+            Err(Difference::Detected(_)) if may_miss_damage || server.replacement_time >= session_time => {
                 self.count_state("promotions_of_damaged_disks");
             }
             Err(difference) => return Err(difference),

@@ -19,7 +19,7 @@ impl Simulation {
     pub fn corrupt_indexes(&mut self, server: usize) {
         trace!(self, "FAULT corrupt the indexes of server-{server}");
         let state = &mut self.servers[server];
-        state.is_corrupted = true;
+        state.record_corruption(None);
         for disk in &mut state.disks {
             for file in disk.content.list_files().into_iter().filter(|file| matches!(file, FileName::Index { .. })) {
                 if let Some(&offset) = disk.content.list_pages(file).choose(&mut self.random) {

@@ -41,6 +41,8 @@ pub(super) struct Server {
     pub replacement_time: Option<Duration>,
     /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
     pub is_corrupted: bool,
+    /// When a bit was last flipped, if all damage is in data and table files, which a later proof reads.
+    pub data_corruption_time: Option<Duration>,
     /// The server never returns.
     pub is_destroyed: bool,
 }
@@ -58,8 +60,16 @@ impl Server {
             latency_factor: 1,
             replacement_time: None,
             is_corrupted: false,
+            data_corruption_time: None,
             is_destroyed: false,
         }
+    }
+
+    /// `data_corruption_time` is `None` for read errors, and for damage that only a start or the scrub finds.
+    pub fn record_corruption(&mut self, data_corruption_time: Option<Duration>) {
+        let has_other_damage = self.is_corrupted && self.data_corruption_time.is_none();
+        self.data_corruption_time = data_corruption_time.filter(|_| !has_other_damage);
+        self.is_corrupted = true;
     }
 
     /// A simulated server never changes its shard count.
@@ -192,7 +202,9 @@ impl Simulation {
         }
         state.replacement_time = Some(self.now);
         state.capacity_bytes = None;
-        state.is_corrupted |= snapshot.is_corrupted;
+        if snapshot.is_corrupted {
+            state.record_corruption(None);
+        }
     }
 
     /// Kills the server and empties its data directory.
@@ -261,7 +273,7 @@ impl Simulation {
     pub fn fail_next_reads(&mut self, server: usize, read_count: u32) {
         trace!(self, "FAULT the next read_count={read_count} reads of server-{server} fail");
         self.servers[server].disks.iter_mut().for_each(|disk| disk.read_error_count = read_count);
-        self.servers[server].is_corrupted = true;
+        self.servers[server].record_corruption(None);
     }
 
     /// Flips a bit of `block` in the data file. Returns false if the block has not been written there yet.
@@ -303,7 +315,7 @@ impl Simulation {
         let shard = self.servers[server].get_shard(self.get_volume_config(volume).volume_id);
         let state = &mut self.servers[server];
         let file = FileName::Table { replica_id };
-        state.is_corrupted = true;
+        state.record_corruption(Some(self.now));
         let offsets = state.disks[shard].content.list_pages(file);
         offsets.iter().for_each(|offset| _ = state.disks[shard].content.flip_bit(file, offset + 20, 3));
         !offsets.is_empty()
@@ -311,7 +323,7 @@ impl Simulation {
 
     /// Makes the checks tolerate damage on the server's disk.
     pub fn tolerate_corruption(&mut self, server: usize) {
-        self.servers[server].is_corrupted = true;
+        self.servers[server].record_corruption(None);
     }
 
     /// Flips a bit in a random file.
@@ -327,7 +339,8 @@ impl Simulation {
         let offset = page_offset + self.random.random_range(0..length);
         disk.content.flip_bit(file, offset, self.random.random());
         disk.flipped_offsets.extend(file.get_replica_id().map(|_| (file, offset)));
-        self.servers[server].is_corrupted = true;
+        let is_data = matches!(file, FileName::Data { .. } | FileName::Table { .. });
+        self.servers[server].record_corruption(is_data.then_some(self.now));
         trace!(self, "FAULT flip a bit of server-{server} file={file} offset={offset}");
     }
 

@@ -24,6 +24,8 @@ define_tests!(
     serve_reads_through_bounded_repairs_from_slow_peers,
     repair_damaged_primary_within_one_session,
     repair_lost_region_that_only_the_learner_has_allocated,
+    repair_unchanged_blocks_before_promotion,
+    scrub_end_of_replica_despite_frequent_restarts,
 );
 
 /// Only the first pass starts before the scenario ends.
@@ -104,7 +106,7 @@ fn repair_more_ranges_than_the_queue_holds(seed: u64) -> Outcome {
     finish_after_scrub(simulation)
 }
 
-/// B is a learner when its pass starts, and its catch-up does not read the damaged region.
+/// B is a learner when its pass starts.
 fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
     let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 3))?;
     corrupt_blocks(&mut simulation, b, &[0])?;
@@ -215,5 +217,34 @@ fn repair_lost_region_that_only_the_learner_has_allocated(seed: u64) -> Outcome 
     simulation.crash_server(c, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
     simulation.disable_rule(rule);
+    simulation.finish().map(drop)
+}
+
+/// The catch-up copies another block of region 0, and nothing of region 2. The audit of the promotion reads both.
+fn repair_unchanged_blocks_before_promotion(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
+    corrupt_blocks(&mut simulation, b, &[INITIAL_BLOCKS[0], INITIAL_BLOCKS[2]])?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    simulation.write_block(client, 100)?;
+    simulation.start_server(b);
+    simulation.wait_for_promotion(b)?;
+    simulation.finish().map(drop)
+}
+
+/// B scrubs less than half of its replica per boot, and is never evicted.
+fn scrub_end_of_replica_despite_frequent_restarts(seed: u64) -> Outcome {
+    let mut config = configure_one_scrub(seed, Duration::from_secs(1));
+    config.scrub.bytes_per_second = 512 << 10;
+    let (mut simulation, client, [a, b, _]) = start_cluster(config)?;
+    simulation.write_blocks(client, (0..64).map(|region| region * BLOCKS_PER_REGION))?;
+    corrupt_blocks(&mut simulation, b, &[63 * BLOCKS_PER_REGION])?;
+    for _ in 0..60 {
+        if simulation.get_server_counters(b).repairs == 0 {
+            simulation.restart_server(b, CrashKind::Process);
+            simulation.run_for(Duration::from_secs(2))?;
+        }
+    }
+    assert!(simulation.get_server_counters(b).repairs > 0 && simulation.get_server_counters(a).rebuilds_started == 0);
     simulation.finish().map(drop)
 }
