@@ -166,6 +166,7 @@ pub(crate) fn build_http_client(
 ) -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder()
         .tls_backend_preconfigured(credentials.build_client_config(Role::Controller))
+        .tls_info(true)
         .no_proxy()
         .local_address(source_ip)
         .connect_timeout(connect_timeout)

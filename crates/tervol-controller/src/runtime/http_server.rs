@@ -1,4 +1,4 @@
-//! HTTP over mutual TLS. Each request carries the peer's [`tervol_transport::Identity`] as an extension.
+//! HTTP over mutual TLS. Each request carries the peer's [`tervol_transport::Identity`] and certificate as extensions.
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ async fn serve_connection(
     let own_serial = credentials.get_certificate().serial;
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let peer = CertificateInfo::from_peer(stream.get_ref().1).ok_or("the client certificate has no identity")?;
-    let service = TowerToHyperService::new(router.layer(Extension(peer.identity.clone())));
+    let service = TowerToHyperService::new(router.layer((Extension(peer.identity.clone()), Extension(peer.clone()))));
     let mut connection =
         std::pin::pin!(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
     tokio::select! {

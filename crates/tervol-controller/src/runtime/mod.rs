@@ -11,6 +11,7 @@ mod leader_watch;
 mod log_store;
 mod monitoring;
 mod node_network;
+mod peer_connections;
 mod raft_rpc;
 mod recovery;
 mod revocation;
@@ -175,6 +176,8 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let stored = stored_state::read_stored_state(&config.data_directory, &database).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members, stored.get_cluster_id()).await?;
+    // Raft applies the log only once it has a quorum, which a revoked member must not complete.
+    config.credentials.restore_revocations(stored.iter_revocations());
     drop(stored);
     let recovery = Recovery::load(&database, &name, config.members.len() - 1, timeouts.unconfirmed_quorum)?;
     let address = config.api_listen_address;

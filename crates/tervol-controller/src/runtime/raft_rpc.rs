@@ -28,11 +28,11 @@ use tervol_transport::{Identity, Role};
 
 use super::database::FORMAT_VERSION;
 use super::enrollment::{Barrier, Enrollment};
+use super::peer_connections::PeerConnections;
 use super::recovery::History;
 use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
 use super::{Batch, Context, Raft, RuntimeConfig, TypeConfig, compute_member_id};
 use crate::api::ApiError;
-use crate::client::build_http_client;
 
 pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries and snapshots travel in their stored encoding, so the two formats share one version.
@@ -49,7 +49,7 @@ enum AppendResponse {
 }
 
 pub(super) struct Peers {
-    http: reqwest::Client,
+    connections: PeerConnections,
     timeout: Duration,
     retry_delay: Duration,
     /// Empty until this member is enrolled.
@@ -63,7 +63,7 @@ impl Peers {
         let timeouts = config.options.compute_timeouts();
         let source_ip = Some(config.api_listen_address.ip()).filter(|ip| !ip.is_unspecified());
         Ok(Self {
-            http: build_http_client(&config.credentials, source_ip, timeouts.failure)?,
+            connections: PeerConnections::new(config.credentials.clone(), source_ip, timeouts.failure)?,
             group_id: group_id.map(OnceLock::from).unwrap_or_default(),
             timeout: timeouts.raft_rpc,
             retry_delay: timeouts.raft_heartbeat_interval,
@@ -74,8 +74,11 @@ impl Peers {
     /// The path names the destination, so a wrong address cannot make one controller count as two.
     fn build_request(&self, member_id: u64, method: &str) -> reqwest::RequestBuilder {
         let (name, address) = &self.members[&member_id];
-        let request =
-            self.http.post(format!("https://{address}/raft/v1/{name}/{method}")).header(VERSION_HEADER, FORMAT_VERSION);
+        let request = self
+            .connections
+            .get_client()
+            .post(format!("https://{address}/raft/v1/{name}/{method}"))
+            .header(VERSION_HEADER, FORMAT_VERSION);
         self.group_id.get().into_iter().fold(request, |request, group_id| request.header(GROUP_HEADER, *group_id))
     }
 
@@ -96,13 +99,18 @@ impl Peers {
         method: &str,
         body: &impl Serialize,
     ) -> Result<T, Unreachable<TypeConfig>> {
-        execute_request(self.build_request(member_id, method).json(body).timeout(self.timeout)).await
+        self.execute_request(self.build_request(member_id, method).json(body).timeout(self.timeout)).await
     }
-}
 
-async fn execute_request<T: DeserializeOwned>(request: reqwest::RequestBuilder) -> Result<T, Unreachable<TypeConfig>> {
-    let result = async { request.send().await?.error_for_status()?.json().await };
-    result.await.map_err(|error: reqwest::Error| Unreachable::new(&error))
+    async fn execute_request<T: DeserializeOwned>(
+        &self,
+        request: reqwest::RequestBuilder,
+    ) -> Result<T, Unreachable<TypeConfig>> {
+        let response = request.send().await.map_err(|error| Unreachable::new(&error))?;
+        self.connections.check_sender(&response).map_err(|error| Unreachable::new(&error))?;
+        let result = async { response.error_for_status()?.json().await };
+        result.await.map_err(|error: reqwest::Error| Unreachable::new(&error))
+    }
 }
 
 pub(super) struct PeerClient {
@@ -160,7 +168,7 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
             encode_with_header(&(vote, snapshot.meta), &snapshot.snapshot).map_err(|error| Unreachable::new(&error))?;
         let request = self.peers.build_request(self.member_id, "snapshot").body(body).timeout(SNAPSHOT_TIMEOUT);
         tokio::select! {
-            response = execute_request(request) => Ok(response?),
+            response = self.peers.execute_request(request) => Ok(response?),
             closed = cancellation => Err(closed.into()),
         }
     }

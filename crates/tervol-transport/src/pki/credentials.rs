@@ -210,6 +210,11 @@ impl Credentials {
         self.trust.list_revocations(0)
     }
 
+    /// Refuses what an earlier process has stored as revoked. It must precede the first connection.
+    pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
+        self.trust.restore_revocations(revocations);
+    }
+
     /// On a controller, adopts the committed list. Its network passes the list on to the other nodes.
     pub fn merge_revocations(&self, revocations: impl IntoIterator<Item = Revocation>, version: u64) {
         self.trust.merge_revocations(revocations, version);

@@ -23,6 +23,8 @@ struct State {
     revocations: FxHashMap<String, Revocation>,
     /// The version of the controllers' list through which `revocations` is complete.
     revocation_version: u64,
+    /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
+    restored_min_serials: MinSerials,
     /// Replacements that were seen and whose predecessors are not revoked yet. The authority signed each entry.
     replacements: MinSerials,
     /// The newest certificate that was seen of each holder. The authority signed each entry.
@@ -42,6 +44,7 @@ impl Trust {
             material: Arc::new(material),
             revocations: FxHashMap::default(),
             revocation_version: 0,
+            restored_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
             certificates: FxHashMap::default(),
         };
@@ -72,7 +75,9 @@ impl Trust {
         &self,
         CertificateInfo { identity, serial, .. }: &CertificateInfo,
     ) -> Result<(), TrustError> {
-        if *serial < self.read_state().get_min_serial(&identity.get_holder()) {
+        let state = self.read_state();
+        let holder = identity.get_holder();
+        if *serial < state.get_min_serial(&holder) || Some(serial) < state.restored_min_serials.get(&holder) {
             return Err(TrustError::Revoked { identity: identity.clone(), serial: *serial });
         }
         Ok(())
@@ -124,6 +129,11 @@ impl Trust {
         }
         let changed = state.revocations.values().filter(|revocation| revocation.version > after_version);
         (changed.cloned().collect(), state.revocation_version)
+    }
+
+    pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
+        let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
+        self.update_state(|state| state.restored_min_serials = min_serials.collect());
     }
 
     /// Never lowers a minimum, so a stale list is harmless.

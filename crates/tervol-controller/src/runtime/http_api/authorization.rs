@@ -4,13 +4,18 @@ use axum::Extension;
 use axum::extract::Request;
 use axum::http::Method;
 use axum::middleware::Next;
-use tervol_transport::{Identity, Role};
+use tervol_transport::{CertificateInfo, Role};
 
 use super::ApiResult;
 use crate::api::ApiError;
 use crate::runtime::actor::run_as_actor;
 
-pub(super) async fn authorize_request(Extension(peer): Extension<Identity>, request: Request, next: Next) -> ApiResult {
-    let is_authorized = peer.role == Role::Admin || (peer.role == Role::ReadOnly && request.method() == Method::GET);
-    if is_authorized { Ok(run_as_actor(peer.name, next.run(request)).await) } else { Err(ApiError::Forbidden) }
+pub(super) async fn authorize_request(
+    Extension(peer): Extension<CertificateInfo>,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    let role = peer.identity.role;
+    let is_authorized = role == Role::Admin || (role == Role::ReadOnly && request.method() == Method::GET);
+    if is_authorized { Ok(run_as_actor(peer, next.run(request)).await) } else { Err(ApiError::Forbidden) }
 }

@@ -111,7 +111,10 @@ impl IntoResponse for ApiError {
 async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
     let confirmation = tokio::time::timeout(context.timeouts.failure, raft.ensure_linearizable(ReadPolicy::ReadIndex));
-    matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)
+    matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)?;
+    // The client's handshake may precede the entry that revokes it. The handshake of its retry then names the cause.
+    super::revocation::publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
+    if super::actor::is_actor_refused(&context.credentials) { Err(ApiError::NotLeader) } else { Ok(()) }
 }
 
 async fn read_state<T>(context: &Context, read: impl FnOnce(&crate::ClusterState) -> T) -> Result<T, ApiError> {

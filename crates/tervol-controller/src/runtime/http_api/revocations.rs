@@ -100,7 +100,8 @@ async fn revoke_credentials(
     if min_serial > get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64 {
         return Err(refuse(format!("min_serial={min_serial} is over {MAX_SERIAL_LEAD:?} ahead of the leader's clock")));
     }
-    if !query.is_forced && !read_state(&context, |state| is_identity_known(&context, state, &identity)).await? {
+    let is_known = read_state(&context, |state| is_identity_known(&context, state, &identity)).await?;
+    if !query.is_forced && !is_known {
         return Err(ApiError::UnknownHolder { name: identity.name, role });
     }
     if !query.is_forced {

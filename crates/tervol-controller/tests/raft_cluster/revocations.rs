@@ -1,0 +1,62 @@
+//! A revocation that has returned holds.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tervol_controller::api::RevocationEntry;
+use tervol_controller::client::ApiClient;
+use tervol_transport::{Credentials, Role, get_current_serial};
+
+use crate::cluster::*;
+
+async fn revoke_holder(client: &ApiClient, name: &str, role: Role) {
+    let entry = RevocationEntry { name: name.into(), role: role.to_string(), min_serial: get_current_serial() };
+    client.revoke_credentials(&entry, true).await.unwrap();
+}
+
+/// Clones of credentials share their revocations, which a new process does not have.
+fn stop_and_forget_revocations(cluster: &mut Cluster, name: &str) {
+    cluster.stop_controller(name);
+    let credentials: &mut Credentials = &mut cluster.configs.get_mut(name).unwrap().credentials;
+    *credentials = credentials.with_authorities(&credentials.list_authorities()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_revoked_admin_during_restart() {
+    static IS_STOPPED: AtomicBool = AtomicBool::new(false);
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    let revoked_client = cluster.build_client(&cluster.issue_credentials("former", Role::Admin));
+    revoke_holder(&client, "former", Role::Admin).await;
+    let leader = client.get_status().await.unwrap().leader;
+    NAMES.into_iter().for_each(|name| stop_and_forget_revocations(&mut cluster, name));
+
+    // Without a quorum, this member cannot apply its log.
+    cluster.start_controller(&leader);
+    let revoked_client = revoked_client.with_leader_timeout(Duration::ZERO);
+    wait_until(async || revoked_client.get_status().await.unwrap_err().to_string().contains("CertificateRevoked"))
+        .await;
+    let attempts = tokio::spawn(async move {
+        while !IS_STOPPED.load(Ordering::Relaxed) {
+            assert!(revoked_client.add_grant("gateway", "*").await.is_err());
+        }
+    });
+    NAMES.into_iter().filter(|name| *name != leader).for_each(|name| cluster.start_controller(name));
+    wait_for_all_members(&client).await;
+    IS_STOPPED.store(true, Ordering::Relaxed);
+    attempts.await.unwrap();
+    assert!(client.list_grants().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn exclude_revoked_follower_from_quorum() {
+    let mut cluster = Cluster::start();
+    let client = cluster.build_admin_client();
+    wait_for_all_members(&client).await;
+    let leader = client.get_status().await.unwrap().leader;
+    let followers: Vec<_> = NAMES.into_iter().filter(|name| *name != leader).collect();
+    revoke_holder(&client, followers[0], Role::Controller).await;
+    client.add_grant("after-revocation", "*").await.unwrap();
+    cluster.stop_controller(followers[1]);
+    check_no_leader(&client, FAILURE_TIMEOUT * 3).await;
+}
