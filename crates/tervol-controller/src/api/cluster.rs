@@ -60,6 +60,9 @@ pub struct RepairSummary {
     pub two_replica_volume_count: usize,
     pub one_replica_volume_count: usize,
     pub no_replica_volume_count: usize,
+    /// Volumes with two members on one host.
+    #[serde(default)]
+    pub shared_host_volume_count: usize,
     /// Volumes whose rebuild has a target and waits for a slot.
     pub queued_volume_count: usize,
     /// Volumes that wait for an offline server to return, or for its replacement delay to pass.

@@ -30,6 +30,7 @@ pub(super) struct Condition {
     pub stage: RepairStage,
     pub in_sync_count: usize,
     pub is_incomplete: bool,
+    pub has_shared_host: bool,
 }
 
 #[derive(Default)]

@@ -13,6 +13,7 @@ mod election;
 mod failover;
 mod gateways;
 mod handover;
+mod hosts;
 mod image_wait;
 mod images;
 mod ledger;

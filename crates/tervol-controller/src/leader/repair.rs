@@ -184,7 +184,7 @@ impl Repair {
         }
 
         let (retained_learners, expired_learners): (Vec<_>, Vec<_>) =
-            config.learners.iter().partition(|learner| !self.is_learner_expired(view, learner, delay));
+            config.learners.iter().partition(|learner| !self.is_learner_expired(view, learner, delay) && !is_on_member_host(view, learner));
         retained_servers.extend(retained_learners.iter().map(|learner| learner.location.server_id));
         // A volume rebuilds one replica at a time, so a second target is chosen only when its turn comes.
         let has_usable_learner = retained_learners.iter().any(|learner| is_learner_usable(view, learner));
@@ -253,6 +253,7 @@ impl Repair {
     fn can_preempt(&self, view: &VolumeView, learner: &Learner) -> bool {
         was_member(view, learner)
             && is_learner_usable(view, learner)
+            && !is_on_member_host(view, learner)
             && !view.is_slow(&learner.location)
             && self.failures.get(&learner.location.replica_id).is_none_or(|failures| {
                 !failures.is_disk_full
@@ -324,6 +325,11 @@ fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Durat
         _ => lost_since + delay,
     };
     view.has_passed(deadline)
+}
+
+/// Such a learner is admitted only if no other server qualifies. With one survivor the guest waits, so any copy helps.
+fn is_on_member_host(view: &VolumeView, learner: &Learner) -> bool {
+    view.count_survivors() >= 2 && view.has_voter_on_host(&learner.location)
 }
 
 fn is_learner_usable(view: &VolumeView, learner: &Learner) -> bool {

@@ -48,6 +48,7 @@ impl<'a> StatusReader<'a> {
             no_replica_volume_count: count_replicas(0),
             one_replica_volume_count: count_replicas(1),
             two_replica_volume_count: count_replicas(2),
+            shared_host_volume_count: conditions.count_volumes(|condition| condition.has_shared_host),
             queued_volume_count: count_stage(RepairStage::Queued),
             blocked_volume_count: count_stage(RepairStage::Blocked),
             waiting_volume_count: count_stage(RepairStage::Waiting),

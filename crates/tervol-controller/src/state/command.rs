@@ -280,6 +280,8 @@ pub enum MoveCause {
     Filling,
     #[display("the server has many clones of the same image")]
     Crowded,
+    #[display("another replica is on the same host")]
+    SharedHost,
 }
 
 /// What balancing moves. Each scope includes the earlier ones.

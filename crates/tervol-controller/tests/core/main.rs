@@ -21,4 +21,5 @@ mod replay;
 mod retention;
 mod scale;
 mod shards;
+mod shared_hosts;
 mod space;

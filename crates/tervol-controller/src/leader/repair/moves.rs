@@ -1,4 +1,4 @@
-//! Replaces replicas that work: those of drained servers, of servers that stay slow, and of crowded clones.
+//! Replaces replicas that work: those of drained servers, of servers that stay slow, of shared hosts, and of crowded clones.
 
 use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId};
 
@@ -179,7 +179,10 @@ fn find_member_to_move<'a>(view: &VolumeView<'a>) -> Option<(&'a ReplicaLocation
     let drained = view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas());
     let drained = drained.min_by_key(|voter| view.record.is_primary(voter.replica_id));
     drained.map(|member| (member, MoveCause::Drain)).or_else(|| {
-        let mut backups = view.iter_voters().filter(|voter| !view.record.is_primary(voter.replica_id));
-        Some((backups.find(|backup| is_flagged(view, backup))?, MoveCause::SlowServer))
+        let iter_backups = || view.iter_voters().filter(|voter| !view.record.is_primary(voter.replica_id));
+        if let Some(backup) = iter_backups().find(|backup| view.has_voter_on_host(backup)) {
+            return Some((backup, MoveCause::SharedHost));
+        }
+        Some((iter_backups().find(|backup| is_flagged(view, backup))?, MoveCause::SlowServer))
     })
 }

@@ -53,6 +53,7 @@ impl VolumeReconciler {
             stage,
             in_sync_count,
             is_incomplete,
+            has_shared_host: view.has_shared_host(),
         })
     }
 }
