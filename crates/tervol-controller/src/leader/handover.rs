@@ -5,6 +5,7 @@ use std::time::Duration;
 use tervol_protocol::{ControlCommand, ReplicaLocation, ServerId, Timestamp};
 
 use super::view::VolumeView;
+use crate::api::ServerMode;
 
 #[derive(Default)]
 pub(super) struct HandoverPlanner {
@@ -49,10 +50,14 @@ fn may_lead(view: &VolumeView, location: &ReplicaLocation) -> bool {
 
 /// Iterates over the backups that could become the primary.
 pub(super) fn iter_candidates<'a>(view: &VolumeView<'a>) -> impl Iterator<Item = &'a ReplicaLocation> {
+    iter_writable_backups(view).filter(|backup| may_lead(view, backup))
+}
+
+fn iter_writable_backups<'a>(view: &VolumeView<'a>) -> impl Iterator<Item = &'a ReplicaLocation> {
     let members = view.config.members.iter().filter(|member| view.is_in_sync(member));
     let locations = members.map(|member| &member.location);
     let is_full = |location: &ReplicaLocation| view.get_server(location).space.is_full();
-    let backups = locations.filter(|location| !view.record.is_primary(location.replica_id) && may_lead(view, location));
+    let backups = locations.filter(|location| !view.record.is_primary(location.replica_id));
     backups.filter(move |backup| !is_full(backup) || view.is_out_of_space())
 }
 
@@ -61,9 +66,13 @@ pub(super) fn find_required_target<'a>(view: &VolumeView<'a>) -> Option<&'a Repl
     // A primary cannot evict itself, so on a full disk it holds up writes that its backups have room for.
     let is_blocking_writes = |primary| view.get_server(primary).space.is_full() && !view.is_out_of_space();
     let primary = view.config.find_primary_location().filter(|_| view.is_primary_online());
-    primary.filter(|primary| !may_lead(view, primary) || is_blocking_writes(primary))?;
-    iter_candidates(view).min_by_key(|backup| {
+    let primary = primary.filter(|primary| !may_lead(view, primary) || is_blocking_writes(primary))?;
+    // Moves wait for the end of a maintenance, so a draining server must be able to let that maintenance start.
+    let is_substitute =
+        |backup| (view.get_mode(primary), view.get_mode(backup)) == (ServerMode::Maintenance, ServerMode::Draining);
+    iter_writable_backups(view).filter(|backup| may_lead(view, backup) || is_substitute(backup)).min_by_key(|backup| {
         (
+            !may_lead(view, backup),
             view.is_slow(backup),
             view.servers.performance.is_avoided_as_primary(backup.server_id),
             view.state.get_servers()[&backup.server_id].load.primary_count,

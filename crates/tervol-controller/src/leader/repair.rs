@@ -48,6 +48,8 @@ pub(super) struct Repair {
     /// The next target may be as slow, so only one learner is replaced until the volume has settled.
     slow_learner: Option<ReplicaId>,
     mismatches: Option<Mismatches>,
+    /// The targets of the moves that have failed. They are tried again once no other server qualifies.
+    failed_targets: Vec<ServerId>,
 }
 
 /// The consecutive digest mismatches on one server. Unlike `SessionFailures`, they outlast the learner.
@@ -183,8 +185,10 @@ impl Repair {
                 .and_then(|learner| build_admission(view, learner, survivor_count));
         }
 
-        let (retained_learners, expired_learners): (Vec<_>, Vec<_>) =
-            config.learners.iter().partition(|learner| !self.is_learner_expired(view, learner, delay) && !is_on_member_host(view, learner));
+        let (retained_learners, expired_learners): (Vec<_>, Vec<_>) = config
+            .learners
+            .iter()
+            .partition(|learner| !self.is_learner_expired(view, learner, delay) && !is_on_member_host(view, learner));
         retained_servers.extend(retained_learners.iter().map(|learner| learner.location.server_id));
         // A volume rebuilds one replica at a time, so a second target is chosen only when its turn comes.
         let has_usable_learner = retained_learners.iter().any(|learner| is_learner_usable(view, learner));
@@ -266,8 +270,12 @@ impl Repair {
         if !view.has_passed(self.placement_retry_at) {
             return None;
         }
-        let result =
-            find_replacement_server(view, retained_servers, self.mismatches.map(|mismatches| mismatches.server_id));
+        let avoided_server = self.mismatches.map(|mismatches| mismatches.server_id);
+        let mut result = find_replacement_server(view, retained_servers, &self.failed_targets, avoided_server);
+        if result.is_err() && !self.failed_targets.is_empty() {
+            self.failed_targets.clear();
+            result = find_replacement_server(view, retained_servers, &[], avoided_server);
+        }
         let copy_size = ByteSize(view.find_space().map_or(0, ReplicaSpace::get_copy_bytes));
         self.placement_error = result.as_ref().err().map(|causes| format!("it has {copy_size} of data, and {causes}"));
         if result.is_err() {
@@ -288,9 +296,11 @@ impl Repair {
 pub(super) fn find_replacement_server(
     view: &VolumeView,
     retained_servers: &[ServerId],
+    excluded_servers: &[ServerId],
     avoided_server: Option<ServerId>,
 ) -> Result<ServerId, String> {
-    let occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+    let mut occupied_servers: Vec<_> = view.config.iter_locations().map(|location| location.server_id).collect();
+    occupied_servers.extend(excluded_servers);
     let request = PlacementRequest {
         size_bytes: view.config.size_bytes,
         compute_demand: &|server_id| compute_demand(view, server_id),

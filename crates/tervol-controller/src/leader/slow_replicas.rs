@@ -72,5 +72,5 @@ fn is_replaceable(view: &VolumeView, follower: &ReplicaLocation) -> bool {
     count_prompt_members(view) >= 2
         && (count_prompt_members(view) > 2
             || learners.any(|learner| view.get_server(learner).is_online() && is_prompt(learner.server_id))
-            || find_replacement_server(view, &retained_servers, None).is_ok_and(is_prompt))
+            || find_replacement_server(view, &retained_servers, &[], None).is_ok_and(is_prompt))
 }

@@ -3,6 +3,7 @@
 mod activity;
 mod admin;
 mod controller_recovery;
+mod drains;
 mod election;
 mod events;
 mod failover;

@@ -49,10 +49,11 @@ impl Repair {
     fn advance_move(&mut self, view: &VolumeView, learner: &Learner) -> Option<RepairStep> {
         let config = view.config;
         let is_member_in_maintenance = view.iter_voters().any(|voter| view.get_mode(voter) == ServerMode::Maintenance);
-        if view.get_mode(&learner.location) != ServerMode::Active
-            || is_member_in_maintenance
-            || self.is_learner_expired(view, learner, view.timeouts.replacement_delay)
-        {
+        let is_expired = self.is_learner_expired(view, learner, view.timeouts.replacement_delay);
+        if is_expired && !self.failed_targets.contains(&learner.location.server_id) {
+            self.failed_targets.push(learner.location.server_id);
+        }
+        if view.get_mode(&learner.location) != ServerMode::Active || is_member_in_maintenance || is_expired {
             return Some(build_removal(view, learner));
         }
         if is_flagged(view, &learner.location) {

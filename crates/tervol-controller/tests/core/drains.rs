@@ -1,0 +1,39 @@
+//! Drains that meet another operation or an unreachable target still end.
+
+use std::collections::BTreeSet;
+
+use tervol_controller::api::ServerMode;
+use tervol_protocol::SessionEndReason;
+
+use crate::fixture::*;
+use crate::operations::{complete_work, get_details, set_mode};
+
+#[test]
+fn hand_over_from_maintenance_to_a_draining_server() {
+    let (mut fixture, [primary, backups @ ..]) = Fixture::with_volume(6);
+    backups.into_iter().for_each(|backup| drop(set_mode(&mut fixture, backup, ServerMode::Draining).unwrap()));
+    set_mode(&mut fixture, primary, ServerMode::Maintenance).unwrap();
+    fixture.run_for(TIMEOUT);
+    complete_work(&mut fixture);
+    fixture.run_for(TIMEOUT * 3);
+    assert_eq!(get_details(&fixture, primary).stop_blocker, None);
+}
+
+#[test]
+fn try_every_target_before_repeating_a_failed_one() {
+    const SPARE_COUNT: usize = 6;
+    let (mut fixture, [_, drained, _]) = Fixture::with_volume(3 + SPARE_COUNT);
+    set_mode(&mut fixture, drained, ServerMode::Draining).unwrap();
+    let mut learners = Vec::new();
+    for _ in 0..1000 {
+        if let Some((server_id, _)) = fixture.find_session() {
+            learners.push((server_id, fixture.get_replica(server_id)));
+            fixture.end_session(SessionEndReason::LearnerStalled);
+        }
+        fixture.run_for(REPLACEMENT_DELAY / 20);
+    }
+    learners.dedup();
+    assert!(learners.len() > SPARE_COUNT, "learners={learners:?}");
+    let first_targets: BTreeSet<_> = learners[..SPARE_COUNT].iter().map(|(server_id, _)| server_id).collect();
+    assert_eq!(first_targets.len(), SPARE_COUNT);
+}
