@@ -47,6 +47,7 @@ impl Election {
         detector: &FailoverPolicy,
     ) -> Option<(Command, Vec<Reservation>)> {
         if view.record.find_pending_origin().is_some()
+            && view.record.validate_deletion(false).is_ok()
             && view.has_passed(*self.pending_clone_since.get_or_insert(view.now) + view.timeouts.pending_clone)
         {
             return Some((Command::AbandonClone { volume_id: view.config.volume_id }, Vec::new()));

@@ -1,12 +1,16 @@
 //! Decides whether a server is safe to stop.
 
-use tervol_protocol::{Member, ServerId};
+use tervol_protocol::{Member, ServerId, Timestamp};
 
 use super::view::VolumeView;
 use crate::api::{Health, ServerMode};
 
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
-pub(super) fn find_stop_blocker(view: &VolumeView, server_id: ServerId) -> Option<String> {
+pub(super) fn find_stop_blocker(
+    view: &VolumeView,
+    elected_at: Option<Timestamp>,
+    server_id: ServerId,
+) -> Option<String> {
     let servers = view.state.get_servers();
     let name = &view.config.name;
     if view.compute_health() == Health::Unavailable {
@@ -31,6 +35,12 @@ pub(super) fn find_stop_blocker(view: &VolumeView, server_id: ServerId) -> Optio
     if view.config.retiring_member.is_some() {
         return Some(format!("a replica of volume {name:?} is being moved"));
     }
-    (remaining_count < 2)
-        .then(|| format!("volume {name:?} would be left with in_sync_count={remaining_count}, expected at least 2"))
+    if remaining_count < 2 {
+        return Some(format!(
+            "volume {name:?} would be left with in_sync_count={remaining_count}, expected at least 2"
+        ));
+    }
+    // A primary reports an unreachable backup only after a failure timeout and a heartbeat.
+    let is_primary_new = elected_at.is_some_and(|time| view.now - time < min_online_duration);
+    is_primary_new.then(|| format!("the new primary of volume {name:?} has yet to check its links"))
 }

@@ -91,9 +91,10 @@ impl<'a> StatusReader<'a> {
             self.state.get_servers().get(&server_id).ok_or_else(|| ApiError::UnknownServer { name: name.into() })?;
         let volume_ids = &record.load.volumes;
         let stop_blocker = if record.mode == ServerMode::Maintenance || volume_ids.is_empty() {
-            volume_ids
-                .iter()
-                .find_map(|id| find_stop_blocker(&self.build_view(&self.state.get_volumes()[id]), server_id))
+            volume_ids.iter().find_map(|id| {
+                let elected_at = self.leader.volumes.find_tracker(*id).and_then(|tracker| tracker.elected_at);
+                find_stop_blocker(&self.build_view(&self.state.get_volumes()[id]), elected_at, server_id)
+            })
         } else {
             Some(format!("the server has replica_count={} and is not in maintenance", volume_ids.len()))
         };

@@ -134,7 +134,7 @@ impl<'a> VolumeView<'a> {
         if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
         {
             Health::Unavailable
-        } else if in_sync_count < REPLICA_COUNT || self.is_out_of_space() {
+        } else if in_sync_count < REPLICA_COUNT || self.is_out_of_space() || self.has_shared_host() {
             Health::Degraded
         } else {
             Health::Healthy

@@ -50,6 +50,7 @@ pub(super) struct VolumeTracker {
     pending: Option<PendingCommand>,
     pub detector: FailoverPolicy,
     pub election: Election,
+    pub elected_at: Option<Timestamp>,
     pub handover: HandoverPlanner,
     slow_replicas: SlowReplicaPolicy,
     pub repair: Repair,
@@ -137,6 +138,11 @@ impl VolumeReconciler {
                 let repair = &mut self.trackers.entry(proposal.volume_id).or_default().repair;
                 repair.record_full_disk_eviction(context.now, context.timeouts, eviction.replica_id);
             }
+        }
+        if let Command::Elect { winner, .. } = command
+            && !changes.is_empty()
+        {
+            self.trackers.entry(winner.volume_id).or_default().elected_at = Some(context.now);
         }
         if let Some(volume_id) = find_reconciled_volume(command)
             && let Some(tracker) = self.trackers.get_mut(&volume_id)

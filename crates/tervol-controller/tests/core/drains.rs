@@ -1,4 +1,4 @@
-//! Drains that meet another operation or an unreachable target still end.
+//! Drains and maintenance beside other operations and cut links.
 
 use std::collections::BTreeSet;
 
@@ -36,4 +36,18 @@ fn try_every_target_before_repeating_a_failed_one() {
     assert!(learners.len() > SPARE_COUNT, "learners={learners:?}");
     let first_targets: BTreeSet<_> = learners[..SPARE_COUNT].iter().map(|(server_id, _)| server_id).collect();
     assert_eq!(first_targets.len(), SPARE_COUNT);
+}
+
+#[test]
+fn wait_for_the_first_report_of_a_new_primary_before_a_stop() {
+    let (mut fixture, [primary, backups @ ..]) = Fixture::with_volume(3);
+    fixture.run_for(TIMEOUT * 5);
+    set_mode(&mut fixture, primary, ServerMode::Maintenance).unwrap();
+    complete_work(&mut fixture);
+    let successor = fixture.find_primary().filter(|successor| *successor != primary).unwrap();
+    assert!(get_details(&fixture, primary).stop_blocker.is_some());
+    let unreachable_backup = backups.into_iter().find(|backup| *backup != successor).unwrap();
+    fixture.set_report(&[unreachable_backup], Vec::new());
+    fixture.run_for(TIMEOUT * 5);
+    assert!(get_details(&fixture, primary).stop_blocker.unwrap().contains("in_sync_count=1"));
 }

@@ -113,6 +113,8 @@ fn let_only_the_earlier_of_two_servers_in_maintenance_stop() {
     fixture.run_for(TIMEOUT);
     complete_work(&mut fixture);
     assert_eq!(fixture.find_primary(), Some(third));
+    assert!(get_details(&fixture, first).stop_blocker.unwrap().contains("new primary"));
+    fixture.run_for(TIMEOUT * 2);
     assert_eq!(get_details(&fixture, first).stop_blocker, None);
     assert!(get_details(&fixture, second).stop_blocker.unwrap().contains("in_sync_count=1"));
 

@@ -35,3 +35,4 @@ mod small_disks;
 mod snapshots;
 mod sparse;
 mod stalls;
+mod stuck_operations;
