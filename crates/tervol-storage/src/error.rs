@@ -79,6 +79,10 @@ pub enum ExportError {
     Shard { shard_description: String, error: Box<StoreError> },
     #[error("no replica has volume_name={volume_name:?}; available_names={available_names:?}")]
     UnknownVolume { volume_name: String, available_names: Vec<String> },
+    #[error("the volume has several complete replicas: replica_ids={replica_ids:?}")]
+    AmbiguousReplica { replica_ids: Vec<u64> },
+    #[error("no replica of the volume has replica_id={replica_id}")]
+    UnknownReplica { replica_id: u64 },
     #[error("no snapshot has snapshot_id={snapshot_id}; available_ids={available_ids:?}")]
     UnknownSnapshot { snapshot_id: SnapshotId, available_ids: Vec<u64> },
     #[error(

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use tervol_protocol::{REGION_BYTES, SnapshotId};
+use tervol_protocol::{REGION_BYTES, ReplicaId, SnapshotId};
 use tervol_storage::{ExportError, ExportRequest, ReadError};
 
 use crate::output::{create_progress_bar, format_bytes, print_line, set_progress};
@@ -19,6 +19,9 @@ pub enum ReplicaCommand {
         volume: String,
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Selects one of several replicas of the volume, such as a diverged one from `recovery status --json`
+        #[arg(long, value_name = "ID")]
+        replica_id: Option<u64>,
         /// Export this snapshot instead of the current content
         #[arg(long, value_name = "ID")]
         snapshot_id: Option<u64>,
@@ -30,7 +33,7 @@ pub enum ReplicaCommand {
 
 impl ReplicaCommand {
     pub async fn run_command(self) -> Result<()> {
-        let Self::Export { data_directory, volume, output, snapshot_id, salvage } = self;
+        let Self::Export { data_directory, volume, output, replica_id, snapshot_id, salvage } = self;
         ensure!(output.as_os_str() != "-", "output=- is not supported: a sparse image needs a file, not stdout");
         ensure!(output.symlink_metadata().is_err(), "output={} already exists", output.display());
         let termination = crate::signals::watch_termination()?;
@@ -45,14 +48,19 @@ impl ReplicaCommand {
             let bar = create_progress_bar(format!("Exporting {volume}"));
             let report_progress =
                 |count: u64, total: u64| set_progress(&bar, count * REGION_BYTES, total * REGION_BYTES);
-            let request =
-                ExportRequest { volume_name: &volume, snapshot: snapshot_id.map(SnapshotId), should_salvage: salvage };
+            let request = ExportRequest {
+                volume_name: &volume,
+                replica_id: replica_id.map(ReplicaId),
+                snapshot: snapshot_id.map(SnapshotId),
+                should_salvage: salvage,
+            };
             tervol_storage::export_replica(&data_directory, request, &image_path, report_progress).map_err(|error| {
                 let condition = match error {
                     ExportError::Incomplete { .. } | ExportError::Read(ReadError::Damaged { .. }) => {
                         " without --salvage"
                     }
                     ExportError::Shard { .. } if !salvage => " without --salvage",
+                    ExportError::AmbiguousReplica { .. } => " without --replica-id",
                     _ => "",
                 };
                 let context = format!("cannot export volume {volume:?} from {}{condition}", data_directory.display());

@@ -18,6 +18,8 @@ use crate::recovery::LoadedStore;
 #[derive(Clone, Copy, Debug)]
 pub struct ExportRequest<'a> {
     pub volume_name: &'a str,
+    /// Required if the directory has several complete replicas of the volume.
+    pub replica_id: Option<ReplicaId>,
     /// `None` for the head.
     pub snapshot: Option<SnapshotId>,
     /// Accepts an incomplete replica, skips shards that cannot be opened, and leaves damaged blocks zero instead of failing.
@@ -51,7 +53,9 @@ pub fn export_replica(
     let (shards, shard_error) = load_shards(&root)?;
     let (shard, replica) = match (select_replica(&shards, request), shard_error) {
         // The replica, or a newer one with its name, may be in the damaged shard.
-        (Err(ExportError::UnknownVolume { .. }), Some(error)) => return Err(error),
+        (Err(ExportError::UnknownVolume { .. } | ExportError::UnknownReplica { .. }), Some(error)) => {
+            return Err(error);
+        }
         (_, Some(error)) if !request.should_salvage => return Err(error),
         (selection, _) => selection?,
     };
@@ -116,11 +120,20 @@ fn select_replica<'a>(
 ) -> Result<(&'a StoppedShard, &'a StoredReplica), ExportError> {
     let replicas = shards.iter().flat_map(|shard| shard.replicas.iter().map(move |replica| (shard, replica)));
     let candidates = replicas.clone().filter(|(_, replica)| replica.header.volume_name == request.volume_name);
+    let candidates = candidates.filter(|(_, replica)| request.replica_id.is_none_or(|id| id == replica.replica_id));
     let volume_name = request.volume_name.to_owned();
-    let newest = candidates.max_by_key(|(_, replica)| {
+    let newest = candidates.clone().max_by_key(|(_, replica)| {
         (replica.header.volume_id.get_revision(), replica.coverage.is_complete, replica.applied)
     });
+    // Their logs may have diverged, so the longer one need not contain the other.
+    let volume_id = newest.map(|(_, replica)| replica.header.volume_id);
+    let is_complete_copy =
+        |replica: &&StoredReplica| Some(replica.header.volume_id) == volume_id && replica.coverage.is_complete;
+    let replica_ids: Vec<_> =
+        candidates.map(|(_, replica)| replica).filter(is_complete_copy).map(|replica| replica.replica_id.0).collect();
     match newest {
+        Some(_) if replica_ids.len() > 1 => Err(ExportError::AmbiguousReplica { replica_ids }),
+        None if let Some(ReplicaId(replica_id)) = request.replica_id => Err(ExportError::UnknownReplica { replica_id }),
         Some((shard, replica)) if replica.coverage.is_complete || request.should_salvage => Ok((shard, replica)),
         Some(_) => Err(ExportError::Incomplete { volume_name }),
         None => {

@@ -59,7 +59,7 @@ async fn write_records(disk: FileDisk) {
 }
 
 fn create_request(volume_name: &str, snapshot: Option<SnapshotId>) -> ExportRequest<'_> {
-    ExportRequest { volume_name, snapshot, should_salvage: false }
+    ExportRequest { volume_name, replica_id: None, snapshot, should_salvage: false }
 }
 
 /// Pool threads of a dropped `FileDisk` hold the directory lock until their requests end.
@@ -198,4 +198,26 @@ async fn keep_two_manifest_copies_if_one_cannot_be_opened() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn export_one_of_two_replicas_only_by_its_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, output) = (directory.path().join("data"), directory.path().join("image"));
+    let other_id = ReplicaId(REPLICA.0 + 100);
+    write_records(FileDisk::open(&path).unwrap()).await;
+    wait_for_unlock(&path);
+    run_store(FileDisk::open(&path).unwrap(), async |store, _| {
+        let state = VolumeState { size_bytes: SIZE_BYTES, ..create_state() };
+        store.create_replica(other_id, create_header(1), state, Coverage::new_complete());
+        store.checkpoint(other_id).await;
+    })
+    .await;
+    wait_for_unlock(&path);
+    let export_by_id = |replica_id| {
+        export_replica(&path, ExportRequest { replica_id, ..create_request("volume", None) }, &output, |_, _| ())
+    };
+    assert!(matches!(export_by_id(None), Err(ExportError::AmbiguousReplica { .. })));
+    assert!(matches!(export_by_id(Some(LEARNER)), Err(ExportError::UnknownReplica { .. })));
+    assert_eq!(export_by_id(Some(other_id)).unwrap().position.lsn, Lsn(0));
 }
