@@ -29,6 +29,8 @@ pub struct RetainedStatus {
     pub volume_id: VolumeId,
     /// The hidden snapshot with the content before a rollback. `None` for a deleted volume.
     pub snapshot: Option<String>,
+    /// Whether `snapshot` is known to be that of the volume's last rollback.
+    pub is_last_rollback: bool,
     /// The data of all replicas that a purge frees.
     pub retained_bytes: u64,
     /// The time of the deletion or rollback.

@@ -111,6 +111,14 @@ fn count_item_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
     replica.get_exclusive_bytes().saturating_sub(item.record.iter_retained_items().map(get_snapshot_bytes).sum())
 }
 
+/// Whether `item` is a deleted source of clones, or a deleted clone whose source is gone.
+fn may_free_shared_blocks(state: &ClusterState, item: &RetainedItem, space: &SpaceAccount) -> bool {
+    let config = &item.record.config;
+    let is_orphan = config.origin.is_some_and(|origin| !state.get_volumes().contains_key(&origin.volume_id));
+    let replica = space.find_replica(config.volume_id).filter(|_| item.snapshot.is_none());
+    replica.is_some_and(|replica| replica.usage.shared_bytes > 0 || is_orphan && replica.inherited_bytes > 0)
+}
+
 /// Returns the expiring items with a replica on the server, oldest first.
 fn list_server_items(state: &ClusterState, server_id: ServerId) -> Vec<RetainedItem<'_>> {
     let records = state.get_servers()[&server_id].load.volumes.iter().map(|id| &state.get_volumes()[id]);
@@ -130,7 +138,8 @@ fn count_required_items(
     let purged_replicas = reported_replicas.filter(|replica| {
         !state.get_volumes().contains_key(&replica.volume_id) && !state.is_volume_unresolved(replica.volume_id)
     });
-    let mut freed_bytes = purged_replicas.map(|replica| replica.get_exclusive_bytes()).sum();
+    // An upper bound, so that nothing more is purged for space that is about to become free.
+    let mut freed_bytes = purged_replicas.map(|replica| replica.get_copy_bytes()).sum();
     for (index, item) in items.iter().enumerate() {
         if is_sufficient(freed_bytes) {
             return Some(index);
@@ -155,6 +164,11 @@ fn list_filling_items<'a>(
     }
     let mut items = list_server_items(state, server_id);
     let item_count = count_required_items(state, space, &items, is_sufficient).unwrap_or(items.len());
+    // The next report shows what the purge of shared blocks has freed.
+    let item_count = items[..item_count]
+        .iter()
+        .position(|item| may_free_shared_blocks(state, item, space))
+        .map_or(item_count, |index| index + 1);
     items.truncate(item_count.max(is_exhausted.into()));
     items
 }
@@ -196,6 +210,9 @@ impl StatusReader<'_> {
             volume: get_volume_name(item).to_owned(),
             volume_id: item.record.config.volume_id,
             snapshot: item.snapshot.map(|snapshot| snapshot.name.clone()),
+            is_last_rollback: item
+                .snapshot
+                .is_some_and(|snapshot| Some(snapshot.id) == item.record.registry.undo_snapshot_id),
             retained_bytes: self.count_retained_bytes(item),
             unix_milliseconds: item.retention.unix_milliseconds,
             remaining_seconds: age_seconds.map(|age_seconds| period_seconds.saturating_sub(age_seconds)),

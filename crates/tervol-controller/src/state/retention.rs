@@ -96,9 +96,8 @@ impl VolumeRecord {
         snapshots.chain(deletion.map(|retention| RetainedItem { retention, record: self, snapshot: None }))
     }
 
-    /// An import must be able to undo its own writes.
     pub(super) fn validate_unprotected(&self) -> Result<(), ApiError> {
-        if self.is_protected && self.import_token.is_none() {
+        if self.is_protected {
             return Err(ApiError::VolumeProtected { name: self.config.name.clone() });
         }
         Ok(())
@@ -122,6 +121,12 @@ impl ClusterState {
     /// The content of an unfinished import is not worth keeping.
     pub(crate) fn is_retention_enabled(&self, record: &VolumeRecord) -> bool {
         self.retention.settings.period_seconds > 0 && record.import_token.is_none()
+    }
+
+    /// The snapshots of an incomplete volume precede its import.
+    pub(crate) fn is_deletion_retained(&self, record: &VolumeRecord) -> bool {
+        self.is_retention_enabled(record)
+            || self.retention.settings.period_seconds > 0 && !record.registry.snapshots.is_empty()
     }
 
     /// Returns `None` for a deleted volume too.

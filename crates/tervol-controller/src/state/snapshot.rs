@@ -32,6 +32,9 @@ pub struct SnapshotRegistry {
     completed_tokens: VecDeque<u64>,
     /// The last creation that the replicas refused.
     refused_token: Option<u64>,
+    /// The hidden snapshot of the last rollback, if that has one.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) undo_snapshot_id: Option<SnapshotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,12 +116,15 @@ impl VolumeRecord {
         self.config.origin.filter(|_| self.config.is_new)
     }
 
+    pub(crate) fn has_pending_rollback(&self) -> bool {
+        let kind = self.registry.pending.as_ref().map(|command| command.kind);
+        matches!(kind, Some(SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback))
+    }
+
     /// A guest must not write before a pending rollback, and a pending clone may yet be abandoned.
     pub(crate) fn is_attachment_delayed(&self) -> bool {
-        let kind = self.registry.pending.as_ref().map(|command| command.kind);
-        let is_rollback = matches!(kind, Some(SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback));
         let is_rollback_awaited = !mutation::is_enabled(Mutation::AttachDuringRollback);
-        self.find_pending_origin().is_some() || is_rollback && is_rollback_awaited
+        self.find_pending_origin().is_some() || self.has_pending_rollback() && is_rollback_awaited
     }
 }
 
@@ -163,7 +169,10 @@ impl ClusterState {
             }
             SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback => {
                 record.get_snapshot(name)?;
-                record.validate_unprotected()?;
+                // The rollback of an incomplete volume discards only an import's writes.
+                if record.import_token.is_none() {
+                    record.validate_unprotected()?;
+                }
                 if record.config.iter_attachments().next().is_some() {
                     return Err(ApiError::VolumeAttached { name: volume.clone() });
                 }
@@ -322,6 +331,10 @@ impl Transaction<'_> {
             record.update_import(command, event_kind);
         }
         let registry = &mut record.registry;
+        if event_kind == Some(EventKind::RolledBack) {
+            let hidden_snapshot = registry.snapshots.iter().rfind(|snapshot| snapshot.retention.is_some());
+            registry.undo_snapshot_id = rollback.and(hidden_snapshot).map(|snapshot| snapshot.id);
+        }
         registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
         if let Some((kind, command)) = event_kind.zip(command) {
             registry.record_completion(command.token);

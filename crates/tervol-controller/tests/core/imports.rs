@@ -19,7 +19,7 @@ pub fn execute_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep)
 }
 
 /// Returns an attached volume with a base snapshot, and the requests that start and abort an import with a rollback.
-fn prepare_import() -> (Fixture, StartImportRequest, ImportStep) {
+pub fn prepare_import() -> (Fixture, StartImportRequest, ImportStep) {
     let (mut fixture, _) = Fixture::with_volume(3);
     change_snapshots(&mut fixture, tervol_controller::SnapshotCommandKind::Create, "base").unwrap();
     let base_snapshot_id = Some(list_snapshots(&fixture)[0].snapshot_id);

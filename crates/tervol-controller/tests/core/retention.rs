@@ -11,6 +11,13 @@ fn delete_volume(fixture: &mut Fixture, name: &str) {
     fixture.execute(AdminRequest::DeleteVolume { name: name.into(), query: Default::default() }).unwrap();
 }
 
+fn build_protection(is_protected: bool) -> AdminRequest {
+    AdminRequest::UpdateVolume {
+        name: "db".into(),
+        update: tervol_controller::VolumeUpdate::SetProtection(is_protected),
+    }
+}
+
 fn list_items(fixture: &Fixture) -> Vec<RetainedStatus> {
     fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default())
 }
@@ -146,4 +153,45 @@ fn make_room_at_the_snapshot_limit() {
     let refusal = change_snapshots(&mut fixture, Kind::ReversibleRollback, "1");
     assert!(matches!(refusal, Err(ApiError::RollbackNotReversible { .. })), "{refusal:?}");
     change_snapshots(&mut fixture, Kind::Rollback, "1").unwrap();
+}
+
+#[test]
+fn protect_and_retain_snapshots_of_incomplete_volume() {
+    let (mut fixture, start, _) = crate::imports::prepare_import();
+    crate::imports::execute_step(&mut fixture, 1, &tervol_controller::ImportStep::Start(start)).unwrap();
+    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, ..Default::default() };
+    for is_protected in [true, false] {
+        fixture.execute(build_protection(is_protected)).unwrap();
+        let result = fixture.execute(AdminRequest::DeleteVolume { name: "db".into(), query });
+        assert_eq!(result.err(), is_protected.then(|| ApiError::VolumeProtected { name: "db".into() }));
+    }
+    assert_eq!(list_items(&fixture).iter().filter(|item| item.snapshot.is_none()).count(), 1);
+}
+
+#[test]
+fn confirm_no_protection_before_pending_rollback() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    submit_change(&mut fixture, Kind::Rollback, "first");
+    fixture.submit(build_protection(true)).unwrap();
+    assert!(fixture.core.poll_admin_reply().is_none());
+    finish_operation(&mut fixture);
+    assert_eq!(std::iter::from_fn(|| fixture.core.poll_admin_reply()).filter(|reply| reply.1.is_ok()).count(), 2);
+}
+
+#[test]
+fn keep_newer_item_if_shared_blocks_of_older_one_suffice() {
+    let (mut fixture, [filling, ..]) = fill_three_servers(&[30, 1, 49]);
+    let source_id = fixture.core.get_state().find_volume("volume-0").unwrap().config.volume_id;
+    ["volume-0", "volume-1"].into_iter().for_each(|name| delete_volume(&mut fixture, name));
+    fixture.get_server(filling).registration.free_bytes = 81 << 30;
+    let mut heartbeat = fixture.build_heartbeat(filling);
+    let source = heartbeat.space.replicas.iter_mut().find(|replica| replica.volume_id == source_id).unwrap();
+    source.usage.shared_bytes = std::mem::take(&mut source.usage.live_bytes);
+    for _ in 0..2 {
+        fixture.now = fixture.now + TIMEOUT / 2;
+        fixture.send(filling, ControlRequest::Heartbeat(heartbeat.clone()));
+    }
+    assert_eq!(list_retained_names(&fixture), ["volume-1"]);
 }

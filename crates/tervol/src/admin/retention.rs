@@ -102,9 +102,14 @@ impl RestoreCommand {
 pub async fn undo_rollback(client: &Client, volume: &str) -> Result<()> {
     let volume_id = client.api.get_volume(volume).await?.volume_id;
     let items = client.api.list_retained_items(Some(volume)).await?;
-    let snapshot = (items.into_iter().rev().filter(|item| item.volume_id == volume_id))
-        .find_map(|item| item.snapshot)
+    let (snapshot, is_last_rollback) = (items.into_iter().rev().filter(|item| item.volume_id == volume_id))
+        .find_map(|item| Some((item.snapshot?, item.is_last_rollback)))
         .with_context(|| format!("no rollback of volume {volume:?} is retained"))?;
+    anyhow::ensure!(
+        is_last_rollback,
+        "{snapshot}, the newest retained content of volume {volume:?}, is not known to precede the last rollback \
+         directly: to restore it, run `tervol snapshot rollback {volume} {snapshot}`"
+    );
     client.api.roll_back_volume(volume, &snapshot, false).await?;
     print_line(format_args!("Undid the last rollback of {volume}"))
 }

@@ -103,6 +103,24 @@ fn undo_rollback_until_the_period_ends() -> Result<()> {
 }
 
 #[test]
+fn refuse_to_undo_rollback_that_is_not_retained() -> Result<()> {
+    let cluster = start_cluster()?;
+    let run = |arguments: &str| run_line(&cluster, arguments);
+    run("volume create db --size 4MiB")?;
+    run("snapshot create db first")?;
+    for option in ["", " --purge"] {
+        run("snapshot rollback db first")?;
+        run(&format!("snapshot rollback db first{option}"))?;
+        if option.is_empty() {
+            run(&format!("retention purge {}", read_json(&cluster, "retention list")?[1]["retention_id"]))?;
+        }
+        assert_error(run("snapshot undo-rollback db"), "not known to precede the last rollback");
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn name_the_guests_that_a_command_would_break() -> Result<()> {
     let cluster = start_cluster()?;
     let run = |arguments: &str| run_line(&cluster, arguments);

@@ -47,6 +47,9 @@ impl Goal {
             Goal::Update { update: VolumeUpdate::Resize { .. }, .. } => {
                 format!("two replicas of volume {name:?} to save its size; the resize stays pending")
             }
+            Goal::Update { update: VolumeUpdate::SetProtection(true), is_applied: true, .. } => {
+                format!("an earlier rollback of volume {name:?}, which its protection does not cancel")
+            }
             Goal::Update { .. } => format!("the update of volume {name:?}"),
             Goal::SetMode { mode, .. } => format!("the commit of mode={mode} for server {name:?}"),
             Goal::SetSpaceLimits(_) => "the commit of the space limits".into(),
@@ -80,7 +83,7 @@ impl Goal {
                     return Ok(Step::Wait);
                 }
                 // A volume that never had a primary has no content.
-                let command = if is_purged || record.config.is_new || !cluster.state.is_retention_enabled(record) {
+                let command = if is_purged || record.config.is_new || !cluster.state.is_deletion_retained(record) {
                     Command::DeleteVolume { volume_id, with_snapshots }
                 } else {
                     Command::RetainVolume { volume_id, config_revision: record.config.revision, with_snapshots }
@@ -144,6 +147,7 @@ impl Goal {
                         Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new())
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
+                    VolumeUpdate::SetProtection(true) if record.has_pending_rollback() => Step::Wait,
                     _ => finish_with_volume(record),
                 }
             }
