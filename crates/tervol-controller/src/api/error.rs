@@ -22,6 +22,8 @@ pub enum ApiError {
     ServerInUse { name: String, replica_count: usize },
     #[error("volume {name:?} already exists")]
     VolumeExists { name: String },
+    #[error("an earlier request with this idempotency_token created {name:?}, which has since been deleted")]
+    ResultDeleted { name: String },
     #[error("volume name {name:?} is invalid: expected 1 to 64 of [A-Za-z0-9._-], starting with a letter or digit")]
     InvalidName { name: String },
     #[error("size_bytes={size_bytes} is invalid: expected a positive multiple of 4096, at most 16 TiB")]
@@ -141,6 +143,7 @@ impl ApiError {
             | Self::InvalidLimit { .. }
             | Self::MalformedRequest { .. } => StatusCode::BAD_REQUEST,
             Self::VolumeExists { .. }
+            | Self::ResultDeleted { .. }
             | Self::SnapshotExists { .. }
             | Self::TooManySnapshots { .. }
             | Self::TooManyRollbacks { .. }

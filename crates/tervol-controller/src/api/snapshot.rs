@@ -33,6 +33,9 @@ pub struct SnapshotRequest {
     /// Only for the creation of an exact copy of another snapshot: that one's `content_id`, or its `content_id_text`.
     #[serde(default, deserialize_with = "decode_number_or_text")]
     pub content_id: Option<u64>,
+    /// Treats a volume with another ID as unknown, so that a retry cannot change a later volume of the same name.
+    #[serde(default)]
+    pub volume_id: Option<u64>,
     /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
     #[serde(default)]
     pub idempotency_token: Option<u64>,
@@ -41,6 +44,9 @@ pub struct SnapshotRequest {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct TokenQuery {
+    /// Treats a volume with another ID as unknown, so that a retry cannot change a later volume of the same name.
+    #[serde(default)]
+    pub volume_id: Option<u64>,
     /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
     pub idempotency_token: Option<u64>,
 }

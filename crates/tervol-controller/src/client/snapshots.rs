@@ -21,7 +21,8 @@ impl ApiClient {
     pub async fn delete_snapshot(&self, volume: &str, name: &str) -> Result<(), ClientError> {
         validate_snapshot_name(name)?;
         let path = format_volume_path(volume, &format!("/snapshots/{name}"))?;
-        let query = TokenQuery { idempotency_token: Some(rand::random()) };
+        let volume_id = Some(self.get_volume(volume).await?.volume_id.0);
+        let query = TokenQuery { volume_id, idempotency_token: Some(rand::random()) };
         self.send_request(Method::DELETE, &path, |request| request.query(&query)).await
     }
 
@@ -43,7 +44,9 @@ impl ApiClient {
         suffix: &str,
         name: &str,
     ) -> Result<T, ClientError> {
-        let body = SnapshotRequest { name: name.into(), content_id: None, idempotency_token: Some(rand::random()) };
+        let volume_id = Some(self.get_volume(volume).await?.volume_id.0);
+        let body =
+            SnapshotRequest { name: name.into(), content_id: None, volume_id, idempotency_token: Some(rand::random()) };
         self.send_request(Method::POST, &format_volume_path(volume, suffix)?, |request| request.json(&body)).await
     }
 }

@@ -32,7 +32,10 @@ impl SnapshotGoal {
         if record.registry.has_completed(command.token) {
             return Ok(Step::Finish(match command.kind {
                 SnapshotCommandKind::Create => {
-                    AdminReply::Snapshot(describe_snapshot(record.get_snapshot(&command.snapshot_name)?, None))
+                    let snapshot = (record.registry.find_snapshot(&command.snapshot_name))
+                        .filter(|snapshot| snapshot.creation_token.is_none_or(|token| token == command.token))
+                        .ok_or_else(|| ApiError::ResultDeleted { name: command.snapshot_name.clone() })?;
+                    AdminReply::Snapshot(describe_snapshot(snapshot, None))
                 }
                 _ => AdminReply::Done,
             }));

@@ -2,7 +2,7 @@
 //!
 //! A deleted volume stays replicated under a name that no user can choose. A rollback leaves a hidden snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revision, VolumeId};
@@ -20,6 +20,8 @@ pub(super) struct RetentionState {
     clock_seconds: u64,
     /// By retention ID, and therefore oldest first.
     volume_ids: BTreeMap<u64, VolumeId>,
+    /// The names and creation tokens of the last deleted volumes, newest first. They outlast a purge.
+    pub deleted_creations: VecDeque<(String, u64)>,
     pub name_fences: super::fence::NameFences,
 }
 

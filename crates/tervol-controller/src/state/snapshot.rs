@@ -48,6 +48,9 @@ pub struct SnapshotRecord {
     /// Set for the hidden snapshot that a reversible rollback leaves.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub retention: Option<Retention>,
+    /// The token of the request that created it, unless that was logged in format 2.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) creation_token: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -309,6 +312,7 @@ impl Transaction<'_> {
                     size_bytes: saved.size_bytes,
                     unix_milliseconds,
                     retention: None,
+                    creation_token: creation.map(|command| command.token).filter(|_| self.state.has_fences),
                 }
             }));
         }

@@ -11,6 +11,8 @@ use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord
 use crate::api::{ApiError, EventKind};
 
 const MAX_NAME_LENGTH: usize = 64;
+/// The retry of a creation is recognized until this many volumes were deleted after its own.
+const DELETED_CREATION_CAPACITY: usize = 1024;
 
 /// Names appear unescaped in URIs and on command lines.
 pub(crate) fn validate_name(name: &str) -> Result<(), ApiError> {
@@ -125,6 +127,11 @@ impl Transaction<'_> {
     pub(super) fn release_name(&mut self, name: &str) -> Vec<String> {
         if let Some(record) = self.state.volume_ids_by_name.remove(name).and_then(|id| self.state.volumes.get(&id)) {
             self.state.retention.name_fences.save_fences(record);
+            // The request of an abandoned clone starts again, and the replay of a format 2 entry must record nothing.
+            if record.find_pending_origin().is_none() && self.state.has_fences {
+                self.state.retention.deleted_creations.push_front((name.to_owned(), record.creation_token));
+                self.state.retention.deleted_creations.truncate(DELETED_CREATION_CAPACITY);
+            }
         }
         self.state.last_deletion_revision = Revision(self.allocate_id());
         self.remove_volume_grants(name)
@@ -149,6 +156,10 @@ impl Transaction<'_> {
 }
 
 impl ClusterState {
+    pub(crate) fn is_creation_deleted(&self, name: &str, token: u64) -> bool {
+        self.retention.deleted_creations.contains(&(name.to_owned(), token))
+    }
+
     pub(super) fn locate_replica(&self, server_id: ServerId, replica_id: ReplicaId) -> ReplicaLocation {
         ReplicaLocation { replica_id, server_id, address: self.servers[&server_id].registration.address.clone() }
     }

@@ -47,7 +47,7 @@ pub fn finish_operation(fixture: &mut Fixture) -> Option<SnapshotAction> {
 }
 
 pub fn submit_change(fixture: &mut Fixture, kind: Kind, name: &str) {
-    let request = SnapshotRequest { name: name.into(), content_id: None, idempotency_token: None };
+    let request = SnapshotRequest { name: name.into(), content_id: None, volume_id: None, idempotency_token: None };
     fixture.submit(AdminRequest::ChangeSnapshots { name: "db".into(), kind, request }).unwrap();
 }
 

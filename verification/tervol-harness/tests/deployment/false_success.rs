@@ -13,7 +13,7 @@ use tervol_transport::Role;
 use crate::support::*;
 
 /// Returns the HTTP status.
-fn call_api(cluster: &LocalCluster, method: &str, path: &str, body: Value) -> Result<u16> {
+pub fn call_api(cluster: &LocalCluster, method: &str, path: &str, body: Value) -> Result<u16> {
     let config = load_credentials(cluster, "admin")?.build_client_config(Role::Controller);
     let (client, body) = (TlsClient::connect(cluster, &find_leader(cluster)?, API_PORT, config)?, body.to_string());
     let headers = format!("Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());

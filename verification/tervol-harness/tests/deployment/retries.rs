@@ -4,7 +4,32 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tervol_harness::process::map_in_parallel;
 
+use crate::false_success::call_api;
 use crate::support::*;
+
+#[test]
+fn refuse_retry_after_deletion_of_its_result() -> Result<()> {
+    let cluster = start_cluster()?;
+    let creation = json!({"name": "db", "size_bytes": MIB, "idempotency_token": 7});
+    assert_eq!(call_api(&cluster, "POST", "volumes", creation.clone())?, 200);
+    let first_id = cluster.get_volume_status("db")?.volume_id;
+    run_line(&cluster, "volume delete db")?;
+    assert_eq!(call_api(&cluster, "POST", "volumes", creation)?, 409);
+
+    cluster.create_volume("db", MIB)?;
+    let snapshot = json!({"name": "nightly", "idempotency_token": 7});
+    assert_eq!(call_api(&cluster, "POST", "volumes/db/snapshots", snapshot.clone())?, 200);
+    run_line(&cluster, "snapshot delete db nightly")?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    assert_eq!(call_api(&cluster, "POST", "volumes/db/snapshots", snapshot)?, 409);
+
+    let rollback = json!({"name": "nightly", "volume_id": first_id});
+    assert_eq!(call_api(&cluster, "POST", "volumes/db/rollbacks", rollback)?, 404);
+    let deletion_path = format!("volumes/db/snapshots/nightly?volume_id={first_id}");
+    assert_eq!(call_api(&cluster, "DELETE", &deletion_path, Value::Null)?, 404);
+    cluster.close();
+    Ok(())
+}
 
 #[test]
 fn apply_concurrent_changes_of_different_limits() -> Result<()> {

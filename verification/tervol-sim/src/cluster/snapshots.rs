@@ -36,8 +36,12 @@ impl Simulation {
 
     /// Builds a request with a new token. Submitting it several times must have the effect of submitting it once.
     pub fn build_snapshot_request(&mut self, volume: usize, kind: SnapshotCommandKind, name: &str) -> AdminRequest {
-        let request =
-            SnapshotRequest { name: name.into(), content_id: None, idempotency_token: Some(self.allocate_token()) };
+        let request = SnapshotRequest {
+            name: name.into(),
+            content_id: None,
+            volume_id: None,
+            idempotency_token: Some(self.allocate_token()),
+        };
         AdminRequest::ChangeSnapshots { name: get_volume_name(volume), kind, request }
     }
 

@@ -62,6 +62,9 @@ impl Goal {
         Ok(match *self {
             Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
             Goal::Create { ref content, token } => match cluster.state.find_volume(name) {
+                None if cluster.state.is_creation_deleted(name, token) => {
+                    return Err(ApiError::ResultDeleted { name: name.into() });
+                }
                 None => match content {
                     InitialContent::Empty { size_bytes, import_token } => {
                         place_volume(cluster, name, *size_bytes, token, *import_token)?

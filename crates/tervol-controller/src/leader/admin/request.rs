@@ -105,6 +105,9 @@ impl Leader {
                 let command =
                     SnapshotCommand { kind, snapshot_name: request.name, content_id: request.content_id, token };
                 let volume_id = find_volume(&name)?.config.volume_id;
+                if request.volume_id.is_some_and(|expected| expected != volume_id.0) {
+                    return Err(ApiError::UnknownVolume { name });
+                }
                 let detach_deadline = now + self.timeouts.client_release;
                 (Goal::Snapshot(SnapshotGoal { volume_id, command, detach_deadline }), name)
             }

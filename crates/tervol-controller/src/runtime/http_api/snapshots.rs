@@ -56,7 +56,12 @@ async fn delete_snapshot(
     Path((name, snapshot)): Path<(String, String)>,
     Query(query): Query<TokenQuery>,
 ) -> ApiResult {
-    let request = SnapshotRequest { name: snapshot, content_id: None, idempotency_token: query.idempotency_token };
+    let request = SnapshotRequest {
+        name: snapshot,
+        content_id: None,
+        volume_id: query.volume_id,
+        idempotency_token: query.idempotency_token,
+    };
     change_snapshots(context, name, SnapshotCommandKind::Delete, request).await
 }
 
