@@ -14,6 +14,7 @@ mod rotation;
 mod scripting;
 mod services;
 mod single_writer;
+mod snapshot_issues;
 mod stored_data;
 mod support;
 mod transfers;

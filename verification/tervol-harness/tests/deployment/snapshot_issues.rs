@@ -1,0 +1,77 @@
+//! Known issues of snapshots.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::ChildGuard;
+use tervol_harness::{Role, wait_until};
+use tervol_nbd::client::NbdClient;
+use tervol_protocol::{Epoch, Lsn, MAX_INTERVAL_COUNT, Position, Record, RecordBody, SnapshotId, VolumeState};
+
+use crate::support::*;
+
+#[test]
+fn accept_snapshot_after_many_rollbacks() -> Result<()> {
+    let mut state =
+        VolumeState { size_bytes: MIB, attachment_generation: Default::default(), catalog: Default::default() };
+    let ids = (1..=MAX_INTERVAL_COUNT as u64).map(SnapshotId);
+    let bodies = ids.flat_map(|id| {
+        [RecordBody::CreateSnapshot { id }, RecordBody::Rollback { id }, RecordBody::DeleteSnapshot { id }]
+    });
+    for (lsn, body) in (1..).zip(bodies) {
+        state.apply_record(&Record { position: Position { epoch: Epoch(1), lsn: Lsn(lsn) }, body });
+    }
+    assert_eq!(state.catalog.iter_snapshots().count(), 0);
+    expect_known_failure("accepts no snapshot", || {
+        ensure!(state.catalog.can_create_snapshot(), "a volume without snapshots accepts no snapshot");
+        Ok(())
+    })
+}
+
+#[test]
+fn fail_read_of_deleted_snapshot_on_partitioned_replica() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let primary = cluster.find_server("db", Role::Primary)?;
+    let mut reader = wait_until(TIMEOUT, || {
+        let mut reader = cluster.connect_export("db@first")?;
+        reader.read_at(0, 1)?;
+        ensure!(cluster.get_counter(&primary, "snapshot_reads")? > 0, "no reader has used the primary");
+        Ok(reader)
+    })?;
+    let mut other_nodes = [cluster.list_node_names("server")?, cluster.list_node_names("controller")?].concat();
+    other_nodes.retain(|name| *name != primary);
+    cluster.partition_nodes(&[primary], &other_nodes)?;
+    wait_until(TIMEOUT, || {
+        let result = run_line(&cluster, "snapshot delete db first");
+        ensure!(run_line(&cluster, "snapshot list db --json")? == "[]", "the snapshot remains: result={result:?}");
+        Ok(())
+    })?;
+    expect_known_failure("is readable", || {
+        ensure!(reader.read_at(0, 1).is_err(), "the deleted snapshot is readable");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_client_waiting_through_long_rollback() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let uri = run_line(&cluster, "volume uri db")?;
+    let paused_servers = ["server-1", "server-2"];
+    paused_servers.iter().try_for_each(|server| cluster.pause_node(server))?;
+    let _rollback = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "rollback", "db@first"]))?;
+    // A client that precedes the rollback connects at once, which is only an unexpected pass.
+    std::thread::sleep(Duration::from_secs(1));
+    let client = std::thread::spawn(move || NbdClient::connect(&uri).map(drop));
+    std::thread::sleep(Duration::from_secs(12));
+    paused_servers.iter().try_for_each(|server| cluster.resume_node(server))?;
+    expect_known_failure("no controller answered", || Ok(client.join().unwrap()?))?;
+    cluster.close();
+    Ok(())
+}
