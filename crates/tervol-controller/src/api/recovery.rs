@@ -53,6 +53,9 @@ pub struct RecoveryPlan {
     pub damaged_byte_ranges: Vec<Range<u64>>,
     /// Snapshots that are unreadable on that replica. They will be deleted, as will those that it never received.
     pub damaged_snapshots: Vec<String>,
+    /// The snapshot of a rollback that has not ended. The volume gets its content if that replica has received it.
+    #[serde(default)]
+    pub pending_rollback: Option<String>,
     /// Their servers delete them, at the latest when they return.
     pub dropped_replicas: Vec<DroppedReplica>,
     /// Recovery fences the volume's gateways.

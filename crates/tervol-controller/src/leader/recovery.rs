@@ -210,6 +210,11 @@ impl RecoveryPlanner {
 impl PlannedRecovery {
     fn find_outdated_reason(&self, view: &VolumeView) -> Option<String> {
         let (_, offline_servers) = self.order.as_ref()?;
+        if let Some(RecoveryOutcome::Planned(plan)) = &self.status.outcome
+            && plan.pending_rollback.as_ref() != view.record.find_rollback_target()
+        {
+            return Some("a rollback has started or ended".into());
+        }
         match view.iter_online_locations().find(|location| offline_servers.contains(&location.server_id)) {
             Some(location) => {
                 Some(format!("server {:?} came online again", view.state.get_server_name(location.server_id)))
@@ -301,6 +306,7 @@ impl PlannedRecovery {
                 .filter(|other| *other != survivor)
                 .map(describe_dropped)
                 .collect(),
+            pending_rollback: view.record.find_rollback_target().cloned(),
             is_attached: view.record.is_attached(),
         };
         let order = RecoveryOrder {

@@ -125,6 +125,7 @@ impl Transaction<'_> {
             record.fences.record_attachment(&record.config, gateway_id, instance);
         }
         record.cancelled_destination_id.take_if(|destination_id| *destination_id == gateway_id);
+        record.registry.is_unwritten_by_import = false;
         if is_standby {
             record.config.standby = granted;
         } else {

@@ -209,6 +209,7 @@ impl Transaction<'_> {
         record.release_for_step(&command.step);
         match &command.step {
             ImportStep::Start(request) => {
+                record.registry.is_unwritten_by_import |= record.import_token.is_none();
                 record.import_token = Some(command.import_token);
                 record.config.pending_size_bytes =
                     Some(request.size_bytes).filter(|size_bytes| *size_bytes > record.config.size_bytes);

@@ -35,6 +35,9 @@ pub struct SnapshotRegistry {
     /// The hidden snapshot of the last rollback, if that has one.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub(crate) undo_snapshot_id: Option<SnapshotId>,
+    /// Whether no attachment was granted since an import has made the volume incomplete.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(super) is_unwritten_by_import: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +120,12 @@ impl VolumeRecord {
     /// Returns the origin of a clone that has had no primary yet. Its replicas may still have to copy from it.
     pub(crate) fn find_pending_origin(&self) -> Option<CloneOrigin> {
         self.config.origin.filter(|_| self.config.is_new)
+    }
+
+    /// Returns the name of the snapshot that a replica's log may have an unreported rollback to.
+    pub(crate) fn find_rollback_target(&self) -> Option<&String> {
+        let is_rollback = matches!(self.config.snapshot_operation?.action, SnapshotAction::Rollback(_));
+        self.registry.pending.as_ref().filter(|_| is_rollback).map(|command| &command.snapshot_name)
     }
 
     pub(crate) fn has_pending_rollback(&self) -> bool {
@@ -244,9 +253,10 @@ impl Transaction<'_> {
     }
 
     /// Makes the registry follow a log that may lack saved records. That cancels an import, whose writes may be lost,
-    /// and a pending creation or rollback, which the plan of the recovery does not state.
+    /// and a pending creation or rollback, unless that log already has it.
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
-        record.import_token = record.import_token.map(|token| token.wrapping_add(1));
+        record.import_token =
+            record.import_token.map(|token| token.wrapping_add(1)).filter(|_| !record.registry.is_unwritten_by_import);
         // The replay of a format 2 entry must cancel nothing.
         let is_cancelled =
             |command: &mut SnapshotCommand| self.state.has_fences && command.kind != SnapshotCommandKind::Delete;

@@ -97,6 +97,32 @@ fn cancel_import_and_its_pending_snapshot() {
 }
 
 #[test]
+fn complete_volume_whose_import_has_not_attached() {
+    let (mut fixture, start, _) = crate::imports::prepare_import();
+    crate::imports::submit_step(&mut fixture, 1, &tervol_controller::ImportStep::Start(start));
+    fixture.run_for(TIMEOUT * 21);
+    assert!(fixture.core.poll_admin_reply().unwrap().1.is_err() && fixture.get_status().is_incomplete);
+    recover_from_backup(&mut fixture);
+    assert!(!fixture.get_status().is_incomplete);
+}
+
+#[test]
+fn refuse_plan_that_omits_pending_rollback() {
+    let mut fixture = Fixture::new(3);
+    fixture.create_volume("db").unwrap();
+    change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    fixture.run_for(TIMEOUT * 21);
+    let (plan_id, _) = plan_recovery(&mut fixture, survivor);
+    submit_change(&mut fixture, Kind::Rollback, "first");
+    let result = fixture.execute(AdminRequest::Recover { name: "db".into(), plan_id });
+    assert!(matches!(result, Err(ApiError::RecoveryPlanOutdated { .. })), "result={result:?}");
+    let (plan_id, _) = plan_recovery(&mut fixture, survivor);
+    let status = fixture.core.read_status(fixture.now).unwrap().get_recovery_plan(plan_id).unwrap();
+    assert_eq!(serde_json::json!(status)["outcome"]["pending_rollback"], "first");
+}
+
+#[test]
 fn cancel_pending_rollback() {
     let mut fixture = Fixture::new(3);
     fixture.commit(tervol_controller::Command::EnableFences);

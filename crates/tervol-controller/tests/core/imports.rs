@@ -7,7 +7,7 @@ use tervol_protocol::{AttachmentGeneration, BootId, ControlRequest};
 use crate::fixture::*;
 use crate::retention::{change_snapshots, finish_operation};
 
-fn submit_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep) {
+pub fn submit_step(fixture: &mut Fixture, import_token: u64, step: &ImportStep) {
     let update = VolumeUpdate::Import(ImportCommand { import_token, step: step.clone() });
     fixture.submit(AdminRequest::UpdateVolume { name: "db".into(), update }).unwrap();
 }

@@ -59,6 +59,11 @@ fn format_plan(name: &str, plan_id: u64, plan: &RecoveryPlan) -> String {
         ),
         format!("Writes:\t{}", format_write_loss(plan)),
     ];
+    lines.extend(plan.pending_rollback.iter().map(|name| {
+        format!(
+            "Rollback:\tOne to {name} is pending. If {server} has received it, ALL WRITES since {name} ARE DISCARDED"
+        )
+    }));
     let ranges = &plan.damaged_byte_ranges;
     lines.push(match ranges.iter().map(|range| range.end - range.start).sum() {
         0 => "Damage:\tNone in the volume; every block was read and verified".into(),
