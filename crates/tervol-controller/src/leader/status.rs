@@ -103,6 +103,16 @@ impl<'a> StatusReader<'a> {
             let name = self.state.get_volumes()[volume_id].config.name.clone();
             Some(ApiError::PlacementImpossible { name, reason }.to_string())
         });
+        // No status shows the health of a deleted volume.
+        let placement_error = placement_error.or_else(|| {
+            let mut records = volume_ids.iter().map(|id| &self.state.get_volumes()[id]);
+            let record = records.find(|record| record.is_deleted() && !self.build_view(record).is_primary_online())?;
+            let remedy = "start its servers, or run `tervol retention purge`";
+            Some(format!(
+                "the deleted volume {:?} has no primary, so its replicas cannot move: {remedy}",
+                record.config.name
+            ))
+        });
         let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.clone()).collect();
         Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error, volumes })
     }

@@ -195,3 +195,15 @@ fn keep_newer_item_if_shared_blocks_of_older_one_suffice() {
     }
     assert_eq!(list_retained_names(&fixture), ["volume-1"]);
 }
+
+#[test]
+fn name_deleted_volume_that_blocks_removal() {
+    let mut fixture = Fixture::new(6);
+    fixture.create_volume("db").unwrap();
+    let server_names: Vec<_> = fixture.get_status().replicas.into_iter().map(|replica| replica.server).collect();
+    delete_volume(&mut fixture, "db");
+    server_names.iter().for_each(|name| fixture.kill_server(ServerId::from_name(name)));
+    fixture.run_for(TIMEOUT * 10);
+    let details = fixture.core.read_status(fixture.now).unwrap().get_server(&server_names[0]).unwrap();
+    assert!(details.placement_error.is_some_and(|error| error.contains("retention purge")));
+}
