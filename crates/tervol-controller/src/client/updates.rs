@@ -1,6 +1,6 @@
 //! Changes to one volume: size, limits, attachment, handoff and forced recovery.
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 
 use super::{ApiClient, ClientError, format_volume_path};
@@ -14,6 +14,17 @@ type UpdateResult = Result<VolumeStatus, ClientError>;
 impl ApiClient {
     async fn put_volume_resource(&self, name: &str, suffix: &str, body: impl Serialize) -> UpdateResult {
         self.send_request(Method::PUT, &format_volume_path(name, suffix)?, |request| request.json(&body)).await
+    }
+
+    /// A retry of such a request could otherwise fence a gateway that has attached since the first attempt.
+    async fn change_holder(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> UpdateResult {
+        let query = [("idempotency_token", rand::random::<u64>())];
+        self.send_request(method, path, |request| add_parameters(request).query(&query)).await
     }
 
     /// Returns when the new size is saved.
@@ -44,20 +55,22 @@ impl ApiClient {
     }
 
     pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
-        self.put_volume_resource(name, "/attachment", AttachRequest { gateway: gateway.into(), is_forced }).await
+        let body = AttachRequest { gateway: gateway.into(), is_forced };
+        self.change_holder(Method::PUT, &format_volume_path(name, "/attachment")?, |request| request.json(&body)).await
     }
 
     pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
         let path = format_volume_path(name, "/attachment")?;
-        self.send_request(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await
+        self.change_holder(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await
     }
 
     pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {
-        self.put_volume_resource(name, "/handoff", HandoffRequest { gateway: gateway.into() }).await
+        let body = HandoffRequest { gateway: gateway.into() };
+        self.change_holder(Method::PUT, &format_volume_path(name, "/handoff")?, |request| request.json(&body)).await
     }
 
     pub async fn cancel_handoff(&self, name: &str) -> UpdateResult {
-        self.send_request(Method::DELETE, &format_volume_path(name, "/handoff")?, |request| request).await
+        self.change_holder(Method::DELETE, &format_volume_path(name, "/handoff")?, |request| request).await
     }
 
     /// Poll [`Self::get_recovery_plan`] until it has an outcome.

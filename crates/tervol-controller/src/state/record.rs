@@ -108,6 +108,9 @@ pub struct VolumeRecord {
     /// The destination of the last handoff, if that ended without a takeover and the gateway has not attached since.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub(super) cancelled_destination_id: Option<tervol_protocol::GatewayId>,
+    /// The latest values of `update_token`, newest first.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    pub(crate) recent_update_tokens: VecDeque<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,8 @@ use super::recovery::RecoveryOrder;
 use super::{Transaction, VolumeRecord, validate_name, validate_volume};
 use crate::api::{ApiError, EventKind};
 
+const UPDATE_HISTORY_CAPACITY: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VolumeUpdate {
     /// Gateways get the size once the primary has saved it.
@@ -138,6 +140,8 @@ impl Transaction<'_> {
             self.state.find_live_volume(volume_id).filter(|record| record.update_token == previous_token)?.clone();
         record.validate_update(update).ok()?;
         record.update_token = token;
+        record.recent_update_tokens.push_front(token);
+        record.recent_update_tokens.truncate(UPDATE_HISTORY_CAPACITY);
         let (kind, detail) = match update {
             VolumeUpdate::Resize { size_bytes } => {
                 record.config.pending_size_bytes = Some(*size_bytes).filter(|size| *size > record.config.size_bytes);

@@ -44,6 +44,7 @@ impl VolumeRecord {
             reserved_gateway: None,
             handoff_gateway: None,
             cancelled_destination_id: None,
+            recent_update_tokens: Default::default(),
             update_token: 0,
             fences: Default::default(),
             import_token: None,

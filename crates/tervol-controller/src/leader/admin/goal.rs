@@ -137,7 +137,7 @@ impl Goal {
                     .find_live_volume(volume_id)
                     .ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
                 match *update {
-                    _ if !is_applied => {
+                    _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
                         record.validate_update(update)?;
                         if let VolumeUpdate::Resize { size_bytes } = *update {
                             validate_growth(cluster, record, size_bytes)?;

@@ -37,6 +37,8 @@ pub enum AdminRequest {
     SetPrimary { name: String, server: String },
     /// Answered by `Volume` once the update has taken effect.
     UpdateVolume { name: String, update: VolumeUpdate },
+    /// Like `UpdateVolume`, but a repetition has no effect.
+    UpdateVolumeOnce { name: String, update: VolumeUpdate, idempotency_token: u64 },
     /// Answered by `Recovery` at once; [`StatusReader::get_recovery_plan`] returns the progress.
     PlanRecovery { name: String, server: Option<String> },
     /// Answered like `UpdateVolume`.
@@ -79,6 +81,15 @@ impl Leader {
         let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
         let find_volume =
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
+        let build_update_goal = |name: &str, update, token| {
+            let volume_id = find_volume(name)?.config.volume_id;
+            validate_gateway(state, name, &update).map(|()| Goal::Update {
+                volume_id,
+                token,
+                update,
+                is_applied: false,
+            })
+        };
         let (goal, name) = match request {
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
                 validate_volume(&name, size_bytes)?;
@@ -132,10 +143,9 @@ impl Leader {
                 let volume_id = find_volume(&name)?.config.volume_id;
                 (Goal::Handover { volume_id, server_id: ServerId::from_name(&server), server_name: server }, name)
             }
-            AdminRequest::UpdateVolume { name, update } => {
-                let volume_id = find_volume(&name)?.config.volume_id;
-                validate_gateway(state, &name, &update)?;
-                (Goal::Update { volume_id, token: request_id, update, is_applied: false }, name)
+            AdminRequest::UpdateVolume { name, update } => (build_update_goal(&name, update, request_id)?, name),
+            AdminRequest::UpdateVolumeOnce { name, update, idempotency_token } => {
+                (build_update_goal(&name, update, idempotency_token)?, name)
             }
             AdminRequest::PlanRecovery { name, server } => {
                 let status =

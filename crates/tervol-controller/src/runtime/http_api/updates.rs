@@ -7,6 +7,7 @@ use tervol_protocol::IoLimits;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
 use crate::api::{
@@ -21,6 +22,15 @@ struct DetachQuery {
     /// Whether to fence a gateway that has clients or is gone.
     #[serde(default)]
     is_forced: bool,
+    /// Repeating a request with the same token has no effect.
+    idempotency_token: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+struct TokenQuery {
+    /// Repeating a request with the same token has no effect.
+    idempotency_token: Option<u64>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -42,6 +52,16 @@ pub(super) fn build_routes() -> Routes {
 
 async fn update_volume(State(context): SharedContext, Path(name): Path<String>, update: VolumeUpdate) -> ApiResult {
     execute_request(&context, AdminRequest::UpdateVolume { name, update }).await
+}
+
+async fn update_volume_once(
+    context: SharedContext,
+    name: Path<String>,
+    update: VolumeUpdate,
+    token: Option<u64>,
+) -> ApiResult {
+    let Some(idempotency_token) = bind_token(token, &update) else { return update_volume(context, name, update).await };
+    execute_request(&context, AdminRequest::UpdateVolumeOnce { name: name.0, update, idempotency_token }).await
 }
 
 /// Grows a volume, and returns once the new size is saved. After a timeout, the resize stays pending.
@@ -100,9 +120,17 @@ async fn flatten_volume(context: SharedContext, name: Path<String>) -> ApiResult
 }
 
 /// Reserves a volume for one gateway until it is detached, and lifts the fence of that gateway.
-#[utoipa::path(put, path = "/v1/volumes/{name}/attachment", responses((status = OK, body = VolumeStatus)))]
-async fn attach_volume(context: SharedContext, name: Path<String>, Json(request): Json<AttachRequest>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced }).await
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/attachment", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn attach_volume(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<AttachRequest>,
+) -> ApiResult {
+    let update = VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced };
+    update_volume_once(context, name, update, query.idempotency_token).await
 }
 
 /// Ends a volume's reservation and handoff. Refused while a gateway holds the volume, unless forced.
@@ -113,19 +141,31 @@ async fn attach_volume(context: SharedContext, name: Path<String>, Json(request)
     responses((status = OK, body = VolumeStatus))
 )]
 async fn detach_volume(context: SharedContext, name: Path<String>, Query(query): Query<DetachQuery>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::Detach { is_forced: query.is_forced }).await
+    let update = VolumeUpdate::Detach { is_forced: query.is_forced };
+    update_volume_once(context, name, update, query.idempotency_token).await
 }
 
 /// Lets a second gateway read a volume, and take it over with its first write.
-#[utoipa::path(put, path = "/v1/volumes/{name}/handoff", responses((status = OK, body = VolumeStatus)))]
-async fn start_handoff(context: SharedContext, name: Path<String>, Json(request): Json<HandoffRequest>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetHandoff { gateway: Some(request.gateway) }).await
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/handoff", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn start_handoff(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<HandoffRequest>,
+) -> ApiResult {
+    let update = VolumeUpdate::SetHandoff { gateway: Some(request.gateway) };
+    update_volume_once(context, name, update, query.idempotency_token).await
 }
 
 /// Fences the second gateway. Refused once it has taken over.
-#[utoipa::path(delete, path = "/v1/volumes/{name}/handoff", responses((status = OK, body = VolumeStatus)))]
-async fn cancel_handoff(context: SharedContext, name: Path<String>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetHandoff { gateway: None }).await
+#[utoipa::path(
+    delete, path = "/v1/volumes/{name}/handoff", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn cancel_handoff(context: SharedContext, name: Path<String>, Query(query): Query<TokenQuery>) -> ApiResult {
+    let update = VolumeUpdate::SetHandoff { gateway: None };
+    update_volume_once(context, name, update, query.idempotency_token).await
 }
 
 /// Starts to determine what a forced recovery would lose. Changes nothing.

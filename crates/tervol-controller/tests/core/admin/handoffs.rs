@@ -147,6 +147,18 @@ fn keep_writer_of_standby_at_its_promotion() {
     assert_eq!(fixture.get_config().writer, writer);
 }
 
+#[test]
+fn keep_new_holder_at_repeated_forced_detach() {
+    let mut fixture = create_fixture();
+    attach_gateway(&mut fixture, 1).unwrap();
+    let update = VolumeUpdate::Detach { is_forced: true };
+    let request = AdminRequest::UpdateVolumeOnce { name: "db".into(), update, idempotency_token: 7 };
+    fixture.execute(request.clone()).unwrap();
+    let attachment = attach_gateway(&mut fixture, 2).unwrap();
+    fixture.execute(request).unwrap();
+    assert_eq!(fixture.get_config().attachment, Some(attachment));
+}
+
 /// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
 #[test]
 fn complete_handoff_of_format_2_only_after_its_log() {
