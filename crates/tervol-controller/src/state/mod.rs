@@ -8,6 +8,7 @@ mod command;
 mod election;
 mod event_log;
 mod fence;
+mod first_revision;
 mod import;
 mod membership;
 mod reconstruction;
@@ -82,6 +83,8 @@ pub struct ClusterState {
     /// False while log entries of format 2 are replayed, which fenced only open connections.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     has_fences: bool,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    first_revision: Revision,
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     space_limits: SpaceLimits,
     /// What faults have left uneven.

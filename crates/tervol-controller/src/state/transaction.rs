@@ -95,7 +95,10 @@ impl Transaction<'_> {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
             }
             Command::Attach(command) => self.attach_volume(command),
-            Command::EnableFences => self.enable_fences(),
+            Command::EnableFences => {
+                self.choose_first_revision();
+                self.enable_fences()
+            }
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)

@@ -19,12 +19,16 @@ fn build_entry(epoch: u64, lsn: u64) -> InventoryEntry {
 
 /// Gives each entry a server and a replica ID from 10 on. All commands are applied before the leader sends anything.
 fn recover_from_entries(entries: &[InventoryEntry]) -> Fixture {
+    recover_with_imports(entries, Vec::new())
+}
+
+fn recover_with_imports(entries: &[InventoryEntry], imports: Vec<RecoveryCommand>) -> Fixture {
     let mut fixture = Fixture::new(entries.len());
     fixture.is_seal_automatic = false;
     fixture.sent.clear();
     let start =
         RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: entries.len() };
-    let mut commands = vec![Command::Recover(start)];
+    let mut commands = Vec::from_iter(imports.into_iter().chain([start]).map(Command::Recover));
     for (((&server_id, server), entry), id) in fixture.servers.iter().zip(entries).zip(10..) {
         let boot_id = BootId(2);
         commands.push(Command::Register {
@@ -63,6 +67,44 @@ fn admit_only_equal_logs_and_leave_out_dropped_lineage() {
     assert_eq!((replica_ids, config.members.len()), (vec![11, 10], 1));
     assert_eq!(config.epoch, Epoch(4).with_generation(GENERATION));
     assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Obsolete]);
+}
+
+#[test]
+fn take_name_of_most_replicas() {
+    for stale_index in 0..3 {
+        let mut entries = [5, 5, 5].map(|lsn| build_entry(1, lsn));
+        entries[stale_index].volume_name = "db~9".into();
+        let fixture = recover_from_entries(&entries);
+        assert!(fixture.core.get_state().find_volume("db").is_some(), "stale_index={stale_index}");
+    }
+}
+
+#[test]
+fn keep_holder_if_unpublished_change_keeps_it() {
+    let (mut lost, _) = Fixture::with_volume(3);
+    drop(lost.attach(GATEWAY, 1, false));
+    let config = lost.get_config();
+    assert!(config.attachment.is_some());
+    let entry =
+        InventoryEntry { volume_id: config.volume_id, config: Some(config.clone().into()), ..build_entry(1, 5) };
+    for attachment in [config.attachment, None] {
+        let mut record = lost.core.get_state().get_volumes()[&config.volume_id].clone();
+        record.config = VolumeConfig { revision: Revision(config.revision.0 + 1), attachment, ..config.clone() };
+        let imports = vec![RecoveryCommand::ImportVolumes(vec![record])];
+        assert_eq!(recover_with_imports(&vec![entry.clone(); 3], imports).get_config().attachment, attachment);
+    }
+}
+
+#[test]
+fn allocate_other_ids_after_reinitialization() {
+    let (fixture, _) = Fixture::with_volume(3);
+    let [first_ids, second_ids] = [0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321].map(|cluster_id| {
+        let mut state = tervol_controller::ClusterState::default();
+        let first_batch = [Command::InitializeCluster { cluster_id: ClusterId(cluster_id) }, Command::EnableFences];
+        first_batch.iter().chain(&fixture.log).for_each(|command| drop(state.apply(command)));
+        Vec::from_iter(state.find_volume("db").unwrap().config.iter_locations().map(|location| location.replica_id))
+    });
+    assert!(first_ids.iter().all(|replica_id| !second_ids.contains(replica_id)), "replica_ids={first_ids:?}");
 }
 
 /// Its restoration may have been lost with the controllers.

@@ -22,8 +22,15 @@ pub(super) struct Evidence<'a> {
 
 impl<'a> Evidence<'a> {
     pub fn find_name(&self) -> Option<&'a str> {
-        let header_name = self.replicas.first().map(|best| &best.entry.volume_name);
         let surviving_name = self.surviving_record.map(|record| &record.config.name);
+        // A rename writes no log record, so the best replica may have missed it.
+        let entries = self.replicas.iter().map(|replica| &replica.entry);
+        let names = entries
+            .filter(|entry| entry.sealed_epoch.get_election_count() == self.count_elections())
+            .map(|entry| &entry.volume_name);
+        let rank_name =
+            |name: &&String| (names.clone().filter(|other| other == name).count(), Some(*name) == surviving_name);
+        let header_name = names.clone().min_by_key(|name| Reverse(rank_name(name)));
         self.find_current_config().map(|config| &config.name).or(header_name).or(surviving_name).map(String::as_str)
     }
 
@@ -77,14 +84,17 @@ impl<'a> Evidence<'a> {
     /// Returns the config whose holder may go on writing. Had its attachment ended, the primary or all other replicas but
     /// one would have a newer config, and had another begun, the log would have its generation.
     fn find_attached_config(&self) -> Option<&'a VolumeConfig> {
-        let config = self.find_current_config()?;
+        let config = self.iter_reported_configs().max_by_key(|config| config.revision)?;
+        // The surviving controller may have a later config that reached no server.
+        let is_current = config.epoch.get_election_count() >= self.count_elections()
+            && config.attachment == self.find_newest_config()?.attachment;
         let has_config = |replica: &&&ReportedReplica| replica.entry.config.as_deref() == Some(config);
         let witness_ids: Vec<_> =
             self.replicas.iter().filter(has_config).map(|replica| replica.entry.replica_id).collect();
         let is_witnessed =
             witness_ids.len() >= 2 || config.primary.is_some_and(|primary| witness_ids.contains(&primary.replica_id));
         let is_latest = config.attachment?.generation >= self.replicas.first()?.entry.attachment_generation;
-        (is_witnessed && is_latest).then_some(config)
+        (is_current && is_witnessed && is_latest).then_some(config)
     }
 
     /// Returns a config for the first election. Pending operations are dropped: each is in the log, or never happens.
