@@ -1,11 +1,16 @@
 # Controllers accepted revoked credentials
 
-A model tester found two cases on release 0.1.0.
+Model testers found three cases on release 0.1.0.
 
 - A revoked admin committed a grant while the controllers restarted. They knew only the revocations of their snapshots until Raft had applied the log,
   and checked a certificate only per connection. A controller now enforces the revocations in its whole log from its start, and checks the client
   again after it has confirmed its leadership. An entry that never commits is enforced by that controller until it restarts.
 - A revoked controller kept receiving entries and counted in the quorum, because the leader's pooled connections had been verified only at their
   handshakes. Each response's certificate is now checked, and a refused one replaces the pool. That covers expiry and dropped authorities too.
+- A serial is the issuer's time. After one rotation with a fast clock, `credentials revoke` missed the new credentials, and later ones were refused.
+  The leader now records each name's highest used serial, and a revocation covers it. The authority records what it issues, so serials only increase.
+  Refusing future serials was rejected, because a leader with a slow clock would refuse the whole cluster. Credentials from a fast clock that no
+  leader has seen, such as those of an NBD client, still escape a revocation that precedes their date.
 
-**Tests.** In `raft_cluster`: `refuse_revoked_admin_during_restart`, `exclude_revoked_follower_from_quorum`.
+**Tests.** In `raft_cluster`: `refuse_revoked_admin_during_restart`, `exclude_revoked_follower_from_quorum`,
+`revoke_used_credentials_from_a_fast_clock`.

@@ -119,10 +119,12 @@ impl CredentialsCommand {
                 let identity = Identity { name, role };
                 let validity = issuer.valid_for;
                 let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
-                Ok(CertificateAuthority::load(&issuer.authority)?.execute_request(&request)?.save(&output)?)
+                Ok(CertificateAuthority::load_with_serial_log(&issuer.authority)?
+                    .execute_request(&request)?
+                    .save(&output)?)
             }
             Self::Rotate { files, issuer } => {
-                let authority = CertificateAuthority::load(&issuer.authority)?;
+                let authority = CertificateAuthority::load_with_serial_log(&issuer.authority)?;
                 rewrite_files(&files, |previous| {
                     anyhow::ensure!(
                         previous.list_authorities().contains(authority.get_certificate()),
@@ -145,16 +147,16 @@ impl CredentialsCommand {
                 let min_serial = older_than.map_or(Ok(get_current_serial()), |path| read_serial(&path, &identity))?;
                 let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
                 let api = load_client()?.api;
-                match api.revoke_credentials(&entry, force).await {
+                let revocation = match api.revoke_credentials(&entry, !has_file, force).await {
                     // The file proves that the name exists, and no guest depends on an unknown one.
                     Err(ClientError::Api(ApiError::UnknownHolder { .. })) if has_file => {
-                        api.revoke_credentials(&entry, true).await?
+                        api.revoke_credentials(&entry, false, true).await?
                     }
                     result => result?,
-                }
+                };
                 print_line(format_args!(
                     "Revoked the credentials of {identity} issued before {}",
-                    format_serial(min_serial)
+                    format_serial(revocation.min_serial)
                 ))
             }
             Self::ListRevoked(format) => format.print_value(&load_client()?.api.list_revocations().await?, |entries| {

@@ -29,9 +29,15 @@ impl ApiClient {
         self.send_request(Method::GET, "revocations", |request| request).await
     }
 
-    pub async fn revoke_credentials(&self, entry: &RevocationEntry, is_forced: bool) -> Result<(), ClientError> {
-        self.send_request(Method::POST, "revocations", |request| request.query(&[("is_forced", is_forced)]).json(entry))
-            .await
+    /// Returns the revocation that took effect, whose `min_serial` can be greater with `includes_used`.
+    pub async fn revoke_credentials(
+        &self,
+        entry: &RevocationEntry,
+        includes_used: bool,
+        is_forced: bool,
+    ) -> Result<RevocationEntry, ClientError> {
+        let query = [("includes_used", includes_used), ("is_forced", is_forced)];
+        self.send_request(Method::POST, "revocations", |request| request.query(&query).json(entry)).await
     }
 }
 

@@ -3,18 +3,24 @@
 use tervol_transport::{CertificateInfo, Credentials};
 
 tokio::task_local! {
-    static ACTOR: CertificateInfo;
+    static ACTOR: Option<CertificateInfo>;
 }
 
 pub(super) async fn run_as_actor<T>(actor: CertificateInfo, future: impl Future<Output = T>) -> T {
-    ACTOR.scope(actor, future).await
+    ACTOR.scope(Some(actor), future).await
+}
+
+pub(super) async fn run_without_actor<T>(future: impl Future<Output = T>) -> T {
+    ACTOR.scope(None, future).await
 }
 
 /// Returns `None` outside a request of the API.
 pub(super) fn find_actor() -> Option<String> {
-    ACTOR.try_with(|actor| actor.identity.name.clone()).ok()
+    ACTOR.try_with(|actor| Some(actor.as_ref()?.identity.name.clone())).ok()?
 }
 
 pub(super) fn is_actor_refused(credentials: &Credentials) -> bool {
-    ACTOR.try_with(|actor| credentials.check_certificate(actor).is_err()).unwrap_or(false)
+    ACTOR
+        .try_with(|actor| actor.as_ref().is_some_and(|actor| credentials.check_certificate(actor).is_err()))
+        .unwrap_or(false)
 }

@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use tervol_transport::Credentials;
 
 use super::Context;
+use super::actor::run_without_actor;
 use super::driver::commit_commands;
+use crate::api::ApiError;
 use crate::{ClusterState, Command};
 
 /// Makes the TLS layer refuse what `state` has revoked.
@@ -19,11 +21,22 @@ pub(super) fn publish_revocations(credentials: &Credentials, state: &ClusterStat
 pub(super) async fn revoke_replaced_credentials(context: &Context) -> Infallible {
     loop {
         tokio::time::sleep(context.timeouts.revocation_poll_interval).await;
-        let replacements = context.credentials.list_replacements();
-        if !replacements.is_empty() && context.shared.lock().0.core.is_leading() {
-            let build_command = |(holder, min_serial)| Command::RevokeCredentials { holder, min_serial };
-            // A replacement stays listed until its revocation is committed.
-            let _ = commit_commands(context, replacements.into_iter().map(build_command).collect()).await;
+        if context.shared.lock().0.core.is_leading() {
+            // A certificate stays listed until its commands are committed.
+            let _ = record_certificates(context).await;
         }
     }
+}
+
+/// Commits the serials that handshakes have shown, and the revocations that the replacements among them imply.
+pub(super) async fn record_certificates(context: &Context) -> Result<(), ApiError> {
+    let serials = {
+        let core = &context.shared.lock().0.core;
+        context.credentials.list_unrecorded_serials(|holder, serial| core.get_state().get_used_serial(holder) >= serial)
+    };
+    let mut commands =
+        Vec::from_iter(serials.into_iter().map(|(holder, serial)| Command::RecordSerial { holder, serial }));
+    let build_command = |(holder, min_serial)| Command::RevokeCredentials { holder, min_serial };
+    commands.extend(context.credentials.list_replacements().into_iter().map(build_command));
+    if commands.is_empty() { Ok(()) } else { run_without_actor(commit_commands(context, commands)).await }
 }

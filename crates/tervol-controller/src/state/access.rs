@@ -33,6 +33,9 @@ pub(super) struct AccessState {
     /// The holders that have called the API.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     api_clients: BTreeSet<String>,
+    /// The highest serial that each holder has shown to a leader.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    used_serials: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +95,18 @@ impl ClusterState {
 
     pub(crate) fn has_api_client(&self, holder: &str) -> bool {
         self.access.api_clients.contains(holder)
+    }
+
+    pub(crate) fn get_used_serial(&self, holder: &str) -> u64 {
+        self.access.used_serials.get(holder).copied().unwrap_or(0)
+    }
+
+    /// Raises `min_serial` above the used credentials of `holder`, whose issuer's clock may have been ahead.
+    pub(crate) fn include_used_serials(&self, holder: &str, min_serial: u64) -> u64 {
+        // In format 2, a replacement's only record is the revocation of its predecessors.
+        let replacement = self.access.revocations.get(holder).filter(|revocation| revocation.min_serial > min_serial);
+        let used_serial = self.get_used_serial(holder).max(replacement.map_or(0, |revocation| revocation.min_serial));
+        min_serial.max(used_serial.saturating_add(1))
     }
 
     pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
@@ -154,6 +169,9 @@ impl Transaction<'_> {
     pub(super) fn import_access(&mut self, other: &AccessState) {
         self.state.access.grants.extend(other.grants.clone());
         self.state.access.api_clients.extend(other.api_clients.iter().cloned());
+        for (holder, serial) in &other.used_serials {
+            self.record_serial(holder, *serial);
+        }
         for revocation in other.revocations.values() {
             self.revoke_credentials(&revocation.holder, revocation.min_serial);
         }
@@ -163,6 +181,11 @@ impl Transaction<'_> {
     pub(super) fn renumber_revocations(&mut self, version: u64) {
         self.state.access.revocation_version = version;
         self.state.access.revocations.values_mut().for_each(|revocation| revocation.version = version);
+    }
+
+    pub(super) fn record_serial(&mut self, holder: &str, serial: u64) -> Option<()> {
+        let used_serial = self.state.access.used_serials.entry(holder.to_owned()).or_default();
+        (serial > *used_serial).then(|| *used_serial = serial)
     }
 
     pub(super) fn record_api_client(&mut self, holder: &str) -> Option<()> {

@@ -233,6 +233,11 @@ pub enum Command {
         gateway_id: GatewayId,
         release: tervol_protocol::Release,
     },
+    /// A controller has seen this certificate.
+    RecordSerial {
+        holder: String,
+        serial: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

@@ -99,6 +99,7 @@ impl Transaction<'_> {
                 self.choose_first_revision();
                 self.enable_fences()
             }
+            Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tervol_controller::api::RevocationEntry;
 use tervol_controller::client::ApiClient;
-use tervol_transport::{Credentials, Role, get_current_serial};
+use tervol_transport::{CertificateAuthority, Credentials, Identity, Role, get_current_serial};
 
 use crate::cluster::*;
 
 async fn revoke_holder(client: &ApiClient, name: &str, role: Role) {
     let entry = RevocationEntry { name: name.into(), role: role.to_string(), min_serial: get_current_serial() };
-    client.revoke_credentials(&entry, true).await.unwrap();
+    client.revoke_credentials(&entry, true, true).await.unwrap();
 }
 
 /// Clones of credentials share their revocations, which a new process does not have.
@@ -59,4 +59,26 @@ async fn exclude_revoked_follower_from_quorum() {
     client.add_grant("after-revocation", "*").await.unwrap();
     cluster.stop_controller(followers[1]);
     check_no_leader(&client, FAILURE_TIMEOUT * 3).await;
+}
+
+#[tokio::test]
+async fn revoke_used_credentials_from_a_fast_clock() {
+    let mut cluster = Cluster::start();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("authority.pem");
+    cluster.authority.save(&path).unwrap();
+    let future_serial = get_current_serial() + Duration::from_secs(8 * 3600).as_micros() as u64;
+    std::fs::write(directory.path().join("authority.pem.serials"), format!("alice.admin {future_serial}\n")).unwrap();
+    let authority = CertificateAuthority::load_with_serial_log(&path).unwrap();
+    let issue_credentials = || authority.issue_credentials(&Identity::new("alice", Role::Admin), &[]).unwrap();
+    let leaked_client = cluster.build_client(&issue_credentials());
+    leaked_client.get_status().await.unwrap();
+    NAMES.into_iter().for_each(|name| stop_and_forget_revocations(&mut cluster, name));
+    NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+
+    let entry = RevocationEntry { name: "alice".into(), role: "admin".into(), min_serial: get_current_serial() };
+    let revocation = cluster.build_admin_client().revoke_credentials(&entry, true, false).await.unwrap();
+    assert!(leaked_client.with_leader_timeout(Duration::ZERO).get_status().await.is_err());
+    assert!(revocation.min_serial > future_serial);
+    cluster.build_client(&issue_credentials()).get_status().await.unwrap();
 }

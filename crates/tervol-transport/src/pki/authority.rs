@@ -1,6 +1,6 @@
 //! The cluster's certificate authority, and the operations that derive one credentials file from another.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
@@ -12,6 +12,7 @@ use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer};
 use super::certificate::REPLACEMENT_UNIT;
 use super::credentials::{create_private_file, encode_certificate, parse_file};
 use super::identity::DOMAIN_SUFFIX;
+use super::serial_log::{allocate_serial, compute_next_serial};
 use super::{CertificateInfo, Credentials, CredentialsError, Identity};
 
 /// The default, P-384, makes handshakes several times slower, and a new controller gets one from every node.
@@ -21,6 +22,7 @@ pub const MAX_VALIDITY: Duration = Duration::from_secs(100 * 31_557_600);
 pub struct CertificateAuthority {
     issuer: Issuer<'static, KeyPair>,
     certificate: CertificateDer<'static>,
+    serial_log_path: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -34,7 +36,7 @@ pub struct IssueRequest {
 }
 
 /// Returns the serial number of credentials that are issued now: microseconds since 1970. One number per identity
-/// can therefore revoke all of its earlier credentials, and the authority needs no database.
+/// can therefore revoke all of its earlier credentials.
 pub fn get_current_serial() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
@@ -43,7 +45,7 @@ impl CertificateAuthority {
     pub fn generate() -> Result<Self, CredentialsError> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = build_authority_parameters(&key).self_signed(&key)?.der().clone();
-        Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate })
+        Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate, serial_log_path: None })
     }
 
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
@@ -53,8 +55,13 @@ impl CertificateAuthority {
             if CertificateInfo::parse(&certificate).is_some() {
                 return Err(CredentialsError::NotAnAuthority);
             }
-            Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate })
+            Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate, serial_log_path: None })
         })
+    }
+
+    /// The serials of each identity then increase, whatever the clock does. They are recorded in `<path>.serials`.
+    pub fn load_with_serial_log(path: &Path) -> Result<Self, CredentialsError> {
+        Ok(Self { serial_log_path: Some(path.with_added_extension("serials")), ..Self::load(path)? })
     }
 
     /// Reads only the certificate, so the file need not contain the private key.
@@ -94,7 +101,7 @@ impl CertificateAuthority {
     ) -> Result<Credentials, CredentialsError> {
         let CertificateInfo { identity, hosts, serial, .. } = previous.get_certificate();
         let request = IssueRequest { identity, hosts, validity, is_replacement: true };
-        self.sign_credentials(&request, get_current_serial().max(serial + 1), &previous.list_authorities())
+        self.sign_credentials(&request, compute_next_serial(serial, get_current_serial()), &previous.list_authorities())
     }
 
     fn sign_credentials(
@@ -114,6 +121,10 @@ impl CertificateAuthority {
         if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(validity) {
             return Err(CredentialsError::InvalidValidity { validity: *validity });
         }
+        let serial = self.serial_log_path.as_ref().map_or(Ok(serial), |path| {
+            let result = allocate_serial(path, &identity.get_holder(), serial);
+            result.map_err(|error| CredentialsError::File { path: path.clone(), error })
+        })?;
         let names = [&[identity.get_dns_name(), identity.role.get_dns_name()], hosts.as_slice()].concat();
         // `not_before` keeps its default in 1975, so a node whose clock is behind accepts new credentials.
         let mut parameters = CertificateParams::new(names)?;

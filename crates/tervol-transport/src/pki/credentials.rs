@@ -189,6 +189,11 @@ impl Credentials {
         let _ = self.trust.changes.subscribe().wait_for(|()| self.get_certificate().serial != serial).await;
     }
 
+    /// Returns each holder's highest serial that this process has seen, until `is_recorded` has accepted it.
+    pub fn list_unrecorded_serials(&self, is_recorded: impl Fn(&str, u64) -> bool) -> Vec<(String, u64)> {
+        self.trust.list_unrecorded_serials(is_recorded)
+    }
+
     /// Returns the holder and serial of each replacement that this process has seen, until its predecessors are
     /// revoked.
     pub fn list_replacements(&self) -> Vec<(String, u64)> {

@@ -6,6 +6,7 @@ mod credentials;
 mod error;
 mod identity;
 mod material;
+mod serial_log;
 mod trust;
 mod verifier;
 

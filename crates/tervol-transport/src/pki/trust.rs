@@ -29,6 +29,8 @@ struct State {
     replacements: MinSerials,
     /// The newest certificate that was seen of each holder. The authority signed each entry.
     certificates: FxHashMap<String, CertificateInfo>,
+    /// The serials of `certificates` that the controllers may not have recorded.
+    unrecorded_serials: FxHashMap<String, u64>,
 }
 
 impl State {
@@ -47,6 +49,7 @@ impl Trust {
             restored_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
             certificates: FxHashMap::default(),
+            unrecorded_serials: FxHashMap::default(),
         };
         let trust = Self { state: RwLock::new(state), changes: watch::Sender::new(()) };
         trust.record_certificate(&certificate);
@@ -98,6 +101,7 @@ impl Trust {
                 *min_serial = certificate.serial.max(*min_serial);
             }
             if state.certificates.get(&holder).is_none_or(|known| known.serial < certificate.serial) {
+                state.unrecorded_serials.insert(holder.clone(), certificate.serial);
                 state.certificates.insert(holder, certificate.clone());
             }
         });
@@ -111,6 +115,11 @@ impl Trust {
             })
             .map(|(_, certificate)| certificate.clone())
             .collect()
+    }
+
+    pub fn list_unrecorded_serials(&self, is_recorded: impl Fn(&str, u64) -> bool) -> Vec<(String, u64)> {
+        self.update_state(|state| state.unrecorded_serials.retain(|holder, serial| !is_recorded(holder, *serial)));
+        self.read_state().unrecorded_serials.clone().into_iter().collect()
     }
 
     pub fn list_replacements(&self) -> Vec<(String, u64)> {

@@ -6,14 +6,14 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tervol_protocol::{GatewayId, ServerId};
-use tervol_transport::{Identity, Role, get_current_serial};
+use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::api::{ApiError, RevocationEntry};
 use crate::runtime::driver::commit_commands;
-use crate::runtime::revocation::publish_revocations;
+use crate::runtime::revocation::{publish_revocations, record_certificates};
 use crate::{ClusterState, Command};
 
 /// A revocation is permanent, so one far in the future would block its name.
@@ -25,23 +25,28 @@ struct RevokeQuery {
     /// Whether to accept a name and role that the controllers do not know, or that running guests depend on.
     #[serde(default)]
     is_forced: bool,
+    /// Whether to raise `min_serial` above every serial of this name and role that the controllers have seen.
+    #[serde(default)]
+    includes_used: bool,
 }
 
 /// Credentials are issued offline, so the controllers learn of an API client only when it calls.
 pub(super) async fn record_client(
     State(context): SharedContext,
-    Extension(peer): Extension<Identity>,
+    Extension(peer): Extension<CertificateInfo>,
     request: Request,
     next: Next,
 ) -> Response {
-    let holder = peer.get_holder();
+    let holder = peer.identity.get_holder();
     let is_new = {
         let core = &context.shared.lock().0.core;
-        core.is_leading() && !core.get_state().has_api_client(&holder)
+        core.is_leading()
+            && (!core.get_state().has_api_client(&holder) || core.get_state().get_used_serial(&holder) < peer.serial)
     };
     if is_new {
         // After a failure, the client's next call repeats this.
-        let _ = commit_commands(&context, vec![Command::RecordApiClient { holder }]).await;
+        let record_serial = Command::RecordSerial { holder: holder.clone(), serial: peer.serial };
+        let _ = commit_commands(&context, vec![record_serial, Command::RecordApiClient { holder }]).await;
     }
     next.run(request).await
 }
@@ -86,8 +91,8 @@ async fn list_revocations(State(context): SharedContext) -> ApiResult {
     Ok(Json(entries).into_response())
 }
 
-/// Permanently revokes the credentials of a name and role that were issued before a time.
-#[utoipa::path(post, path = "/v1/revocations", params(RevokeQuery), responses((status = OK, body = ())))]
+/// Permanently revokes the credentials of a name and role that were issued before a time. Returns the effective time.
+#[utoipa::path(post, path = "/v1/revocations", params(RevokeQuery), responses((status = OK, body = RevocationEntry)))]
 async fn revoke_credentials(
     State(context): SharedContext,
     Query(query): Query<RevokeQuery>,
@@ -107,9 +112,15 @@ async fn revoke_credentials(
     if !query.is_forced {
         ApiError::check_affected_guests(list_affected_volumes(&context, &identity, min_serial)?)?;
     }
+    let min_serial = if query.includes_used {
+        record_certificates(&context).await?;
+        read_state(&context, |state| state.include_used_serials(&identity.get_holder(), min_serial)).await?
+    } else {
+        min_serial
+    };
     let command = Command::RevokeCredentials { holder: identity.get_holder(), min_serial };
     commit_commands(&context, vec![command]).await?;
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
-    Ok(Json(()).into_response())
+    Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }
