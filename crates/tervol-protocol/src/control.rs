@@ -390,6 +390,10 @@ pub enum SessionEndReason {
     UnconfirmedMismatch {
         regions: Range<u64>,
     },
+    /// The learner has applied the record at `position`, and the primary's log lacks it. All members lose their votes.
+    CommittedRecordLost {
+        position: Position,
+    },
 }
 
 impl SessionEndReason {

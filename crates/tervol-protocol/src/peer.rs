@@ -84,6 +84,8 @@ pub struct StartRebuild {
     pub state: VolumeState,
     /// True if no record after `base` was committed when the session started.
     pub is_base_current: bool,
+    /// The first known position of each recent epoch in the primary's log, ascending.
+    pub history: Vec<Position>,
     pub recopy_regions: Option<Range<u64>>,
 }
 
@@ -97,6 +99,8 @@ pub enum FollowerMessage {
     },
     /// The follower is alive, but only a rebuild can bring it up to date.
     RebuildRequired,
+    /// Refuses `StartRebuild`: the learner has applied this record, which the primary's history lacks.
+    CommittedRecordMissing(Position),
     /// The follower has no state for this rebuild session.
     SessionUnknown,
     RebuildStarted {
@@ -252,6 +256,8 @@ pub enum RepairMessage {
         /// `versions` hold all live versions of the blocks before this one.
         end_block: u64,
         current_lsn: Option<Lsn>,
+        /// From the sender's watermark of the region to its applied LSN. `None` if it may lack older versions.
+        known_lsns: Option<std::ops::RangeInclusive<Lsn>>,
         versions: BlockVersions,
     },
 }

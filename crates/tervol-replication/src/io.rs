@@ -104,20 +104,65 @@ pub enum JobOutput {
 /// Says why a job was started. A result whose epoch or session has ended is discarded.
 #[derive(Clone, Debug)]
 pub enum JobTag {
-    GuestRead { epoch: Epoch, read_id: u64, start_time: Timestamp },
-    HedgedRead { epoch: Epoch, read_id: u64, applied_lsn: Lsn, byte_count: u64, start_time: Timestamp },
-    PartialWriteRead { epoch: Epoch, block: u64, read_id: u64 },
-    BaseRead { session: Session, first_block: u64 },
-    BaseWrite { session: Session, sender: ServerId, sequences: Range<u64> },
-    PrimaryDigest { epoch: Epoch, lsn: Lsn },
-    FollowerDigest { session: Session, lsn: Lsn },
-    LearnerCheckpoint { session: Session, is_complete: bool },
-    RepairRead { requester: ServerId, blocks: Range<u64>, current_lsn: Option<Lsn> },
-    RepairWrite { complete_blocks: Option<Range<u64>> },
+    GuestRead {
+        epoch: Epoch,
+        read_id: u64,
+        start_time: Timestamp,
+    },
+    HedgedRead {
+        epoch: Epoch,
+        read_id: u64,
+        applied_lsn: Lsn,
+        byte_count: u64,
+        start_time: Timestamp,
+    },
+    PartialWriteRead {
+        epoch: Epoch,
+        block: u64,
+        read_id: u64,
+    },
+    BaseRead {
+        session: Session,
+        first_block: u64,
+    },
+    BaseWrite {
+        session: Session,
+        sender: ServerId,
+        sequences: Range<u64>,
+    },
+    PrimaryDigest {
+        epoch: Epoch,
+        lsn: Lsn,
+    },
+    FollowerDigest {
+        session: Session,
+        lsn: Lsn,
+    },
+    LearnerCheckpoint {
+        session: Session,
+        is_complete: bool,
+    },
+    RepairRead {
+        requester: ServerId,
+        blocks: Range<u64>,
+        current_lsn: Option<Lsn>,
+        known_lsns: Option<RangeInclusive<Lsn>>,
+    },
+    RepairWrite {
+        complete_blocks: Option<Range<u64>>,
+    },
     RepairReadBack,
-    Inspection { inspection_id: u64, read: InspectionRead },
+    Inspection {
+        inspection_id: u64,
+        read: InspectionRead,
+    },
     RepairCheckpoint,
-    SnapshotRead { gateway_id: GatewayId, volume_id: VolumeId, tag: ReaderTag, byte_count: u64 },
+    SnapshotRead {
+        gateway_id: GatewayId,
+        volume_id: VolumeId,
+        tag: ReaderTag,
+        byte_count: u64,
+    },
 }
 
 /// The read of a region names only the span of its damage. Further reads show which blocks and snapshots have it.

@@ -1,6 +1,6 @@
 //! The state of a replica that both roles use.
 
-use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, VolumeConfig};
+use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
 use crate::log::Log;
 use crate::{Context, Job, JobTag};
@@ -16,6 +16,8 @@ pub(crate) struct LocalState {
     pub led_epoch: Option<Epoch>,
     /// False from a restart until the replica is known to hold everything committed.
     pub is_confirmed: bool,
+    /// The replica counts as damaged until then: a failure timeout after its last repair, whose read-back may yet fail.
+    pub damage_deadline: Timestamp,
 }
 
 impl LocalState {

@@ -38,6 +38,13 @@ pub(crate) struct Log {
     pending_fence_count: usize,
 }
 
+/// Returns whether a log with `history` cannot contain `position`, however long it is.
+pub(crate) fn contradicts_history(position: Position, history: &[Position]) -> bool {
+    let (earlier, later) = history.split_at(history.partition_point(|known| known.lsn <= position.lsn));
+    earlier.last().is_some_and(|known| known.epoch != position.epoch)
+        || later.first().is_some_and(|known| known.epoch < position.epoch)
+}
+
 impl Log {
     pub fn new(applied: Position, applied_state: VolumeState, unapplied: Vec<Arc<Record>>) -> Self {
         let mut log = Self::default();
@@ -159,11 +166,12 @@ impl Log {
 
     /// Returns whether this log, including its released records, provably does not contain `position`.
     pub fn lacks_position(&self, position: Position) -> bool {
-        let history = self.released_history.iter().copied().chain(self.get_history());
-        let (earlier, later): (Vec<_>, Vec<_>) = history.partition(|known| known.lsn <= position.lsn);
-        position.lsn > self.get_last_lsn()
-            || earlier.last().is_some_and(|known| known.epoch != position.epoch)
-            || later.first().is_some_and(|known| known.epoch < position.epoch)
+        position.lsn > self.get_last_lsn() || contradicts_history(position, &self.list_full_history())
+    }
+
+    /// Like [`Self::get_history`], and also has the recent epochs whose records are released.
+    pub fn list_full_history(&self) -> Vec<Position> {
+        self.released_history.iter().copied().chain(self.get_history()).collect()
     }
 
     /// Returns the last LSN that this log shares with one that has `history` and ends at `other_last_lsn`.

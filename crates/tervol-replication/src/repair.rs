@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ReplicaLocation, ServerId, Timestamp,
+    BLOCKS_PER_REGION, BlockVersions, Lane, Lsn, Message, NodeId, RecordBody, RepairMessage, ReplicaLocation, ServerId,
+    Timestamp,
 };
 
 use crate::local_state::LocalState;
 use crate::read_back::ReadBackHistory;
-use crate::rebuild::versions;
+use crate::rebuild::{versions, watermarks};
 use crate::server::repair_budget::{Admission, RepairKey};
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
 
@@ -91,6 +92,15 @@ impl Repair {
     }
 }
 
+/// Returns the LSN through which this replica holds every version of `region`.
+fn find_watermark_lsn(local: &LocalState, region: u64) -> Option<Lsn> {
+    let learner = local.config.find_learner(local.replica_id);
+    let recopy_regions = learner.and_then(|learner| learner.recopy_regions.clone()).unwrap_or_default();
+    let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+    let lsn = watermarks::find_watermark(&watermarks, region).lsn;
+    (lsn > Lsn(0) && !local.header.is_suspect && !local.log.is_recovering()).then_some(lsn)
+}
+
 fn iter_peers(local: &LocalState) -> impl Iterator<Item = &ReplicaLocation> {
     local.config.iter_locations().filter(|peer| peer.replica_id != local.replica_id)
 }
@@ -162,6 +172,10 @@ impl Repairer {
     /// Returns whether a job that started at `lsn` may have read a repair from memory instead of the disk.
     pub fn has_written_since(&self, lsn: Lsn) -> bool {
         self.write_count > 0 || self.last_write_lsn >= lsn
+    }
+
+    pub fn has_pending_repair(&self) -> bool {
+        !self.repairs.is_empty() || self.write_count > 0
     }
 
     pub fn is_busy(&self) -> bool {
@@ -248,7 +262,9 @@ impl Repairer {
             RepairMessage::Request { blocks, .. } => {
                 let job = Job::ReadVersions { blocks: blocks.clone(), stamps: Lsn(0)..=Lsn(u64::MAX) };
                 let current_lsn = is_readable.then_some(applied_lsn);
-                context.io.start_job(JobTag::RepairRead { requester: source, blocks, current_lsn }, job);
+                let known_lsns =
+                    find_watermark_lsn(local, blocks.start / BLOCKS_PER_REGION).map(|lsn| lsn..=applied_lsn);
+                context.io.start_job(JobTag::RepairRead { requester: source, blocks, current_lsn, known_lsns }, job);
             }
             RepairMessage::Reply { replica_id, .. }
                 if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
@@ -259,7 +275,7 @@ impl Repairer {
                         iter_peers(local).map(|peer| peer.server_id).filter(|id| *id != source).collect();
                 }
             }
-            RepairMessage::Reply { blocks, end_block, current_lsn, versions, .. } => {
+            RepairMessage::Reply { blocks, end_block, current_lsn, known_lsns, versions, .. } => {
                 let is_usable = local.is_repairable()
                     && blocks.start < end_block
                     && end_block <= blocks.end
@@ -267,6 +283,14 @@ impl Repairer {
                 let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
                     return;
                 };
+                // A peer that is behind has the current versions of a region that has not changed since its watermark.
+                let region = blocks.start / BLOCKS_PER_REGION;
+                let is_unchanged = known_lsns.is_some_and(|lsns| {
+                    local.is_readable()
+                        && *lsns.end() <= applied_lsn
+                        && context.io.find_changed_region(region..region + 1, *lsns.start()).0.is_none()
+                });
+                let current_lsn = if is_unchanged { Some(applied_lsn) } else { current_lsn };
                 repair.is_refused |= current_lsn.is_none();
                 let current_lsn = current_lsn.filter(|lsn| *lsn >= repair.minimum_lsn);
                 if current_lsn.is_none_or(|lsn| lsn > applied_lsn) {
@@ -293,7 +317,7 @@ impl Repairer {
             context.server.repair_budget.write_count -= 1;
         }
         match (tag, output) {
-            (JobTag::RepairRead { requester, blocks, current_lsn }, output) => {
+            (JobTag::RepairRead { requester, blocks, current_lsn, known_lsns }, output) => {
                 let (versions, end_block) = match output {
                     JobOutput::Versions { versions, end_block } => (versions, end_block),
                     _ => (BlockVersions::default(), blocks.start),
@@ -304,6 +328,7 @@ impl Repairer {
                     blocks,
                     end_block,
                     current_lsn,
+                    known_lsns,
                     versions,
                 };
                 // Acknowledgments and heartbeats must not queue behind the data.

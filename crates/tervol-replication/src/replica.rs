@@ -48,6 +48,7 @@ impl Replica {
             log: Log::new(stored.applied, stored.state, stored.unapplied),
             led_epoch: None,
             is_confirmed: !is_recovered,
+            damage_deadline: context.server.now,
         };
         let role = Role::Follower(Box::new(Follower::new(context.server.now)));
         let mut replica = Self {
@@ -289,15 +290,16 @@ impl Replica {
         self.repairer.is_busy()
     }
 
-    /// The disk cannot return blocks that a peer has. A primary resigns. The replica also surrenders its vote, and so
-    /// is replaced, unless the volume is degraded and needs its other blocks.
+    /// The disk cannot return blocks that a peer has. A primary resigns if a backup can succeed it. The replica also
+    /// surrenders its vote, and so is replaced, unless the volume is degraded and needs its other blocks.
     fn handle_disk_failure(&mut self, context: &mut Context) {
         if self.local.config.members.iter().filter(|member| member.has_vote).count() >= REPLICA_COUNT {
             self.local.mark_suspect(context);
         }
-        if matches!(self.role, Role::Primary(_)) {
+        if matches!(&self.role, Role::Primary(primary) if primary.has_successor(context.server)) {
             self.become_follower(context);
         }
+        self.resign_if_suspect(context);
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
@@ -338,6 +340,9 @@ impl Replica {
     /// a short timer, in which case the owner calls again within about a millisecond.
     pub fn run_due_work(&mut self, context: &mut Context) -> bool {
         self.repairer.track_overwrites(&self.local);
+        if self.repairer.has_pending_repair() {
+            self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
+        }
         let is_waiting = match &mut self.role {
             Role::Primary(primary) => primary.run_due_work(&mut self.local, context),
             Role::Follower(follower) => follower.run_due_work(&mut self.local, context),

@@ -39,6 +39,7 @@ pub enum ShardInput {
     },
     HeartbeatDue,
     FromController(Message),
+    ControllerDisconnected,
 }
 
 pub struct Coordinator {
@@ -172,12 +173,18 @@ impl Node for Coordinator {
     fn handle_message(&mut self, _: Timestamp, source: NodeId, message: Message) {
         match (source, message) {
             (NodeId::Controller, Message::ControlCommand(command)) => self.route_command(*command),
-            (NodeId::Controller, Message::Ping) => self.broadcast_input(&ShardInput::FromController(Message::Ping)),
+            (NodeId::Controller, message @ (Message::Ping | Message::Pong)) => {
+                self.broadcast_input(&ShardInput::FromController(message))
+            }
             _ => {}
         }
     }
 
-    fn handle_disconnect(&mut self, _: Timestamp, _: NodeId) {}
+    fn handle_disconnect(&mut self, _: Timestamp, peer: NodeId) {
+        if peer == NodeId::Controller {
+            self.broadcast_input(&ShardInput::ControllerDisconnected);
+        }
+    }
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {
         let Timeouts { controller_heartbeat_interval, registration_interval, .. } = self.timeouts;

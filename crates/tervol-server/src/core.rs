@@ -85,6 +85,7 @@ impl ShardCore {
                 }
                 self.shard_count = shard_count;
             }
+            ShardInput::ControllerDisconnected => running.set.server.record_controller_disconnect(),
             ShardInput::HeartbeatDue => running.is_heartbeat_due = true,
             ShardInput::FromController(message) => self.handle_message(now, NodeId::Controller, message),
         }

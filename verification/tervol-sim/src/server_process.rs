@@ -198,7 +198,10 @@ impl Node for ServerProcess {
     }
 
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId) {
-        self.deliver_input(None, |core| core.handle_disconnect(now, peer));
+        match &mut self.coordinator {
+            Some(Ok(coordinator)) if peer == NodeId::Controller => coordinator.handle_disconnect(now, peer),
+            _ => self.deliver_input(None, |core| core.handle_disconnect(now, peer)),
+        }
     }
 
     fn advance(&mut self, now: Timestamp) -> Timestamp {

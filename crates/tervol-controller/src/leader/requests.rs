@@ -15,6 +15,10 @@ use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
 
 impl Leader {
+    pub fn answer_ping(&mut self, source: NodeId) {
+        self.outbox.extend([tervol_protocol::NetworkOutput::build_pong(source)]);
+    }
+
     pub fn handle_request(&mut self, now: Timestamp, state: &ClusterState, source: NodeId, request: ControlRequest) {
         self.servers.monitor.record_receipt(now, source);
         let Some(request) = self.gate.filter_request(now, state, &mut self.outbox, source, request) else { return };

@@ -229,6 +229,17 @@ impl Transaction<'_> {
             _ if has_progressed => learner.recopy_regions = None,
             _ => {}
         }
+        // Both histories may hold saved writes, so only a forced recovery can choose one.
+        if let SessionEndReason::CommittedRecordLost { position } = reason {
+            let server = self.state.get_server_name(record.find_server(replica_id)?);
+            let detail = format!(
+                "it lacks the committed record at epoch={} lsn={}, which {server} holds",
+                position.epoch, position.lsn
+            );
+            for member in record.config.members.clone() {
+                self.remove_vote(&mut record, member.location.replica_id, detail.clone());
+            }
+        }
         if reason.is_failed_proof() {
             if self.state.has_fences {
                 record.config.has_failed_proof = true;

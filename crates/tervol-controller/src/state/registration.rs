@@ -222,7 +222,7 @@ impl Transaction<'_> {
     }
 
     /// The member stays in the set, so the seal quorum does not shrink.
-    fn remove_vote(&mut self, record: &mut VolumeRecord, replica_id: ReplicaId, detail: String) {
+    pub(super) fn remove_vote(&mut self, record: &mut VolumeRecord, replica_id: ReplicaId, detail: String) {
         if !record.has_vote(replica_id) {
             return;
         }

@@ -9,6 +9,7 @@ use tervol_protocol::{
 use super::Peer;
 use crate::link::{FollowerLink, LinkState};
 use crate::local_state::LocalState;
+use crate::server::controller_probe::probe_controller;
 use crate::{Context, ServerState};
 
 struct Change {
@@ -105,8 +106,12 @@ impl Membership {
         self.change.take_if(|change| {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
         });
-        if self.change.is_none() {
-            self.change = self.plan_change(local, server, peers).map(|(members, proof)| Change {
+        let plan = self.change.is_none().then(|| self.plan_change(local, server, peers)).flatten();
+        // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
+        let plan = plan.filter(|(_, proof)| proof.is_some() || probe_controller(context));
+        let server = &*context.server;
+        if let Some((members, proof)) = plan {
+            self.change = Some(Change {
                 members,
                 proof,
                 evictions: list_evictions(server, peers),
@@ -180,11 +185,14 @@ impl Membership {
         }
         let mut members: Vec<_> =
             iter_backups().filter(|peer| !has_failed(peer)).map(|peer| peer.link.endpoint.replica_id).collect();
+        let awaits_rebuild =
+            |peer: &Peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server);
         // Losing a sole member needs forced recovery, so the set shrinks that far only when it blocks a rebuild.
-        let is_rebuild_blocked = iter_rebuilds().any(|rebuild| rebuild.is_commit_required())
-            || iter_backups()
-                .any(|peer| !peer.has_vote || peer.link.state == LinkState::Detached && !peer.link.is_silent(server));
+        let is_rebuild_blocked =
+            iter_rebuilds().any(|rebuild| rebuild.is_commit_required()) || iter_backups().any(awaits_rebuild);
+        // A backup that can still rejoin may have the only intact copy of what this replica cannot read.
+        let is_voter_needed = server.now < local.damage_deadline && !iter_backups().all(awaits_rebuild);
         members.push(local.replica_id);
-        (members.len() > 1 || is_rebuild_blocked).then_some((members, None))
+        (members.len() > 1 || is_rebuild_blocked && !is_voter_needed).then_some((members, None))
     }
 }

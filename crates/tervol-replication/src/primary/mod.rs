@@ -382,6 +382,13 @@ impl Primary {
         }
     }
 
+    /// Returns whether a responsive backup has joined this epoch. Otherwise an election would only lengthen the backoff.
+    pub fn has_successor(&self, server: &ServerState) -> bool {
+        self.peers
+            .iter()
+            .any(|peer| peer.is_healthy_backup(server) && peer.link.acknowledged_lsn >= self.epoch_start_lsn)
+    }
+
     fn can_commit(&self, local: &LocalState, server: &ServerState) -> bool {
         self.membership.compute_quorum(local, &self.peers, 1, |link| u64::from(!link.has_failed(server))) == 1
     }

@@ -7,6 +7,7 @@ use tervol_protocol::{
 use super::receiver::BaseReceiver;
 use super::watermarks;
 use crate::local_state::LocalState;
+use crate::log::contradicts_history;
 use crate::upstream::Upstream;
 use crate::{Context, Counters, Job, JobTag};
 
@@ -48,11 +49,22 @@ impl Learner {
             context.server.counters.stale_session_messages_at_follower += 1;
             return None;
         }
+        let applied = local.log.get_position(local.log.get_applied_lsn());
+        // A record of this epoch came from this primary.
+        if local.can_vote() && applied.epoch < session.epoch && contradicts_history(applied, &start.history) {
+            upstream.send(local, context, FollowerMessage::CommittedRecordMissing(applied));
+            return None;
+        }
         // Every stamp on disk must be at most the base LSN, because the log lane overwrites without a comparison.
         let highest_stamp = if start.is_base_current { local.log.get_applied_lsn() } else { local.log.get_last_lsn() };
         if highest_stamp > start.base.lsn {
             upstream.send(local, context, FollowerMessage::RebuildRequired);
             return None;
+        }
+        // This log may hold the only intact copy of a saved write, so the reset drops no record that is known to be committed.
+        if let Some(lsn) = local.log.find_common_lsn(&start.history, start.base.lsn).filter(|_| local.can_vote()) {
+            local.log.commit_through(lsn);
+            while local.log.apply_until_digest(context).is_some() {}
         }
         let recopy_regions = start.recopy_regions.unwrap_or_default();
         let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);

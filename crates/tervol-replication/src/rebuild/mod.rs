@@ -14,5 +14,5 @@ pub(crate) mod source;
 pub(crate) mod versions;
 mod wait_times;
 mod watchdog;
-mod watermarks;
+pub(crate) mod watermarks;
 mod window;

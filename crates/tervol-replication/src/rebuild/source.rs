@@ -124,6 +124,7 @@ impl Rebuild {
             base: local.log.get_position(self.base_lsn),
             state: local.log.compute_state(self.base_lsn),
             is_base_current,
+            history: local.log.list_full_history(),
             recopy_regions: self.recopy_regions.clone(),
         });
         self.send_phase_request(context, link);
@@ -208,6 +209,10 @@ impl Rebuild {
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
                 self.phase = Phase::AwaitingCommit;
                 link.detach();
+            }
+            (Phase::Starting(_), FollowerMessage::CommittedRecordMissing(position)) => {
+                context.server.counters.rollbacks_detected += 1;
+                self.end_session(context, link, SessionEndReason::CommittedRecordLost { position });
             }
             (Phase::Completing(proof), FollowerMessage::RebuildCompleted) => self.phase = Phase::Proven(*proof),
             // Once proven, the learner may already be a backup, which answers a repeated request this way.

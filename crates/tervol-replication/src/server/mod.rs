@@ -1,6 +1,7 @@
 //! What the replicas of a shard share.
 
 mod activity;
+pub(crate) mod controller_probe;
 mod environment;
 pub(crate) mod lane_counter;
 pub(crate) mod link_shaper;
@@ -18,6 +19,7 @@ use tervol_protocol::{
 };
 
 use self::activity::Activity;
+use self::controller_probe::ControllerProbe;
 use self::link_shaper::{BulkMessage, Direction, LinkShaper};
 use self::memory::MemoryAccount;
 use self::operator_limit::OperatorLimit;
@@ -38,6 +40,7 @@ pub struct ServerState {
     pub(crate) operator_limit: OperatorLimit,
     pub(crate) link_shaper: LinkShaper,
     pub(crate) repair_budget: RepairBudget,
+    controller_probe: ControllerProbe,
 }
 
 impl Deref for ServerState {
@@ -68,6 +71,7 @@ impl ServerState {
             memory: MemoryAccount::default(),
             operator_limit: OperatorLimit::new(),
             repair_budget: RepairBudget::default(),
+            controller_probe: ControllerProbe::default(),
             link_shaper: LinkShaper::new(&Default::default(), 0),
         }
     }
@@ -107,7 +111,12 @@ impl ServerState {
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
     /// Returns the reply if `message` is a probe.
     pub fn record_received_message(&mut self, source: NodeId, message: &Message) -> Option<NetworkOutput> {
+        self.controller_probe.is_disconnected &= source != NodeId::Controller;
         self.link_shaper.handle_message(self.now, source, message)
+    }
+
+    pub fn record_controller_disconnect(&mut self) {
+        self.controller_probe.is_disconnected = true;
     }
 
     pub fn record_sent_message(&mut self, message: &Message) {

@@ -185,6 +185,7 @@ impl<'a> Generator<'a> {
             6 => PrimaryMessage::StartRebuild(StartRebuild {
                 base: self.choose_position(),
                 state: VolumeState { size_bytes: self.choose_near(MAX_VOLUME_BYTES), ..VolumeState::default() },
+                history: vec![self.choose_position()],
                 is_base_current: self.choose_flag(),
                 recopy_regions: self.choose_flag().then(|| self.choose_regions()),
             }),
@@ -333,6 +334,7 @@ impl<'a> Generator<'a> {
                         end_block: blocks.end,
                         blocks,
                         current_lsn,
+                        known_lsns: self.choose_flag().then(|| self.choose_lsn()..=self.choose_lsn()),
                         versions: self.generate_versions(),
                     },
                 };

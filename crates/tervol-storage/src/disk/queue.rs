@@ -181,7 +181,9 @@ impl DiskQueue {
         // The requests of this queue may wait behind those of another queue.
         let wal_age = wal_age.min(now - state.other_progress.write_time);
         let silence = silence.min(now - state.other_progress.request_time);
-        wal_age.max(silence).max(oldest_age.saturating_sub(SLOW_REQUEST_GRACE))
+        // This includes computations, for which a write can wait too.
+        let max_age = get_age(state.pending_requests.values().next().and_then(|request| request.start_time));
+        wal_age.max(silence).max(max_age.saturating_sub(SLOW_REQUEST_GRACE))
     }
 }
 
@@ -209,6 +211,15 @@ mod tests {
         }
         queue.record_time(now);
         queue.get_stall_duration(now + Duration::from_millis(50))
+    }
+
+    #[test]
+    fn count_a_stall_of_a_computation_after_the_grace_period() {
+        let queue = DiskQueue::new();
+        assert!(futures::FutureExt::now_or_never(queue.compute(|| ())).is_none());
+        queue.record_time(Timestamp::default());
+        assert_eq!(queue.get_stall_duration(Timestamp(SLOW_REQUEST_GRACE)), Duration::ZERO);
+        assert_eq!(queue.get_stall_duration(Timestamp(SLOW_REQUEST_GRACE * 2)), SLOW_REQUEST_GRACE);
     }
 
     #[test]

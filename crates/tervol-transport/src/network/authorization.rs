@@ -7,7 +7,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
         Attach, Detach, GetVolume, ListSnapshots, ListVolumes, RecordWriter, Register, SuspectPrimary, TakeOver,
     };
     match (source, message) {
-        (_, Message::Ping) | (NodeId::Server(_) | NodeId::Gateway(_), Message::Pong) => true,
+        (_, Message::Ping) | (NodeId::Server(_) | NodeId::Gateway(_) | NodeId::Controller, Message::Pong) => true,
         (NodeId::Server(_), Message::Echo { .. } | Message::EchoReply { .. }) => true,
         (NodeId::Server(_), Message::QueueProbe { .. } | Message::QueueProbeReply { .. }) => true,
         (NodeId::Controller, Message::ControlCommand(_)) => true,

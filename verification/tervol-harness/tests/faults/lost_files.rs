@@ -14,7 +14,7 @@ fn start_scenario() -> Result<Scenario> {
     Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })
 }
 
-fn recover_volume(scenario: &Scenario, options: &[&str]) -> Result<()> {
+pub fn recover_volume(scenario: &Scenario, options: &[&str]) -> Result<()> {
     let plan =
         wait_until(TIMEOUT, || scenario.run_tervol(&[&["volume", "recover", VOLUME, "--json"], options].concat()))?;
     let plan_id = serde_json::from_str::<Value>(&plan)?["plan_id"].to_string();

@@ -1,5 +1,7 @@
 //! A server returns with an empty or rolled-back disk, and then the primary is gone.
 
+mod lost_tails;
+
 use std::time::Duration;
 
 use anyhow::Result;

@@ -21,12 +21,12 @@ fn cut_cluster_power(scenario: &mut Scenario, seed: u64) -> Result<()> {
     Ok(())
 }
 
-fn start_nodes(scenario: &Scenario, role: &str) -> Result<()> {
+pub fn start_nodes(scenario: &Scenario, role: &str) -> Result<()> {
     scenario.list_node_names(role)?.iter().try_for_each(|name| scenario.start_node(name))
 }
 
 /// Ends the election's wait for the offline member on `server`: removes `server` until a primary is elected.
-fn elect_without_server(scenario: &Scenario, server: &str) -> Result<()> {
+pub fn elect_without_server(scenario: &Scenario, server: &str) -> Result<()> {
     scenario.wait_for(|status| status.primary.is_none())?;
     let mut removal = scenario.create_tervol_command().args(["server", "remove", server]).spawn()?;
     let election = scenario.wait_for(|status| status.primary.is_some());

@@ -78,7 +78,7 @@ impl Simulation {
         Some((status.plan_id, status.outcome?))
     }
 
-    /// Recovers the volumes that have not healed, if a member has injected damage. Any other timeout is a violation.
+    /// Recovers the volumes that have not healed, if their sole member has injected damage. Any other timeout is a violation.
     /// Returns whether it recovered any, and lost no write unless a sole member's disk was damaged.
     pub(super) fn recover_damaged_volumes(&mut self) -> Result<bool, Violation> {
         let unhealthy = self.iter_configs().filter(|config| !self.is_config_healthy(config));
@@ -87,7 +87,7 @@ impl Simulation {
             let config = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config;
             let members = &config.members;
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
-            if !members.iter().any(|member| self.servers[self.find_server(&member.location)].is_corrupted) {
+            if !matches!(&members[..], [member] if self.servers[self.find_server(&member.location)].is_corrupted) {
                 continue;
             }
             let is_sole_member_damaged =

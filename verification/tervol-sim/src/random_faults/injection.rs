@@ -224,10 +224,7 @@ impl FaultInjector<'_> {
         let link_fault = choose(&mut self.random, &[LinkFault::Drop, LinkFault::Stall]);
         match (target, self.random.random_range(0..6)) {
             (Address::Server(server), 0) => {
-                // A computation shares the disk's queue but not the device, so nothing has to detect its stall.
-                let is_stalled = choose(&mut self.random, &STALL_PREDICATES);
-                let is_computation = |operation: &_| matches!(operation, &tervol_storage::DiskOperation::Compute(_));
-                self.simulation.stall_disk(server, move |operation| !is_computation(operation) && is_stalled(operation))
+                self.simulation.stall_disk(server, choose(&mut self.random, &STALL_PREDICATES))
             }
             (Address::Server(_) | Address::Controller, 1) => self.simulation.pause_node(target),
             (Address::Server(_) | Address::Controller, 2) => {

@@ -8,6 +8,7 @@ use crate::support::*;
 
 define_tests!(
     rebuild_from_sole_survivor,
+    count_recovered_backup_without_controllers,
     rebuild_backup_behind_retained_log,
     reelect_primary_without_backups,
     end_epoch_when_primary_restarts,
@@ -128,5 +129,20 @@ fn follow_handovers_without_the_controllers(seed: u64) -> Outcome {
         simulation.write_block(client, 0)?;
         simulation.wait_until_healthy(TIMEOUT)?;
     }
+    simulation.finish().map(drop)
+}
+
+/// No eviction of B can commit, so none may keep B out of the quorum when C fails later.
+fn count_recovered_backup_without_controllers(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.remove_controller_quorum(&[]);
+    simulation.reset_connection(Address::Controller, Address::Server(a));
+    simulation.pause_node(Address::Server(b));
+    simulation.write_block(client, 1)?;
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.resume_node(Address::Server(b));
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_block(client, 2)?;
     simulation.finish().map(drop)
 }

@@ -20,6 +20,7 @@ macro_rules! define_tests {
 
 mod clones;
 mod controller_recovery;
+mod damaged_survivors;
 mod diverged_controllers;
 mod elections;
 mod failure_detection;
