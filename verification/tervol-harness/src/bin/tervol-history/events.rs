@@ -86,7 +86,8 @@ impl VolumeState {
                 self.sessions.insert(server, session_id.into());
             }
             "session_ended" | "learner_removed" => {
-                let is_valid = allows_corruption || !event.detail.contains("Mismatch");
+                let is_valid = allows_corruption
+                    || !["Mismatch", "LearnerDamaged"].iter().any(|reason| event.detail.contains(reason));
                 ensure!(is_valid, "the learner's content differed from the primary's");
                 self.sessions.remove(&server);
             }
