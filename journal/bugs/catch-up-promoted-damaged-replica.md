@@ -7,7 +7,8 @@
 **Cause.** The proof read only data stamped after the learner's watermark.
 
 **Fix.** With each digest, the learner also reads the older data of its regions and verifies the checksums, which the barrier compares with the primary's.
-Damage is repaired within the session. A resumed session skips what its predecessor has proved.
+Damage is repaired within the session. A resumed session skips what its predecessor has proved, unless the learner has restarted: a model tester had
+flipped bits there while it was stopped (`read_proven_regions_again_after_learner_restarts`).
 
 **Cost.** Each catch-up reads the whole replica on the learner's disk, and each clone's learner reads the whole image. Nothing more is sent. Guest I/O waits
 for that read if the volume has a single member.

@@ -34,7 +34,7 @@ pub(crate) struct Follower {
     acknowledged_lsn: Lsn,
     is_reply_requested: bool,
     running_digest_count: usize,
-    /// The proof of the previous, interrupted session has read the regions before this one.
+    /// The proof of an interrupted session of this process and epoch has read the regions before this one.
     first_unread_region: u64,
     heartbeat_interval: Option<u64>,
     /// The last request to the controller, when it was first sent, and the earliest time of its next repetition.
@@ -116,7 +116,8 @@ impl Follower {
             || mutation::is_enabled(Mutation::SkipLearnerSessionCheck) && self.learner.is_some();
         match body {
             PrimaryMessage::StartRebuild(start) if session > current_session => {
-                let first_unread_region = if local.coverage.is_complete { 0 } else { local.coverage.verified_region };
+                let is_resumed = self.learner.is_some() && !local.coverage.is_complete;
+                let first_unread_region = if is_resumed { local.coverage.verified_region } else { 0 };
                 if let Some(learner) = Learner::start_session(local, context, upstream, start) {
                     *self = Self { learner: Some(learner), has_seen_primary: true, ..Self::new(context.server.now) };
                     self.first_unread_region = first_unread_region;

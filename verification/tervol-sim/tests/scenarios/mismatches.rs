@@ -1,7 +1,7 @@
 //! A member's content is wrong although its checksums pass, or a former member fails its proof through no loss of data.
 
 use tervol_protocol::{ControlRequest, Message, ReplicaDifference, VerifyOutcome};
-use tervol_sim::{Client, CrashKind, Envelope, MessageKind, Simulation, SimulationConfig};
+use tervol_sim::{Client, CrashKind, Envelope, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -61,9 +61,13 @@ fn keep_former_member_with_read_errors(seed: u64) -> Outcome {
     simulation.write_block(client, 1)?;
     simulation.start_server(b);
     simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    let mismatch_rule = simulation.add_rule(RuleAction::Copy, is_digest_mismatch);
     simulation.fail_next_reads(b, u32::MAX);
     simulation.run_for(TIMEOUT / 2)?;
-    assert!(simulation.get_server_counters(a).rebuilds_interrupted > 3);
+    let mut reports = simulation.take_held_messages(mismatch_rule);
+    simulation.disable_rule(mismatch_rule);
+    reports.dedup_by(|report, previous| report.message == previous.message);
+    assert!(reports.len() > 3 && simulation.get_server_counters(a).digest_mismatches > 3);
     assert_eq!(simulation.find_replica_id(b, 0), replica_id);
     simulation.finish().map(drop)
 }

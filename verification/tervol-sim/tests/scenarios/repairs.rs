@@ -20,6 +20,7 @@ define_tests!(
     repair_more_ranges_than_the_queue_holds,
     scrub_replica_after_its_catch_up,
     back_off_unanswered_repair,
+    read_proven_regions_again_after_learner_restarts,
     pause_requests_while_repair_writes_are_pending,
     serve_reads_through_bounded_repairs_from_slow_peers,
     repair_damaged_primary_within_one_session,
@@ -119,6 +120,19 @@ fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
     simulation.disable_rule(rule);
     simulation
         .wait_until(TIMEOUT, "B repairs the block", |simulation| simulation.get_server_counters(b).repairs > 0)?;
+    simulation.finish().map(drop)
+}
+
+fn read_proven_regions_again_after_learner_restarts(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::CompleteRebuild);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    corrupt_blocks(&mut simulation, b, &[0])?;
+    assert!(simulation.get_replica(b).coverage.verified_region > 0);
+    simulation.restart_server(b, CrashKind::Process);
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(b)?;
     simulation.finish().map(drop)
 }
 
