@@ -1,9 +1,10 @@
 //! Credentials, mutual TLS, and the message network between nodes. Each module depends only on those before it:
-//! `accept`, `pki`, `tls`, `network`.
+//! `accept`, `pki`, `resolver`, `tls`, `network`.
 
 mod accept;
 mod network;
 mod pki;
+mod resolver;
 mod tls;
 
 pub use accept::serve_tcp_connections;
@@ -15,4 +16,5 @@ pub use pki::{
     CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,
     PemParts, Role, TrustError, find_authority_name, get_current_serial,
 };
+pub use resolver::resolve_address;
 pub use rustls;

@@ -159,6 +159,16 @@ fn describe_root_cause(mut error: &dyn Error) -> String {
     error.to_string()
 }
 
+struct Resolver;
+
+impl reqwest::dns::Resolve for Resolver {
+    fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
+        // The port of the URL replaces this one.
+        let address = format!("{}:0", name.as_str());
+        Box::pin(async move { Ok(Box::new(tervol_transport::resolve_address(&address).await?.into_iter()) as _) })
+    }
+}
+
 pub(crate) fn build_http_client(
     credentials: &Credentials,
     source_ip: Option<IpAddr>,
@@ -167,6 +177,7 @@ pub(crate) fn build_http_client(
     reqwest::Client::builder()
         .tls_backend_preconfigured(credentials.build_client_config(Role::Controller))
         .tls_info(true)
+        .dns_resolver(Resolver)
         .no_proxy()
         .local_address(source_ip)
         .connect_timeout(connect_timeout)

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{Lane, NodeId};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
@@ -16,6 +16,7 @@ use super::socket_options::configure_socket;
 use crate::network::shard::Endpoint;
 use crate::pki::Role;
 use crate::pki::get_server_name;
+use crate::resolver::resolve_address;
 use crate::tls::TlsStream;
 
 /// The kernel retransmits a SYN only after a second, so further attempts start in parallel at this interval.
@@ -63,7 +64,7 @@ impl Connector {
 
     pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {
         let is_routable = |target: &SocketAddr| self.source_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4());
-        let targets: Vec<_> = lookup_host(address).await?.filter(is_routable).collect();
+        let targets: Vec<_> = resolve_address(address).await?.into_iter().filter(is_routable).collect();
         if targets.is_empty() {
             let source_ip = self.source_ip;
             return Err(io::Error::other(format!("address={address} has no IP in the family of {source_ip:?}")));
