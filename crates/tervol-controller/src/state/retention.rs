@@ -37,7 +37,7 @@ pub struct Retention {
 pub(crate) struct Deletion {
     retention: Retention,
     /// The gateways that had a grant for exactly this volume.
-    gateways: Vec<String>,
+    pub(super) gateways: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]

@@ -81,8 +81,7 @@ fn take_name_of_most_replicas() {
 
 #[test]
 fn keep_holder_if_unpublished_change_keeps_it() {
-    let (mut lost, _) = Fixture::with_volume(3);
-    drop(lost.attach(GATEWAY, 1, false));
+    let (lost, _) = Fixture::with_volume(3);
     let config = lost.get_config();
     assert!(config.attachment.is_some());
     let entry =
@@ -105,6 +104,22 @@ fn allocate_other_ids_after_reinitialization() {
         Vec::from_iter(state.find_volume("db").unwrap().config.iter_locations().map(|location| location.replica_id))
     });
     assert!(first_ids.iter().all(|replica_id| !second_ids.contains(replica_id)), "replica_ids={first_ids:?}");
+}
+
+#[test]
+fn keep_grants_of_recovered_deletion() {
+    let (mut lost, _) = Fixture::with_volume(3);
+    let volume_id = lost.get_config().volume_id;
+    let gateway_id = GatewayId::from_name("tenant");
+    lost.commit(Command::AddGrant { gateway_id, gateway: "tenant".into(), pattern: "db".into() });
+    lost.commit(Command::Detach { volume_id, generation: lost.get_config().attachment.unwrap().generation });
+    lost.execute(AdminRequest::DeleteVolume { name: "db".into(), query: Default::default() }).unwrap();
+    let record = lost.core.get_state().get_volumes()[&volume_id].clone();
+    let entry = InventoryEntry { volume_id, volume_name: record.config.name.clone(), ..build_entry(1, 5) };
+    let mut fixture = recover_with_imports(&vec![entry; 3], vec![RecoveryCommand::ImportVolumes(vec![record])]);
+    let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
+    fixture.execute(AdminRequest::RestoreVolume { retention_id: items[0].retention_id, name: "db".into() }).unwrap();
+    assert!(fixture.core.get_state().is_granted(gateway_id, "db"));
 }
 
 /// Its restoration may have been lost with the controllers.

@@ -169,6 +169,7 @@ impl Transaction<'_> {
         reconstruction.resolved_positions.insert(volume_id, position);
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
+            record.deletion = surviving.deletion;
             record.is_protected = surviving.is_protected;
             record.registry.snapshots = surviving.registry.snapshots;
         }
@@ -192,8 +193,9 @@ impl Transaction<'_> {
     fn assign_recovered_name(&mut self, record: &mut VolumeRecord) -> String {
         let volume_id = record.config.volume_id;
         let mut name = record.config.name.clone();
+        let gateways = record.deletion.take().map(|deletion| deletion.gateways).unwrap_or_default();
         if let Some(former_name) = parse_deleted_name(&name).filter(|name| validate_name(name).is_ok()) {
-            record.mark_deleted(former_name, self.recover_retention(&name), Vec::new());
+            record.mark_deleted(former_name, self.recover_retention(&name), gateways);
             return former_name.to_owned();
         }
         while validate_name(&name).is_err() || self.state.volume_ids_by_name.contains_key(&name) {
