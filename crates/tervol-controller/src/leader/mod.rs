@@ -9,6 +9,7 @@ mod balancer;
 mod claims;
 mod conditions;
 mod context;
+mod delivery;
 mod election;
 mod failover;
 mod gateways;

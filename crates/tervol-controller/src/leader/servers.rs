@@ -54,6 +54,8 @@ pub(super) struct ServerObservation {
     sent_settings: Option<(RebuildSettings, Timestamp)>,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
     mismatch: Option<((u64, u64), Timestamp)>,
+    /// When those fingerprints were last equal.
+    pub synchronized_at: Timestamp,
     reserved_counts: [u64; 4],
 }
 
@@ -228,6 +230,7 @@ impl ServerTable {
         let timeout = self.timeouts.config_mismatch;
         let previous = server.mismatch.take();
         if fingerprints.0 == fingerprints.1 {
+            server.synchronized_at = now;
             return false;
         }
         let is_missed = !server.is_online()

@@ -18,4 +18,5 @@ mod snapshot_issues;
 mod stored_data;
 mod support;
 mod transfers;
+mod unreachable_controllers;
 mod versions;

@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use tervol_protocol::GatewayId;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Routes, SharedContext, read_state};
+use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::Command;
 use crate::api::{ApiError, GatewayGrants};
 use crate::runtime::driver::commit_commands;
@@ -59,9 +59,29 @@ async fn remove_grant(
         return Err(ApiError::UnknownGrant { gateway, pattern });
     }
     let gateway_id = GatewayId::from_name(&gateway);
+    let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
     if !query.is_forced {
-        let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
-        ApiError::check_affected_guests(volumes)?;
+        ApiError::check_affected_guests(volumes.clone())?;
     }
-    Ok(Json(commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern }]).await?).into_response())
+    commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern }]).await?;
+    Ok(Json(wait_for_primaries(&context, volumes).await?).into_response())
+}
+
+/// Never fails with `NotLeader`, because the client's retry would find no grant and report success.
+async fn wait_for_primaries(context: &Context, mut volumes: Vec<String>) -> Result<(), ApiError> {
+    let commit_time = context.shared.lock().1;
+    loop {
+        {
+            let (locked, now) = context.shared.lock();
+            if let Ok(reader) = locked.core.read_status(now) {
+                volumes.retain(|name| !reader.is_config_delivered(name, commit_time));
+            }
+            let Some(name) = volumes.first() else { return Ok(()) };
+            if now - commit_time >= context.timeouts.admin_operation / 2 {
+                let condition = format!("the primary of volume={name} to enforce the removal, which is stored");
+                return Err(ApiError::Timeout { condition });
+            }
+        }
+        tokio::time::sleep(context.timeouts.report_poll_interval).await;
+    }
 }
