@@ -6,8 +6,9 @@
 
 **Cause.** Under backpressure the socket is not read, so the gateway noticed the close only at its next reply.
 
-**Fix.** A connection with unanswered requests polls for a hang-up every 100 ms, at the cost of one system call.
+**Fix.** A connection with unanswered requests polls for a hang-up every 100 ms, at the cost of one system call. A second model tester found that
+the first version missed a connection whose only request waits for memory.
 
 **Rejected.** Ignoring a connected writer whose process has exited is unsafe, because a child or the kernel can still hold its socket.
 
-**Test.** `close_export_of_client_that_exits_under_backpressure`.
+**Tests.** `close_export_of_client_that_exits_under_backpressure` and `close_export_of_client_that_exits_while_waiting_for_memory`.

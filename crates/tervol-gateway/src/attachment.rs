@@ -143,6 +143,9 @@ impl AttachedVolume {
         outputs: &mut Outputs,
     ) {
         self.take_over_for_write(request, outputs);
+        if request.is_mutation() {
+            self.write_access.record_write(client_id);
+        }
         self.detector.record_activity();
         outputs.counters.restricted_requests += u64::from(self.flow.is_window_full());
         self.queue.push_request(client_id, tag, request, range, outputs);

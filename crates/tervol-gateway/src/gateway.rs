@@ -212,10 +212,10 @@ impl GatewayCore {
         self.readers.find_listing(client_id)
     }
 
-    /// Returns a key that the writers of one volume share. Its read-only clients and those of its snapshots share another.
+    /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.
     pub fn find_export_key(&self, client_id: ClientId, is_read_only: bool) -> Option<u64> {
         match self.clients.get(&client_id) {
-            Some(result) => result.ok().map(|volume_id| if is_read_only { !volume_id.0 } else { volume_id.0 }),
+            Some(result) => result.ok().map(|volume_id| volume_id.0 ^ u64::from(is_read_only) << 63),
             None => self.find_snapshot_listing(client_id).map(|listing| !listing.config.volume_id.0),
         }
     }

@@ -49,6 +49,10 @@ pub enum IoRequest {
 }
 
 impl IoRequest {
+    pub(crate) fn is_mutation(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Trim { .. } | Self::WriteZeros { .. })
+    }
+
     /// The answer if the length is zero.
     pub(crate) fn get_empty_output(&self) -> IoOutput {
         match self {

@@ -26,6 +26,9 @@ pub enum NbdPeer {
     /// A process outside the gateway's PID namespace.
     #[display("unknown process")]
     Unknown,
+    /// Any client of version 0.1.0, which recorded no writers.
+    #[display("a client from before the upgrade")]
+    Unrecorded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,4 +49,8 @@ impl WriterRecord {
     pub fn iter_peers(&self) -> impl Iterator<Item = NbdPeer> {
         self.writers.iter().map(|writer| writer.peer)
     }
+}
+
+impl Writer {
+    pub const UNRECORDED: Self = Self { peer: NbdPeer::Unrecorded, lock_token: None };
 }

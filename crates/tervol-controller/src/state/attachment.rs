@@ -119,6 +119,10 @@ impl Transaction<'_> {
         };
         if let Some(instance) = instance {
             self.state.has_fences = true;
+            if record.fences.has_format_2_attachment(&record.config, gateway_id) {
+                let writers = vec![tervol_protocol::Writer::UNRECORDED];
+                record.config.writer.get_or_insert(WriterRecord { writers, boot_id: BootId::default() });
+            }
             if record.import_token.is_none() {
                 record.fences.lift_fence(gateway_id);
             }

@@ -110,6 +110,13 @@ impl Fences {
         self.instances.insert(gateway_id, instance);
     }
 
+    /// Format 2 recorded no instances. A controller recovery loses them too, but sets `cleared_gateways`.
+    pub(super) fn has_format_2_attachment(&self, config: &VolumeConfig, gateway_id: GatewayId) -> bool {
+        config.attachment.is_some_and(|holder| holder.gateway_id == gateway_id)
+            && !self.instances.contains_key(&gateway_id)
+            && self.cleared_gateways.is_none()
+    }
+
     fn find_holder(&self, config: &VolumeConfig, gateway_id: GatewayId) -> Option<GatewayInstance> {
         self.instances.get(&gateway_id).copied().filter(|_| has_gateway(config, gateway_id))
     }

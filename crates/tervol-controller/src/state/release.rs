@@ -12,12 +12,12 @@ impl VolumeRecord {
         instance: GatewayInstance,
     ) -> Option<RecordedAttachment> {
         let config = &self.config;
-        let attachment = config.attachment.filter(|attachment| attachment.gateway_id == gateway_id)?;
+        let attachment = config.iter_attachments().find(|attachment| attachment.gateway_id == gateway_id)?;
         self.fences.check_gateway(config, gateway_id, Some(instance)).ok()?;
         Some(RecordedAttachment {
             volume_id: config.volume_id,
             generation: attachment.generation,
-            writers: config.writer.iter().flat_map(|record| record.iter_peers()).collect(),
+            writers: config.find_writer_record(gateway_id).into_iter().flat_map(|record| record.iter_peers()).collect(),
             is_multi_writer: config.is_multi_writer,
         })
     }

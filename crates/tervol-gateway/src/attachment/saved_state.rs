@@ -13,8 +13,9 @@ pub(crate) struct SavedAttachment {
     stream_id: StreamId,
     last_saved: Position,
     lock_token: Option<u64>,
+    /// `None` in format 1.
     #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
-    absent_writers: Vec<Writer>,
+    absent_writers: Option<Vec<Writer>>,
 }
 
 impl AttachedVolume {
@@ -24,7 +25,7 @@ impl AttachedVolume {
             stream_id: self.stream_id,
             last_saved: self.last_saved,
             lock_token: self.lock_token,
-            absent_writers: self.write_access.list_writers_absent_after_restart(),
+            absent_writers: Some(self.write_access.list_writers_absent_after_restart()),
         }
     }
 
@@ -33,7 +34,9 @@ impl AttachedVolume {
         volume.stream_id.sequence = saved.stream_id.sequence + 1;
         volume.last_saved = saved.last_saved;
         volume.lock_token = saved.lock_token;
-        volume.write_access = WriteAccess::new(saved.absent_writers);
+        // The reload closes the connections over TLS, each of which has a lock token.
+        let unrecorded_writer = saved.lock_token.map(|_| Writer::UNRECORDED);
+        volume.write_access = WriteAccess::new(saved.absent_writers.unwrap_or(Vec::from_iter(unrecorded_writer)));
         volume
     }
 }

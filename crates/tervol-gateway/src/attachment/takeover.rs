@@ -21,9 +21,7 @@ impl AttachedVolume {
     }
 
     pub(super) fn take_over_for_write(&mut self, request: &IoRequest, outputs: &mut Outputs) {
-        if self.role == Role::Standby
-            && matches!(request, IoRequest::Write { .. } | IoRequest::Trim { .. } | IoRequest::WriteZeros { .. })
-        {
+        if self.role == Role::Standby && request.is_mutation() {
             self.role = Role::TakingOver;
             self.request_takeover(outputs);
         }

@@ -11,6 +11,8 @@ pub(crate) struct WriteAccess {
     connected_writers: BTreeMap<ClientId, Writer>,
     /// They lost their connections without closing them, so they may reconnect and resend writes at any time.
     absent_writers: BTreeSet<Writer>,
+    /// Each looks like an absent writer, but may be another process until it has written.
+    unconfirmed_clients: BTreeSet<ClientId>,
 }
 
 fn is_remote(writer: &Writer) -> bool {
@@ -27,7 +29,7 @@ fn is_same_writer(left: Writer, right: Writer) -> bool {
 
 impl WriteAccess {
     pub fn new(absent_writers: impl IntoIterator<Item = Writer>) -> Self {
-        Self { connected_writers: BTreeMap::new(), absent_writers: absent_writers.into_iter().collect() }
+        Self { absent_writers: absent_writers.into_iter().collect(), ..Self::default() }
     }
 
     pub fn find_conflicting_writer(&self, writer: Writer, is_multi_writer: bool) -> Option<Writer> {
@@ -35,7 +37,8 @@ impl WriteAccess {
             // A TCP connection that its client has abandoned can still deliver writes, after those of its successor.
             return self.connected_writers.values().copied().find(|other| *other == writer && is_remote(other));
         }
-        let other_absent_writers = self.iter_absent_writers().filter(|other| *other != writer);
+        let other_absent_writers =
+            self.iter_absent_writers().filter(|other| ![writer, Writer::UNRECORDED].contains(other));
         self.connected_writers
             .values()
             .copied()
@@ -44,11 +47,21 @@ impl WriteAccess {
     }
 
     pub fn add_client(&mut self, client_id: ClientId, writer: Writer) {
-        self.absent_writers.remove(&writer);
+        if self.absent_writers.remove(&writer) && !matches!(writer.peer, NbdPeer::Process { .. }) {
+            self.unconfirmed_clients.insert(client_id);
+        }
         self.connected_writers.insert(client_id, writer);
     }
 
+    pub fn record_write(&mut self, client_id: ClientId) {
+        self.unconfirmed_clients.remove(&client_id);
+        self.absent_writers.remove(&Writer::UNRECORDED);
+    }
+
     pub fn remove_client(&mut self, client_id: ClientId) {
+        if self.unconfirmed_clients.remove(&client_id) {
+            self.mark_client_absent(client_id);
+        }
         self.connected_writers.remove(&client_id);
     }
 

@@ -12,7 +12,10 @@ impl GatewayCore {
         // The requests of a client whose attachment has ended fail anyway.
         let Some(volume) = self.find_client_volume(client_id) else { return Ok(peer.is_some()) };
         let lock_token = volume.lock_token;
-        if let Some(writer) = volume.write_access.iter_absent_writers().find(|writer| writer.lock_token != lock_token) {
+        let is_remote = matches!(peer, Some(NbdPeer::Host(_)));
+        let has_other_token =
+            |writer: &Writer| writer.lock_token != lock_token && !(is_remote && *writer == Writer::UNRECORDED);
+        if let Some(writer) = volume.write_access.iter_absent_writers().find(has_other_token) {
             return Err(ControlError::AbsentWriter { name: volume.config.name.clone(), peer: writer.peer });
         }
         let Some(peer) = peer else { return Ok(false) };

@@ -28,7 +28,8 @@ pub(super) fn plan_release(
 ) -> Option<Release> {
     let RecordedAttachment { volume_id, generation, ref writers, is_multi_writer } = *attachment;
     // A running process and a client over TLS keep their claim.
-    if writers.iter().any(|peer| *peer != NbdPeer::Unknown && !has_process_exited(*peer)) {
+    if writers.iter().any(|peer| !matches!(peer, NbdPeer::Unknown | NbdPeer::Unrecorded) && !has_process_exited(*peer))
+    {
         return None;
     }
     // A `start_id` of 0 means that `/proc` hides the process.

@@ -31,7 +31,7 @@ pub(super) fn has_process_exited(peer: NbdPeer) -> bool {
         // `/proc` hides this process.
         NbdPeer::Process { pid, start_id: 0 } => Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH)),
         NbdPeer::Process { pid, start_id } => find_start_id(pid) != Some(start_id),
-        NbdPeer::Host(_) | NbdPeer::Unknown => false,
+        NbdPeer::Host(_) | NbdPeer::Unknown | NbdPeer::Unrecorded => false,
     }
 }
 

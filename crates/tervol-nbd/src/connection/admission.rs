@@ -27,6 +27,10 @@ impl Admission {
         Self { memory, state: State::Open }
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !matches!(self.state, State::Open)
+    }
+
     pub fn record_send(&mut self) {
         if let State::AwaitingSend = self.state {
             self.state = State::Open;

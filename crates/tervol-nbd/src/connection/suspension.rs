@@ -123,7 +123,8 @@ impl<E: Export> IdleConnection<E> {
                 if transmission.poll_until_closed(context)?.is_ready() {
                     return Poll::Ready(Ok::<_, ConnectionError>(false));
                 }
-                while transmission.get_request_count() > 0 && hangup_checks.poll_tick(context).is_ready() {
+                let has_requests = transmission.get_request_count() > 0 || transmission.admission.is_waiting();
+                while has_requests && hangup_checks.poll_tick(context).is_ready() {
                     if transmission.stream.is_peer_closed()? {
                         return Poll::Ready(Ok(false));
                     }

@@ -56,7 +56,9 @@ fn waiting_writes_of_a_dead_client_never_overwrite_later_writes() {
     let server = TestServer::start(SIZE_BYTES);
     let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
-    RawClient::open_export(&server, false).send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
+    let mut dead_client = RawClient::open_export(&server, false);
+    dead_client.send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
+    dead_client.shut_down_receiving();
     write_from_new_connection(&server, || drop(readers));
     let disk = server.lock_disk();
     assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![2], ADMITTED_READ_COUNT + 2));

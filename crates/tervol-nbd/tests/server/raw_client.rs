@@ -77,6 +77,13 @@ pub struct RawClient {
     is_structured: bool,
 }
 
+/// A child process that another test is spawning holds a copy of the descriptor, which would delay the close.
+impl Drop for RawClient {
+    fn drop(&mut self) {
+        let _ = self.stream.shutdown(std::net::Shutdown::Both);
+    }
+}
+
 impl RawClient {
     pub fn connect(server: &TestServer, client_flags: u32) -> Self {
         let stream = UnixStream::connect(&server.socket_path).unwrap();
@@ -107,6 +114,11 @@ impl RawClient {
         let mut data = vec![0; length];
         self.stream.read_exact(&mut data).unwrap();
         data.into()
+    }
+
+    /// The server's sends then fail without a hang-up, as after the reset of a TCP connection.
+    pub fn shut_down_receiving(&self) {
+        self.stream.shutdown(std::net::Shutdown::Read).unwrap();
     }
 
     pub fn assert_closed(&mut self) {

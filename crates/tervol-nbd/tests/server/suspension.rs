@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
+use rustix::event::{PollFd, PollFlags, poll};
 use tervol_nbd::client::{Command, NbdClient};
 use tervol_nbd::{Backend, IdleConnection, Listener, MAX_CONNECTION_REQUESTS, Server, format_export_uri};
 use tokio::task::spawn_blocking;
@@ -73,6 +74,8 @@ async fn discard_requests_of_connection_that_closed_during_suspension() {
     };
     server.suspend_connections(PAUSE_DURATION).await;
     client.split().0.send_request(1, Command::Write { offset: 0, data: b"stale" }).unwrap();
+    // Waits for the hang-up, which a child process of another test can delay.
+    poll(&mut [PollFd::new(&server.get_idle_connections()[0].get_socket(), PollFlags::empty())], None).unwrap();
     while backend.lock_disk().open_count > 0 {
         let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
     }
@@ -112,4 +115,21 @@ fn close_export_of_client_that_exits_under_backpressure() {
     server.wait_until(|disk| disk.command_count == MAX_CONNECTION_REQUESTS);
     drop((sender, receiver));
     server.wait_until(|disk| disk.open_count == 0);
+}
+
+#[test]
+fn close_export_of_client_that_exits_while_waiting_for_memory() {
+    let server = TestServer::start(32 << 20);
+    server.lock_disk().is_stalled = true;
+    let start_read = || {
+        let (mut sender, receiver) = NbdClient::connect(&server.get_uri("db")).unwrap().split();
+        sender.send_request(1, Command::Read { offset: 0, length: 32 << 20 }).unwrap();
+        (sender, receiver)
+    };
+    let _clients = [start_read(), start_read()];
+    server.wait_until(|disk| disk.command_count == 2);
+    let waiting_client = start_read();
+    server.wait_until(|disk| disk.get_memory_wait_count() == 1);
+    drop(waiting_client);
+    server.wait_until(|disk| disk.open_count == 2);
 }

@@ -196,6 +196,15 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
     assert!(!finish_copy(copy)?);
     assert_error(volume.connect().map(drop), "may reconnect");
     wait_until(TIMEOUT, || copy_volume(&uri))?;
+    // Only a write shows that the writer has returned.
+    wait_until(TIMEOUT, || {
+        let result = format!("{:?}", volume.connect().map(drop));
+        result.contains("may reconnect").then_some(()).with_context(|| format!("the connection has result={result}"))
+    })?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    run_command(
+        cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 4k 4k"]),
+    )?;
     wait_until_detached(&cluster, "db")?;
     assert_eq!(volume.connect()?.read_at(0, 4096)?, [1; 4096].as_slice());
     cluster.close();
@@ -227,6 +236,17 @@ fn keep_volume_for_writer_after_connection_reset() -> Result<()> {
     qemu.stdin.as_mut().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
     wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
     assert_error(volume.connect().map(drop), "may reconnect");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn release_volume_of_killed_reader_over_tls() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    drop(start_qemu_writer(&cluster, "--tls --qemu")?);
+    wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
+    tervol_harness::known_issue::expect_known_failure("is locked", || volume.connect().map(drop))?;
     cluster.close();
     Ok(())
 }

@@ -159,16 +159,40 @@ fn keep_new_holder_at_repeated_forced_detach() {
     assert_eq!(fixture.get_config().attachment, Some(attachment));
 }
 
+#[test]
+fn release_standby_of_restarted_gateway() {
+    let mut fixture = create_pending_handoff();
+    attach_gateway(&mut fixture, 2).unwrap();
+    let VolumeConfig { volume_id, standby, .. } = fixture.get_config();
+    let generation = standby.unwrap().generation;
+    let release = Release { volume_id, generation, instance: Default::default(), has_writer_exited: true };
+    fixture.commit(Command::Release { gateway_id: get_gateway_id(2), release });
+    detach_holder(&mut fixture);
+    attach_gateway(&mut fixture, 1).unwrap();
+}
+
+fn attach_in_format_2(fixture: &mut Fixture, index: u64) {
+    let command = serde_json::json!({
+        "gateway_id": get_gateway_id(index), "boot_id": BootId(1), "request_id": 1, "name": "db", "is_forced": false,
+    });
+    fixture.commit(Command::Attach(serde_json::from_value(command).unwrap()));
+}
+
+#[test]
+fn record_writer_when_attachment_of_format_2_is_replaced() {
+    let mut fixture = create_fixture();
+    attach_in_format_2(&mut fixture, 1);
+    attach_gateway(&mut fixture, 1).unwrap();
+    assert_eq!(fixture.get_config().writer.map(|record| record.writers), Some(vec![Writer::UNRECORDED]));
+}
+
 /// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
 #[test]
 fn complete_handoff_of_format_2_only_after_its_log() {
     let mut fixture = create_fixture();
     reserve_volume(&mut fixture, 1, false);
     set_handoff(&mut fixture, Some(2)).unwrap();
-    let command = serde_json::json!({
-        "gateway_id": get_gateway_id(2), "boot_id": BootId(1), "request_id": 1, "name": "db", "is_forced": false,
-    });
-    fixture.commit(Command::Attach(serde_json::from_value(command).unwrap()));
+    attach_in_format_2(&mut fixture, 2);
     assert_eq!(fixture.get_config().attachment, None);
     fixture.commit(Command::EnableFences);
     assert_destination_is_holder(&mut fixture);
