@@ -152,6 +152,7 @@ impl ReplicaState {
         let indexes = versions.iter().map(|version| version.index);
         let index_range = indexes.clone().min().unwrap_or(0)..indexes.max().map_or(0, |index| index + 1);
         let stored = content.list_live_versions(&catalog, &index_range);
+        let has_hidden_versions = content.own.has_hidden_versions();
         // While it shares the deltas, an insertion would copy them all.
         drop(content);
 
@@ -175,7 +176,9 @@ impl ReplicaState {
         }
         let addresses = layers
             .into_iter()
-            .flat_map(|(layer, versions)| self.merge_layer(region, &stored, layer, versions.into_values()))
+            .flat_map(|(layer, versions)| {
+                self.merge_layer(region, &stored, layer, versions.into_values(), has_hidden_versions)
+            })
             .collect();
         let deltas = self.map.find_region(region).and_then(|(_, deltas)| deltas);
         if deltas.is_some_and(|deltas| deltas.data_versions.len() >= REGION_BLOCK_COUNT) {
@@ -190,6 +193,7 @@ impl ReplicaState {
         stored: &LiveVersions,
         layer: LayerId,
         versions: impl Iterator<Item = IncomingVersion>,
+        has_hidden_versions: bool,
     ) -> Vec<Address> {
         let ignores_stamps = mutation::is_enabled(Mutation::SkipMergeRule);
         let mut data_versions = Vec::new();
@@ -213,7 +217,10 @@ impl ReplicaState {
                     data_versions.push((version, old_copy.map(|old| old.address), data));
                 }
                 // A restoration mark needs all versions of its block in the deltas, even those that are stored.
-                None if stamp > old_stamp || stored.is_lost[index] || old_version.is_some_and(|old| old.depth > 0) => {
+                None if stamp > old_stamp
+                    || stored.is_lost[index]
+                    || old_version.is_some_and(|old| old.depth > 0 || has_hidden_versions) =>
+                {
                     tombstones.entry(stamp).or_default().insert(index);
                 }
                 None => {}

@@ -137,6 +137,11 @@ impl StoredRegion {
         self.deltas.as_deref().is_some_and(VersionSet::has_restoration_marks)
     }
 
+    /// Returns whether [`Self::hide_restored_versions`] may remove versions of the page.
+    pub fn has_hidden_versions(&self) -> bool {
+        self.get_page().is_some() && self.has_unmerged_marks()
+    }
+
     /// Leaves only the deltas of the blocks that they have marked as restored.
     ///
     /// A rebuild marks a block with the first version that it receives, so only the proof shows that the deltas are complete. If

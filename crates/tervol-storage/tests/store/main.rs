@@ -14,6 +14,7 @@ mod paging;
 mod placement;
 mod rebuild_property;
 mod resource_bounds;
+mod restoration_marks;
 mod scenarios;
 mod sequential;
 mod snapshots;

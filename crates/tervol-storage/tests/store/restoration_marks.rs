@@ -1,0 +1,75 @@
+//! A rebuild restores the blocks of a lost table page in several merges.
+
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::driver::{Driver, Fault};
+use crate::model::*;
+use crate::scenarios::*;
+
+const CLONE: ReplicaId = ReplicaId(8);
+const SNAPSHOT: SnapshotId = SnapshotId(1);
+
+fn compute_digest(driver: &mut Driver, id: ReplicaId) -> Result<Digest, ReadError> {
+    driver.resolve_future(driver.store.compute_digest(id, DigestScope::Barrier))
+}
+
+/// Returns a store with a damaged table page in the source, and an intact one with a tombstone in the clone. The replica
+/// `learner_id` is incomplete. Also returns its content and its digest from before the damage.
+fn start_with_lost_source_page(learner_id: ReplicaId) -> (Driver, Content, Digest) {
+    let create_snapshot = |lsn, id| create_record(lsn, RecordBody::CreateSnapshot { id });
+    let records = [
+        create_write(1, 0..40),
+        create_snapshot(2, SnapshotId(2)),
+        create_write(3, 0..2),
+        create_snapshot(4, SNAPSHOT),
+    ];
+    let mut driver = start_with_records(&records);
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
+    let clone_records = [create_snapshot(5, SnapshotId(3)), create_trim(6, 0..1), create_write(7, 100..140)];
+    for record in &clone_records {
+        driver.wait_for_ticket(driver.store.append(CLONE, record.clone()));
+        driver.store.apply_through(CLONE, record.position.lsn);
+    }
+    driver.run_for(8 * SECOND);
+    let digest = compute_digest(&mut driver, learner_id).unwrap();
+    damage_table(&mut driver);
+    let driver = Driver::open_with_options(driver.cut_power(), 2, StoreOptions::default()).unwrap();
+    let mut content = Content::from_records(&records);
+    if learner_id == CLONE {
+        content = content.clone_snapshot(SNAPSHOT).unwrap().apply_records(&clone_records);
+    }
+    driver.store.reset_replica(learner_id, content.applied, content.state.clone(), Coverage::default());
+    (driver, content, digest)
+}
+
+#[test]
+fn prove_a_recopied_clone_whose_own_page_has_a_tombstone() {
+    let (mut driver, content, expected_digest) = start_with_lost_source_page(CLONE);
+    // Keeps the restoration marks in the deltas.
+    driver.select_fault = |operation| match (operation, operation.get_file()) {
+        (DiskOperation::Write { .. }, Some(FileName::Table { .. })) => Fault::Hang,
+        _ => Fault::None,
+    };
+    for stamps in [Lsn(0)..=Lsn(5), Lsn(6)..=Lsn(7)] {
+        assert_ne!(compute_digest(&mut driver, CLONE), Ok(expected_digest));
+        driver.resolve_future(driver.store.merge_versions(CLONE, content.read_versions(0..256, stamps))).unwrap();
+    }
+    assert_eq!(compute_digest(&mut driver, CLONE), Ok(expected_digest));
+}
+
+#[test]
+fn refuse_a_clone_read_through_a_partly_restored_source() {
+    let (mut driver, content, expected_digest) = start_with_lost_source_page(REPLICA);
+    let versions = content.read_versions(0..256, Lsn(0)..=Lsn(2));
+    driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).unwrap();
+    // The second iteration follows a restart and a table merge.
+    for _ in 0..2 {
+        assert_ne!(compute_digest(&mut driver, REPLICA).unwrap(), expected_digest);
+        let result = driver.resolve_future(driver.store.read_blocks(CLONE, 1..2));
+        assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 1..2 }));
+        write_checkpoint(&mut driver);
+        driver = restart_driver(driver);
+        driver.run_for(8 * SECOND);
+    }
+}
