@@ -38,6 +38,8 @@ const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(50)..=D
 const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const FIXED_MEMORY: ByteSize = ByteSize::mib(176);
+/// A busy shard holds 30 to 50 MiB in I/O buffers and in the heaps of its threads, outside the shared budgets.
+const MIN_MEMORY_PER_SHARD: ByteSize = ByteSize::mib(64);
 /// A machine may run a server for each of several disks, and the kernel needs cores for their I/O.
 const CORES_PER_DEFAULT_SHARD: usize = 4;
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
@@ -295,11 +297,18 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
 /// Each shard has its own I/O buffers, so the default count also depends on `memory_limit`.
 fn resolve_shard_options(config: &ServerConfig) -> Result<ShardOptions> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let affordable_count = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT).0 / MIN_MEMORY_LIMIT.0;
+    let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
+    let affordable_count = validate_memory_limit(memory_limit)?.0 / MIN_MEMORY_LIMIT.0;
     let default_count =
         (core_count / CORES_PER_DEFAULT_SHARD).min(affordable_count as usize).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+    let count = validate_shard_count(config.shard_count.unwrap_or(default_count))?;
+    let required_memory = ByteSize(count as u64 * MIN_MEMORY_PER_SHARD.0);
+    ensure!(
+        required_memory <= memory_limit,
+        "shard_count={count} needs a memory_limit of at least {required_memory}, but memory_limit={memory_limit}"
+    );
     Ok(ShardOptions {
-        count: validate_shard_count(config.shard_count.unwrap_or(default_count))?,
+        count,
         min_replica_count: config.min_shard_replicas.unwrap_or(ShardOptions::default().min_replica_count),
     })
 }

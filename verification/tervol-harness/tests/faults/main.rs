@@ -29,6 +29,7 @@ mod rebuild_races;
 mod recovery;
 mod resize;
 mod scenario;
+mod server_memory;
 mod shards;
 mod slow_servers;
 mod small_disks;
