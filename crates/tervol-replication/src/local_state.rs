@@ -1,5 +1,6 @@
 //! The state of a replica that both roles use.
 
+use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
 use crate::log::Log;
@@ -38,7 +39,7 @@ impl LocalState {
 
     /// Returns whether a peer's current versions may be merged into this replica.
     pub fn is_repairable(&self) -> bool {
-        self.is_readable() || self.has_current_session()
+        self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipDigestComparison)
     }
 
     pub fn mark_suspect(&mut self, context: &mut Context) {
