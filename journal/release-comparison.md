@@ -1,7 +1,7 @@
 # The second release against the first
 
 Release builds of 5c46859 ("old") and f9bff2a ("new") ran alternately, three times each, with the harness of f9bff2a.
-[Performance](../docs/performance.md) describes the machine and the benchmarks. The hypervisor withheld about 4% of the processor
+[Performance](sharded-performance.md) describes the machine and the benchmarks. The hypervisor withheld about 4% of the processor
 time up to the end of the first old run, 2% in the first new run, and under 1% afterwards.
 
 ```sh
