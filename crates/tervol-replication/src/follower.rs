@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
-    Acknowledgment, Append, ControlRequest, DigestAudience, FollowerMessage, Lsn, MAX_TRANSFER_BYTES, NodeId, Position,
-    PrimaryMessage, Record, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp, mutation,
+    Acknowledgment, Append, ControlRequest, DigestAudience, END_REGION, FollowerMessage, Lsn, MAX_TRANSFER_BYTES,
+    NodeId, Position, PrimaryMessage, Record, RecordBody, SealReport, ServerId, Session, SessionId, Timestamp,
+    mutation,
 };
 
 use crate::hedged_reads::HedgedReads;
@@ -308,7 +309,8 @@ impl Follower {
             };
             if is_addressed && record.position.epoch == upstream.session.epoch {
                 let tag = JobTag::FollowerDigest { session: upstream.session, lsn: record.position.lsn };
-                let job = Job::ComputeDigest { scope: scope.clone(), first_unread_region: self.first_unread_region };
+                let first_unread_region = if local.can_vote() { END_REGION } else { self.first_unread_region };
+                let job = Job::ComputeDigest { scope: scope.clone(), first_unread_region };
                 context.io.start_job(tag, job);
                 self.running_digest_count += 1;
                 if let Some(learner) = &mut self.learner {

@@ -55,7 +55,7 @@ impl Mismatch {
         self.answers.iter().filter(move |(_, digest)| is_outvoted(*digest)).map(|(id, _)| *id)
     }
 
-    /// Decides for a session whose content digests no backup answers. `is_new_copy` is true if the learner held nothing
+    /// Decides for a session that follows no failed proof. `is_new_copy` is true if the learner held nothing
     /// in the regions before.
     pub fn judge_first_proof(&self, is_new_copy: bool) -> SessionEndReason {
         let regions = self.get_regions();

@@ -91,6 +91,13 @@ impl Prover {
         &self.replicas
     }
 
+    /// Makes the backups answer all further digests.
+    pub fn include_witnesses(&mut self) {
+        if let DigestAudience::Learner(id) = self.audience {
+            self.audience = DigestAudience::LearnerAndMembers(id);
+        }
+    }
+
     /// Stops waiting for the backups that are not among `witnesses`.
     pub fn set_witnesses(&mut self, witnesses: &[ReplicaId]) {
         let witnesses = if self.has_witness_timed_out { &[] } else { witnesses };

@@ -330,6 +330,10 @@ impl Rebuild {
         }
         let is_waiting = copy.drive_sender(local, context, limits, backups);
         self.base_progress = copy.progress;
+        // A copy must agree with a member other than its source, or the two could later outvote an intact one.
+        if copy.get_local_lane().is_some() {
+            self.prover.include_witnesses();
+        }
         let is_retry_due = self.copy_wait.poll_retry(context.server.now);
         match copy.get_local_lane() {
             Some(lane) if is_retry_due => lane.repeat_failed_reads(context),

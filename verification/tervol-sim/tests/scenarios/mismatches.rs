@@ -9,6 +9,7 @@ define_tests!(
     name_and_rebuild_member_in_minority,
     keep_returning_backup_that_differs_from_wrong_primary,
     keep_former_member_with_read_errors,
+    promote_no_copy_of_wrong_primary,
 );
 
 /// The blocks are in the data files. No acknowledgment is audited, because an audit refuses a member with wrong content.
@@ -69,5 +70,17 @@ fn keep_former_member_with_read_errors(seed: u64) -> Outcome {
     reports.dedup_by(|report, previous| report.message == previous.message);
     assert!(reports.len() > 3 && simulation.get_server_counters(a).digest_mismatches > 3);
     assert_eq!(simulation.find_replica_id(b, 0), replica_id);
+    simulation.finish().map(drop)
+}
+
+/// That copy and A would outvote B. Nothing shows which member is right, so an operator replaces A's disk.
+fn promote_no_copy_of_wrong_primary(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, _, c]) = start_three_servers(seed)?;
+    assert!(simulation.corrupt_block_undetectably(a, 0, 0));
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.run_for(TIMEOUT / 6)?;
+    assert!(simulation.get_server_counters(a).digest_mismatches > 0 && !simulation.list_members(0).contains(&c));
+    simulation.wipe_disk(a);
     simulation.finish().map(drop)
 }
