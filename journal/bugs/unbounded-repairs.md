@@ -14,4 +14,7 @@ That run now has no failover, and the intact servers peak at 64 MiB instead of 1
 
 **Cost.** If the first peer has just died, a repair waits 0.4 s for the second.
 
+**Regression.** A model tester showed that other repairs then postponed the EIO of a block without any intact copy forever. A repair that peers keep refusing
+now extends no timeout (`fail_read_without_intact_copy_while_other_repairs_succeed`).
+
 **Test.** `repairs::serve_reads_through_bounded_repairs_from_slow_peers` in the simulator. Without the fix, 1,060 replies queue instead of 8.

@@ -98,6 +98,8 @@ pub enum JobOutput {
     Done,
     /// The job needed a block in this range that fails its checksum.
     Damaged(Range<u64>),
+    /// Replaces `Damaged` for the reads of a guest once the peers have persistently failed to provide the blocks.
+    Unrepairable,
     UnknownSnapshot,
 }
 

@@ -45,6 +45,10 @@ struct Repair {
 }
 
 impl Repair {
+    fn overlaps_blocks(&self, blocks: &Range<u64>) -> bool {
+        self.blocks.start < blocks.end && blocks.start < self.blocks.end
+    }
+
     /// Asks one member first, and all peers at each retry. Adds the peers whose budget it waits for to `busy_peers`.
     fn send_due_requests(&mut self, local: &LocalState, context: &mut Context, busy_peers: &mut BTreeSet<ServerId>) {
         let (now, timeouts, volume_id) = (context.server.now, context.server.timeouts, local.header.volume_id);
@@ -133,10 +137,8 @@ impl Repairer {
 
     /// Returns whether damage of `blocks` needs another repair, and the queue has room for it.
     pub fn is_new_damage(&self, blocks: &Range<u64>) -> bool {
-        let covers_blocks = |repair: &Repair| {
-            repair.blocks == *blocks
-                || !repair.is_refused && repair.blocks.start < blocks.end && blocks.start < repair.blocks.end
-        };
+        let covers_blocks =
+            |repair: &Repair| repair.blocks == *blocks || !repair.is_refused && repair.overlaps_blocks(blocks);
         self.repairs.iter().filter(|repair| !repair.is_refused).count() < MAX_PENDING_REPAIRS
             && !self.repairs.iter().any(covers_blocks)
     }
@@ -163,6 +165,13 @@ impl Repairer {
                 is_refused: false,
             });
         }
+    }
+
+    /// Returns whether a refused repair of some of `blocks` has been repeated until its backoff reached `max_backoff`.
+    pub fn is_unrepairable(&self, blocks: &Range<u64>, max_backoff: Duration) -> bool {
+        self.repairs
+            .iter()
+            .any(|repair| repair.is_refused && repair.backoff >= max_backoff && repair.overlaps_blocks(blocks))
     }
 
     pub fn cancel_repairs(&mut self) {

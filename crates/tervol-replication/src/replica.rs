@@ -302,9 +302,14 @@ impl Replica {
         self.resign_if_suspect(context);
     }
 
-    pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, output: JobOutput) {
+    pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, mut output: JobOutput) {
         if let JobOutput::Damaged(blocks) = &output {
             self.handle_damage(context, blocks.clone());
+            if matches!(tag, JobTag::GuestRead { .. } | JobTag::PartialWriteRead { .. })
+                && self.repairer.is_unrepairable(blocks, context.server.timeouts.max_repair_backoff)
+            {
+                output = JobOutput::Unrepairable;
+            }
         }
         if let JobTag::GuestRead { start_time, .. } | JobTag::HedgedRead { start_time, .. } = tag
             && start_time < context.server.now

@@ -31,13 +31,16 @@ impl DamageRetry {
     const MIN_DELAY: Duration = Duration::from_millis(2);
     const MAX_DELAY: Duration = Duration::from_millis(500);
 
-    /// Returns `None` after `Timeouts::damaged_read` without a successful repair, behind which its own may be queued.
+    /// Returns `None` after `Timeouts::damaged_read`, which each successful repair restarts while its own may be queued.
     /// The delay doubles with each attempt.
-    pub fn schedule(previous: Option<Self>, server: &ServerState) -> Option<Self> {
+    pub fn schedule(previous: Option<Self>, server: &ServerState, output: &JobOutput) -> Option<Self> {
         let first_failure_time = previous.map_or(server.now, |retry| retry.first_failure_time);
         let elapsed = server.get_elapsed(first_failure_time);
         let retry_time = server.now + elapsed.clamp(Self::MIN_DELAY, Self::MAX_DELAY);
-        let stall_duration = elapsed.min(server.now - server.repair_budget.success_time);
+        let stall_duration = match output {
+            JobOutput::Unrepairable => elapsed,
+            _ => elapsed.min(server.now - server.repair_budget.success_time),
+        };
         (stall_duration < server.timeouts.damaged_read).then_some(Self { first_failure_time, retry_time })
     }
 
@@ -224,7 +227,7 @@ impl ReadQueue {
             JobOutput::Blocks(payload) => Ok(OperationOutput::Blocks(payload)),
             JobOutput::Allocation(runs) => Ok(OperationOutput::Allocation(runs)),
             _ => {
-                read.retry = DamageRetry::schedule(read.retry, server);
+                read.retry = DamageRetry::schedule(read.retry, server, &output);
                 if read.retry.is_some() {
                     return self.deferred.push(read);
                 }

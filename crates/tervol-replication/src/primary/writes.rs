@@ -151,7 +151,9 @@ impl WriteQueue {
         {
             edge.content = match output {
                 JobOutput::Blocks(payload) => EdgeContent::Known(payload.data),
-                _ => DamageRetry::schedule(retry, server).map_or(EdgeContent::Unreadable, EdgeContent::Damaged),
+                _ => {
+                    DamageRetry::schedule(retry, server, &output).map_or(EdgeContent::Unreadable, EdgeContent::Damaged)
+                }
             };
         }
     }

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
+use tervol_gateway::IoError;
 use tervol_protocol::BLOCKS_PER_REGION;
 use tervol_server::ScrubOptions;
-use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
 use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
@@ -27,6 +28,7 @@ define_tests!(
     repair_lost_region_that_only_the_learner_has_allocated,
     repair_unchanged_blocks_before_promotion,
     scrub_end_of_replica_despite_frequent_restarts,
+    fail_read_without_intact_copy_while_other_repairs_succeed,
 );
 
 /// Only the first pass starts before the scenario ends.
@@ -261,4 +263,18 @@ fn scrub_end_of_replica_despite_frequent_restarts(seed: u64) -> Outcome {
     }
     assert!(simulation.get_server_counters(b).repairs > 0 && simulation.get_server_counters(a).rebuilds_started == 0);
     simulation.finish().map(drop)
+}
+
+fn fail_read_without_intact_copy_while_other_repairs_succeed(seed: u64) -> Outcome {
+    let (mut simulation, client, servers) = start_cluster(configure_one_scrub(seed, TIMEOUT * 10))?;
+    servers.into_iter().try_for_each(|server| corrupt_blocks(&mut simulation, server, &[0]))?;
+    simulation.submit_read(client, get_block_bytes(0));
+    let result = (0..8).try_for_each(|_| {
+        corrupt_blocks(&mut simulation, servers[0], &[INITIAL_BLOCKS[1]])?;
+        simulation.read_block(client, INITIAL_BLOCKS[1]).map(drop)
+    });
+    // The checks allow no error, because they assume that one replica is intact.
+    assert!(matches!(result, Err(Violation::UnexpectedError { error: IoError::Unreadable, .. })), "{result:?}");
+    assert!(simulation.get_server_counters(servers[0]).repairs >= 5);
+    Ok(())
 }
