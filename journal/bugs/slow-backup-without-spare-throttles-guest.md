@@ -1,0 +1,12 @@
+# A slow backup without a spare server throttles its guest (open)
+
+**Found by** a model, on four real servers. One was flagged as slow, and a member's disk was then limited to 50 operations/s. The primary role moved, but
+the guest fell from 1,600 requests/s to fewer than 60 for seven seconds.
+
+**Cause.** Guests stop waiting for a slow backup only if another server could replace it. Otherwise the primary keeps the third replica, and paces the guest
+to it once the retained log reaches its limit.
+
+**Fix.** None was attempted. Evicting the backup would restore the latency at the cost of the third replica.
+
+**Test.** `keep_write_latency_below_one_second_with_slow_backup_and_no_spare` in `tests/write_latency.rs` of `tervol-sim` is an expected failure. With a
+backup's link 100 times slower, the write p99 over 15 s was 5.7 s with three servers and 0.62 s with four, in four seeds each. It was under 3 ms before the fault.
