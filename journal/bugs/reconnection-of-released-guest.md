@@ -16,7 +16,7 @@ An import's token passes a fence without lifting it, so a restore still works. A
 unreachable one. The gateway checks periodically whether such a process has exited; before, it checked only when another client connected.
 The controllers record every writer. A first version took a FIN as the client's exit, which is wrong behind a proxy.
 
-**Cost.** The volume of a writer over TLS that is killed stays attached until that client connects again, or until `volume detach --force`.
+**Cost.** The volume of a writer over TLS that is killed stays attached until that client writes again, or until `volume detach --force`.
 
 **Tests.** `keep_fence_for_next_volume_of_same_name`, `keep_volume_for_writer_after_connection_reset`,
 `keep_volume_for_writer_whose_stalled_connection_was_closed`, `keep_multi_writer_volume_for_each_writer_across_restart` and

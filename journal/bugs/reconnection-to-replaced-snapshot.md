@@ -11,4 +11,4 @@ still affected, because the protocol gives the gateway nothing by which to recog
 
 **Cost.** A stored URI no longer follows a snapshot's rotation.
 
-**Test.** `refuse_uri_of_replaced_snapshot`.
+**Tests.** `refuse_uri_of_replaced_snapshot`, and `refuse_reconnection_by_name_to_replaced_snapshot` as an expected failure.

@@ -1,7 +1,7 @@
 //! What a new connection to a gateway gets, after faults and beside other clients.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ fn write_while_read_only_clients_receive_no_replies() -> Result<()> {
         readers.push((sender, receiver));
     }
     run_qemu_io(&["-c", "write 0 4M", &uri], TIMEOUT)?;
+    run_line(&cluster, "snapshot create db first")?;
+    run_qemu_io(&["-r", "-c", "read 0 4M", &run_line(&cluster, "snapshot uri db first")?], TIMEOUT)?;
     cluster.close();
     Ok(())
 }
@@ -62,6 +64,33 @@ fn refuse_uri_of_replaced_snapshot() -> Result<()> {
     run_line(&cluster, "snapshot delete db nightly")?;
     run_line(&cluster, "snapshot create db nightly")?;
     assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "has other IDs");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_reconnection_by_name_to_replaced_snapshot() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
+    let options = format!("driver=nbd,export=db@nightly,path={socket_path},reconnect-delay=120");
+    let mut command = Command::new("qemu-io");
+    command.args(["-r", "--image-opts", &options]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut qemu = ChildGuard::spawn(&mut command)?;
+    let mut stdout = qemu.stdout.take().context("no stdout")?;
+    // The first prompt follows the handshake.
+    stdout.read_exact(&mut [0])?;
+    volume.connect()?.write_at(0, &[1; 4096])?;
+    run_line(&cluster, "snapshot delete db nightly")?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    cluster.restart_node("gateway-1")?;
+    qemu.stdin.take().context("no stdin")?.write_all(b"read -P 0 0 4k\n")?;
+    let output = std::io::read_to_string(stdout)?;
+    expect_known_failure("has read the later snapshot", || {
+        ensure!(!output.contains("Pattern verification failed"), "qemu-io has read the later snapshot");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }
