@@ -68,6 +68,9 @@ impl Database {
 
     fn open_file(directory: &Path, path: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
+        if !path.try_exists()? {
+            create_file(&path)?;
+        }
         evict_cached_pages(&path)?;
         // By default, redb verifies its checksums only after a crash.
         let file = redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
@@ -140,12 +143,21 @@ impl Database {
     }
 }
 
+/// redb writes its magic number last, and refuses a file without one. So a new file gets its name once it is complete.
+fn create_file(path: &Path) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("partial");
+    if temporary_path.try_exists()? {
+        fs::remove_file(&temporary_path)?;
+    }
+    let database = redb::Database::create(&temporary_path).map_err(io::Error::other)?;
+    commit_changes(&database, []).map_err(io::Error::other)?;
+    // Another process may have started meanwhile.
+    if path.try_exists()? { fs::remove_file(temporary_path) } else { fs::rename(temporary_path, path) }
+}
+
 /// After a failed flush, Linux keeps the pages that it did not write, and marks them clean.
 fn evict_cached_pages(path: &Path) -> io::Result<()> {
-    let file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result?,
-    };
+    let file = File::open(path)?;
     file.sync_data()?;
     Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
@@ -193,4 +205,19 @@ fn commit_changes<'a>(file: &redb::Database, changes: impl IntoIterator<Item = &
         }
     }
     Ok(transaction.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn replace_file_of_interrupted_creation() {
+        let directory = tempfile::tempdir().unwrap();
+        let temporary_path = directory.path().join("controller.redb.partial");
+        fs::write(&temporary_path, [0; 8192]).unwrap();
+        let database = Database::open(directory.path()).unwrap();
+        assert_eq!(database.read_json(FORMAT_VERSION_KEY).unwrap(), Some(FORMAT_VERSION));
+        assert!(!temporary_path.exists());
+    }
 }
