@@ -14,4 +14,7 @@ check, so the right controllers are accepted again when they return. Without the
 grant, is not missed once all servers have restarted. Each shard decides alone, and a running one applies single configs until it has refused a list.
 One that has thereby seen a greater revision refuses the right controllers until its server restarts.
 
+A second model tester showed that a lost deletion passed the check. The ID in a deleted volume's name now counts too. Like a snapshot's, it proves
+nothing once other changes have advanced the restored counter past it.
+
 **Tests.** The simulator's `diverged_controllers` scenarios.

@@ -11,6 +11,8 @@ use crate::{
 };
 
 pub const REPLICA_COUNT: usize = 3;
+/// Precedes the retention ID in the config name of a deleted volume. No valid name contains it.
+pub const DELETED_NAME_SEPARATOR: char = '~';
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeConfig {
@@ -228,6 +230,10 @@ impl VolumeConfig {
         let hash = blake3::hash([self.volume_id.0.to_le_bytes(), self.revision.0.to_le_bytes()].as_flattened());
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
     }
+}
+
+pub fn parse_retention_id(config_name: &str) -> Option<u64> {
+    config_name.split_once(DELETED_NAME_SEPARATOR)?.1.parse().ok()
 }
 
 /// A pattern of a grant is a volume name, or a prefix followed by `*`.

@@ -5,13 +5,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{GatewayId, Revision, VolumeId};
+use tervol_protocol::{DELETED_NAME_SEPARATOR, GatewayId, Revision, VolumeId, parse_retention_id};
 
 use super::{ClusterState, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind, RetentionSettings};
-
-/// Precedes the retention ID in the config name of a deleted volume. No valid name contains it.
-const DELETED_NAME_SEPARATOR: char = '~';
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RetentionState {
@@ -174,7 +171,7 @@ impl Transaction<'_> {
     /// controllers may have acknowledged a restoration that reached no server. Its former ID orders it among the others.
     pub(super) fn recover_retention(&mut self, config_name: &str) -> Retention {
         let retention = self.start_retention();
-        let former_id = config_name.split_once(DELETED_NAME_SEPARATOR).and_then(|(_, id)| id.parse().ok());
+        let former_id = parse_retention_id(config_name);
         let is_free = |id: &u64| *id < retention.id && !self.state.retention.volume_ids.contains_key(id);
         Retention { id: former_id.filter(is_free).unwrap_or(retention.id), start_seconds: None, ..retention }
     }

@@ -9,6 +9,7 @@ define_tests!(
     keep_replicas_that_diverged_controllers_omit,
     refuse_controllers_that_lack_an_election,
     refuse_controllers_that_lack_a_snapshot,
+    refuse_controllers_that_lack_a_deletion,
 );
 
 fn replay_log(log: &[Command]) -> ClusterState {
@@ -69,6 +70,21 @@ fn refuse_controllers_that_lack_an_election(seed: u64) -> Outcome {
     simulation.move_primary(b)?;
     advance_counters(&simulation, &mut outdated_log);
     check_refusal(simulation, outdated_log, seed % 4 < 2)
+}
+
+fn refuse_controllers_that_lack_a_deletion(seed: u64) -> Outcome {
+    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
+    let (outdated_log, members) = (simulation.copy_controller_log(), simulation.list_members(0));
+    let config = simulation.get_volume_config(0);
+    let deletion =
+        Command::RetainVolume { volume_id: config.volume_id, config_revision: config.revision, with_snapshots: false };
+    simulation.destroy_controllers(&[]);
+    simulation.replace_controllers([outdated_log.clone(), vec![deletion]].concat())?;
+    simulation.destroy_controllers(&[]);
+    members.iter().for_each(|server| simulation.restart_server(*server, CrashKind::Process));
+    simulation.replace_controllers(outdated_log)?;
+    assert_eq!(simulation.find_controller_recovery().map(|status| status.refused_server_count), Some(3));
+    Ok(())
 }
 
 fn refuse_controllers_that_lack_a_snapshot(seed: u64) -> Outcome {
