@@ -19,4 +19,4 @@ longer silent but still counts as failed, so the primary now keeps every backup 
 **Remains.** Damage that appears or is found only after the set has shrunk needs a forced recovery if no learner has the current versions, or if it is in the
 WAL or the index log. Without any forced recovery of damage, 1 of 3,000 simulator seeds did not heal. The simulator now allows one only for a sole member.
 
-**Tests.** The simulator's `damaged_survivors`.
+**Tests.** The simulator's `damaged_survivors`. The fault test `heal_after_wal_damage_on_the_sole_member` is an expected failure.

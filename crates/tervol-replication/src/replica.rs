@@ -303,7 +303,10 @@ impl Replica {
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, tag: JobTag, mut output: JobOutput) {
-        if let JobOutput::Damaged(blocks) = &output {
+        // An inspection would read a repaired block from memory, and so omit it even if the disk cannot return it.
+        if let JobOutput::Damaged(blocks) = &output
+            && !matches!(tag, JobTag::Inspection { .. })
+        {
             self.handle_damage(context, blocks.clone());
             if matches!(tag, JobTag::GuestRead { .. } | JobTag::PartialWriteRead { .. })
                 && self.repairer.is_unrepairable(blocks, context.server.timeouts.max_repair_backoff)

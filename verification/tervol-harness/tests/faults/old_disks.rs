@@ -1,5 +1,6 @@
 //! A server returns with an empty or rolled-back disk, and then the primary is gone.
 
+mod last_member;
 mod lost_tails;
 
 use std::time::Duration;

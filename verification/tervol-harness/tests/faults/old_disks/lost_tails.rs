@@ -2,33 +2,50 @@
 
 use std::fs;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, kill_process};
 use tervol_harness::faults::{EventKind, FaultOptions};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::wait_until;
 
 use crate::lost_files::recover_volume;
 use crate::power_loss::{elect_without_server, start_nodes};
 use crate::scenario::*;
 
-const BLOCK: [u8; 4096] = [0x5a; 4096];
+pub const BLOCK: [u8; 4096] = [0x5a; 4096];
+
+pub fn evict_second_backup(scenario: &Scenario) -> Result<()> {
+    let mark = scenario.mark_events()?;
+    scenario.kill_node(&scenario.backups[1])?;
+    scenario.wait_for_event(mark, EventKind::Eviction, &scenario.backups[1])?;
+    Ok(())
+}
+
+/// Flips a bit of [`BLOCK`] in the WAL of the stopped `server`.
+pub fn damage_logged_block(scenario: &Scenario, server: &str) -> Result<()> {
+    let find_block = |path| {
+        let content = fs::read(&path).ok()?;
+        Some((content.chunks(512).position(|sector| *sector == BLOCK[..512])? * 512, content, path))
+    };
+    let (offset, mut content, path) =
+        scenario.list_files(server, "wal")?.into_iter().find_map(find_block).context("no WAL has the block")?;
+    content[offset] ^= 1;
+    fs::write(path, content)?;
+    Ok(())
+}
 
 /// Returns an idle volume with two members: the primary and the first backup.
 fn start_scenario() -> Result<Scenario> {
     let cluster = FaultOptions { server_count: 3, ..FaultOptions::default() };
     let mut scenario = Scenario::start(Setup { cluster, extra_bytes: MIB, ..Setup::default() })?;
     scenario.stop_load()?.check_no_errors()?;
-    let mark = scenario.mark_events()?;
-    scenario.kill_node(&scenario.backups[1])?;
-    scenario.wait_for_event(mark, EventKind::Eviction, &scenario.backups[1])?;
+    evict_second_backup(&scenario)?;
     Ok(scenario)
 }
 
-/// The operator removes the only intact holder of a write, and it returns later.
-#[test]
-fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
-    let scenario = start_scenario()?;
-    let (holder, restored, offset) = (&scenario.primary, &scenario.backups[0], scenario.volume.size_bytes);
+/// Saves [`BLOCK`] after the checked part, and restarts the first backup on a copy from before. The other servers stay down.
+fn restore_backup_without_write(scenario: &Scenario) -> Result<()> {
+    let (restored, offset) = (&scenario.backups[0], scenario.volume.size_bytes);
     let mut client = scenario.volume.connect()?;
     client.write_at(offset, &[1; 4096])?;
     scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
@@ -42,9 +59,35 @@ fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
     scenario.kill_all_nodes()?;
     old_files.iter().try_for_each(|(content, path)| fs::write(path, content))?;
 
-    start_nodes(&scenario, "controller")?;
-    start_nodes(&scenario, "gateway")?;
+    start_nodes(scenario, "controller")?;
+    start_nodes(scenario, "gateway")?;
     scenario.start_node(restored)?;
+    Ok(())
+}
+
+/// The intact holder starts once without its disk, which costs it its vote and so ends the election's wait.
+#[test]
+fn wait_for_holder_whose_disk_is_absent() -> Result<()> {
+    let scenario = start_scenario()?;
+    restore_backup_without_write(&scenario)?;
+    scenario.wait_for(|status| status.primary.is_none())?;
+    scenario.wipe_node(&scenario.primary)?;
+    scenario.start_node(&scenario.primary)?;
+    scenario.wait_for_event(0, EventKind::VoteLost, &scenario.primary)?;
+    std::thread::sleep(OBSERVATION_DURATION / 2);
+    expect_known_failure("elected without the saved write", || {
+        let primary = scenario.get_status()?.primary;
+        ensure!(primary.is_none(), "primary={primary:?} was elected without the saved write");
+        Ok(())
+    })
+}
+
+/// The operator removes the only intact holder of a write, and it returns later.
+#[test]
+fn keep_and_report_returning_replica_that_proves_a_loss() -> Result<()> {
+    let scenario = start_scenario()?;
+    let (holder, restored, offset) = (&scenario.primary, &scenario.backups[0], scenario.volume.size_bytes);
+    restore_backup_without_write(&scenario)?;
     elect_without_server(&scenario, holder)?;
     let mark = scenario.mark_events()?;
     scenario.start_node(holder)?;
@@ -72,17 +115,12 @@ fn detect_damage_to_the_last_write_before_a_clean_stop() -> Result<()> {
     kill_process(pid, Signal::TERM)?;
     wait_for_condition("the backup has exited", || Ok(scenario.find_running_pid(backup)?.is_none()))?;
     scenario.kill_node(&scenario.primary)?;
-    let find_block = |path| {
-        let content = fs::read(&path).ok()?;
-        Some((content.chunks(512).position(|sector| *sector == BLOCK[..512])? * 512, content, path))
-    };
-    let (offset, mut content, path) =
-        scenario.list_files(backup, "wal")?.into_iter().find_map(find_block).context("no WAL has the block")?;
-    content[offset] ^= 1;
-    fs::write(path, content)?;
+    damage_logged_block(&scenario, backup)?;
 
     start_nodes(&scenario, "controller")?;
     scenario.start_node(backup)?;
     wait_until(TIMEOUT, || scenario.get_status())?;
-    scenario.wait_for_event(0, EventKind::VoteLost, backup).map(drop)
+    let event = scenario.wait_for_event(0, EventKind::VoteLost, backup)?;
+    assert!(event.detail.contains("damaged"), "detail={}", event.detail);
+    Ok(())
 }

@@ -7,7 +7,12 @@ use tervol_sim::{Address, Client, CrashKind, LinkFault, Simulation, SimulationCo
 
 use crate::support::*;
 
-define_tests!(wait_for_paused_holder_in_set_of_three, wait_for_crashed_holder_in_set_of_two, elect_after_removal);
+define_tests!(
+    wait_for_paused_holder_in_set_of_three,
+    wait_for_crashed_holder_in_set_of_two,
+    elect_after_removal,
+    elect_unaided_long_after_a_restart
+);
 
 /// Saves a write on the primary and `b`, and leaves `b` stopped on a copy from before the write.
 fn roll_back_saved_write(simulation: &mut Simulation, client: Client, b: usize) -> Outcome<WriteId> {
@@ -63,5 +68,16 @@ fn elect_after_removal(seed: u64) -> Outcome {
     assert_eq!(simulation.find_primary(0), None);
     assert!(simulation.request_server_mode(a, ServerMode::Removed));
     assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// The primary of an idle volume confirms a restarted backup, so its later loss is a single failure.
+fn elect_unaided_long_after_a_restart(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.run_for(Duration::from_secs(20))?;
+    simulation.restart_server(b, CrashKind::Process);
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.destroy_server(a);
+    simulation.write_block(client, 1)?;
     simulation.finish().map(drop)
 }
