@@ -43,7 +43,7 @@ old's first two runs had a higher p99 without a fault. At 72efda0, on another ma
 
 ## The flow-control matrix
 
-[Performance](../docs/performance.md#the-flow-control-matrix) has the new runs. They used `--window 8s --volume-size 64MiB`, and
+[Performance](sharded-performance.md#the-flow-control-matrix) has the new runs. They used `--window 8s --volume-size 64MiB`, and
 only the drawn cases and two named ones were repeated. The drawn cases are Python 3.11's
 `random.Random(1727206631).sample(sorted(names), 6)` over the 218 combinations that were neither named nor drawn before.
 Old ran four cases once, without steal time, between the first and the second new round.
