@@ -241,7 +241,8 @@ fn name_the_cause_of_invalid_node_configuration() {
         workspace.assert_failure("server --config server.toml", expected);
     }
     let count_entries = |directory: &TempDir| directory.path().read_dir().unwrap().count();
-    assert_eq!([&workspace.root, &volatile_directory].map(count_entries), [4, 0], "a refused start creates no file");
+    // The authority, its serial numbers, two credentials and the configuration.
+    assert_eq!([&workspace.root, &volatile_directory].map(count_entries), [5, 0], "a refused start creates no file");
 }
 
 #[test]

@@ -200,7 +200,13 @@ impl Simulation {
                 }
                 self.history.record_rollback_end(volume, generation);
             }
-            SnapshotAction::Delete(_) | SnapshotAction::Synchronize => {}
+            // A forced recovery cancels a pending creation, whose snapshot the log may already have.
+            SnapshotAction::Synchronize => {
+                for (id, image) in model.snapshots {
+                    self.checker.snapshots.images.entry(id).or_insert(image);
+                }
+            }
+            SnapshotAction::Delete(_) => {}
         }
         Ok(())
     }
