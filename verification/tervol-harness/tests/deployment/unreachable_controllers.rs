@@ -1,10 +1,12 @@
-//! Servers that do not reach the controllers' leader.
+//! Nodes that do not reach the controllers' leader, and controllers that return with a wrong state.
 
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::run_command;
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 use tervol_transport::Role;
@@ -12,6 +14,7 @@ use tervol_transport::Role;
 use crate::support::*;
 
 const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn read_status(cluster: &LocalCluster) -> Result<Value> {
     Ok(serde_json::from_str(&run_line(cluster, "status --json")?)?)
@@ -65,6 +68,118 @@ fn replace_leader_that_no_server_reaches() -> Result<()> {
     servers.iter().try_for_each(|name| cluster.start_node(name))?;
     expect_known_failure("the servers reach no leader", || {
         wait_until(LEADER_TRANSFER_TIMEOUT, || check_online_count(servers.len())).context("the servers reach no leader")
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+/// Restarts all nodes, with the controllers restored from copies that precede `fencing_command`.
+fn expect_lost_fence(fencing_command: &str) -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut client = volume.connect()?;
+    client.write_at(0, &[1; 4096])?;
+    wait_for_recorded_writer(&cluster, "db")?;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    controllers.iter().try_for_each(|name| cluster.save_node_data(name))?;
+    cluster.start_all_nodes()?;
+    run_line(&cluster, fencing_command)?;
+    ensure!(client.write_at(0, &[2; 4096]).is_err(), "fencing_command={fencing_command:?} has no effect");
+    cluster.kill_all_nodes()?;
+    controllers.iter().try_for_each(|name| cluster.restore_node_data(name))?;
+    for role in ["controller", "server", "gateway"] {
+        cluster.list_node_names(role)?.iter().try_for_each(|name| cluster.start_node(name))?;
+    }
+    expect_known_failure("the fenced gateway has written", || {
+        let result = wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(0, &[2; 4096])?));
+        result.err().map(drop).context("the fenced gateway has written")
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_restored_controllers_that_lack_a_fence() -> Result<()> {
+    expect_lost_fence("volume detach db --force")
+}
+
+#[test]
+fn refuse_restored_controllers_that_lack_a_grant_removal() -> Result<()> {
+    expect_lost_fence("grant remove gateway-1 * --force")
+}
+
+#[test]
+fn keep_write_access_for_unrecorded_writer_after_gateway_crash() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    // The reader holds the attachment, so the writer needs no controller.
+    let mut reader = NbdClient::connect(&volume.uri.replace("/db?", "/db+read-only?"))?;
+    reader.read_at(0, 4096)?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let mut writer = volume.connect()?;
+    writer.write_at(0, &[1; 4096])?;
+    cluster.kill_node("gateway-1")?;
+    cluster.start_all_nodes()?;
+    expect_known_failure("a second process has written", || {
+        let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write -P 2 0 4k"]));
+        result.err().map(drop).context("a second process has written")
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn detach_volume_of_revoked_gateway() -> Result<()> {
+    let cluster = start_cluster()?;
+    let _client = cluster.create_volume("db", MIB)?.connect()?;
+    run_line(&cluster, "credentials revoke gateway-1 --role gateway --force")?;
+    expect_known_failure("the revoked gateway is attached", || {
+        wait_until(DETACH_TIMEOUT, || {
+            ensure!(show_volume(&cluster, "db")?["attachment"].is_null(), "the revoked gateway is attached");
+            Ok(())
+        })
+    })?;
+    run_line(&cluster, "volume detach db --force")?;
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn report_no_stale_size_from_isolated_gateway() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _client = volume.connect()?;
+    cluster.isolate_node("gateway-1")?;
+    run_line(&cluster, "volume resize db --size 2MiB")?;
+    expect_known_failure("size_bytes=Some(1048576)", || {
+        // A refused connection is correct too.
+        let size_bytes = volume.connect().ok().map(|client| client.get_size_bytes());
+        ensure!(size_bytes.is_none_or(|size| size == 2 * MIB), "a new connection has size_bytes={size_bytes:?}");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+/// `read_surviving_state` validates a directory with the same function as a controller's start.
+#[test]
+fn refuse_controller_snapshot_of_another_cluster() -> Result<()> {
+    let archive_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/used-cluster-0.1.0.tar.gz");
+    let cluster = start_cluster()?;
+    let data_directory = cluster.get_node("controller-1")?.data_directory;
+    cluster.kill_all_nodes()?;
+    // The killed process may not have released the lock of the original yet.
+    let copy_directory = cluster.get_scratch_directory();
+    std::fs::copy(data_directory.join("controller.redb"), copy_directory.join("controller.redb"))?;
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--strip-components=2", "--file", archive_path, "--directory"]).arg(copy_directory);
+    run_command(command.arg("data/controller-1/controller.snapshot"))?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    expect_known_failure("the foreign snapshot is accepted", || {
+        let result = runtime.block_on(tervol_controller::runtime::read_surviving_state(copy_directory));
+        result.err().map(drop).context("the foreign snapshot is accepted")
     })?;
     cluster.close();
     Ok(())

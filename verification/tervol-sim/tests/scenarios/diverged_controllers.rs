@@ -1,6 +1,7 @@
 //! The controllers return with a state that lacks a change.
 
 use tervol_controller::{ClusterState, Command, SnapshotCommandKind};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_sim::{CrashKind, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -72,14 +73,18 @@ fn refuse_controllers_that_lack_an_election(seed: u64) -> Outcome {
     check_refusal(simulation, outdated_log, seed % 4 < 2)
 }
 
-fn refuse_controllers_that_lack_a_deletion(seed: u64) -> Outcome {
-    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
-    let (outdated_log, members) = (simulation.copy_controller_log(), simulation.list_members(0));
-    let config = simulation.get_volume_config(0);
+fn commit_deletion(simulation: &mut Simulation) -> Outcome {
+    let (log, config) = (simulation.copy_controller_log(), simulation.get_volume_config(0));
     let deletion =
         Command::RetainVolume { volume_id: config.volume_id, config_revision: config.revision, with_snapshots: false };
     simulation.destroy_controllers(&[]);
-    simulation.replace_controllers([outdated_log.clone(), vec![deletion]].concat())?;
+    simulation.replace_controllers([log, vec![deletion]].concat())
+}
+
+fn refuse_controllers_that_lack_a_deletion(seed: u64) -> Outcome {
+    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
+    let (outdated_log, members) = (simulation.copy_controller_log(), simulation.list_members(0));
+    commit_deletion(&mut simulation)?;
     simulation.destroy_controllers(&[]);
     members.iter().for_each(|server| simulation.restart_server(*server, CrashKind::Process));
     simulation.replace_controllers(outdated_log)?;
@@ -92,4 +97,34 @@ fn refuse_controllers_that_lack_a_snapshot(seed: u64) -> Outcome {
     let outdated_log = simulation.copy_controller_log();
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "later")?;
     check_refusal(simulation, outdated_log, true)
+}
+
+/// Restarts all servers, and restores a log that lacks the effect of `apply_change` but has greater IDs.
+fn expect_undetected_change(apply_change: impl FnOnce(&mut Simulation) -> Outcome) -> anyhow::Result<()> {
+    let mut simulation = Simulation::start(SimulationConfig::new(0))?;
+    let (mut outdated_log, members) = (simulation.copy_controller_log(), simulation.list_members(0));
+    advance_counters(&simulation, &mut outdated_log);
+    apply_change(&mut simulation)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(replay_log(&outdated_log).get_revision() > simulation.get_cluster_state().get_revision());
+    simulation.destroy_controllers(&[]);
+    members.iter().for_each(|server| simulation.restart_server(*server, CrashKind::Process));
+    expect_known_failure("refused_server_count=Some(0)", || {
+        simulation.replace_controllers(outdated_log)?;
+        let refused_server_count = simulation.find_controller_recovery().map(|status| status.refused_server_count);
+        anyhow::ensure!(refused_server_count == Some(3), "refused_server_count={refused_server_count:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn refuse_controllers_with_greater_ids_that_lack_a_snapshot() -> anyhow::Result<()> {
+    expect_undetected_change(|simulation| {
+        simulation.change_snapshots(0, SnapshotCommandKind::Create, "later").map(drop)
+    })
+}
+
+#[test]
+fn refuse_controllers_with_greater_ids_that_lack_a_deletion() -> anyhow::Result<()> {
+    expect_undetected_change(commit_deletion)
 }
