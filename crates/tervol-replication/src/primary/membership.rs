@@ -9,7 +9,6 @@ use tervol_protocol::{
 use super::Peer;
 use crate::link::{FollowerLink, LinkState};
 use crate::local_state::LocalState;
-use crate::server::controller_probe::probe_controller;
 use crate::{Context, ServerState};
 
 struct Change {
@@ -108,7 +107,7 @@ impl Membership {
         });
         let plan = self.change.is_none().then(|| self.plan_change(local, server, peers)).flatten();
         // Only a controller can end a proposed eviction, and until then the evicted member counts in no quorum.
-        let plan = plan.filter(|(_, proof)| proof.is_some() || probe_controller(context));
+        let plan = plan.filter(|(_, proof)| proof.is_some() || context.server.probe_controller(context.io));
         let server = &*context.server;
         if let Some((members, proof)) = plan {
             self.change = Some(Change {

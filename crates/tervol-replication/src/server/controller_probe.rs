@@ -2,7 +2,8 @@
 
 use tervol_protocol::{Lane, Message, NodeId, Timestamp};
 
-use crate::Context;
+use super::ServerState;
+use crate::ReplicaIo;
 
 #[derive(Default)]
 pub(crate) struct ControllerProbe {
@@ -11,13 +12,15 @@ pub(crate) struct ControllerProbe {
     next_ping_time: Timestamp,
 }
 
-/// Returns false while no leader is connected, and then pings one at most once per heartbeat interval.
-pub(crate) fn probe_controller(context: &mut Context) -> bool {
-    let (now, interval) = (context.server.now, context.server.timeouts.heartbeat_interval);
-    let probe = &mut context.server.controller_probe;
-    if probe.is_disconnected && now >= probe.next_ping_time {
-        probe.next_ping_time = now + interval;
-        context.io.send_message(NodeId::Controller, Lane::Control, Message::Ping);
+impl ServerState {
+    /// Returns false while no leader is connected, and then pings one at most once per heartbeat interval.
+    pub(crate) fn probe_controller(&mut self, io: &mut dyn ReplicaIo) -> bool {
+        let (now, interval) = (self.now, self.timeouts.heartbeat_interval);
+        let probe = &mut self.controller_probe;
+        if probe.is_disconnected && now >= probe.next_ping_time {
+            probe.next_ping_time = now + interval;
+            io.send_message(NodeId::Controller, Lane::Control, Message::Ping);
+        }
+        !probe.is_disconnected
     }
-    !probe.is_disconnected
 }

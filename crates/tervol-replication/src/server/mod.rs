@@ -1,7 +1,7 @@
 //! What the replicas of a shard share.
 
 mod activity;
-pub(crate) mod controller_probe;
+mod controller_probe;
 mod environment;
 pub(crate) mod lane_counter;
 pub(crate) mod link_shaper;
