@@ -66,3 +66,38 @@ fn replace_a_dead_server_across_leader_changes() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn fail_retried_grant_removal_that_no_primary_enforces() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions::default())?;
+    let nodes = [scenario.list_node_names("server")?, scenario.list_node_names("gateway")?].concat();
+    let leader = scenario.find_controller_leader()?;
+    scenario.partition_nodes(&nodes, &scenario.list_node_names("controller")?)?;
+    std::thread::scope(|scope| {
+        let cluster = &**scenario;
+        let removal = scope
+            .spawn(|| cluster.check_refusal(&["grant", "remove", GATEWAY, "*", "--force"], "to enforce the removal"));
+        wait_for_condition("the removal is stored", || Ok(scenario.show_volume(VOLUME)?["attachment"].is_null()))?;
+        scenario.kill_node(&leader)?;
+        removal.join().expect("the command does not panic")
+    })
+}
+
+#[test]
+fn count_a_recovered_backup_while_the_controllers_are_paused() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    let mut client = scenario.volume.connect()?;
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.pause_node(name))?;
+    scenario.pause_node(&scenario.backups[0])?;
+    std::thread::sleep(Duration::from_secs(3));
+    scenario.resume_node(&scenario.backups[0])?;
+    std::thread::sleep(Duration::from_secs(3));
+    scenario.kill_node(&scenario.backups[1])?;
+    let read = std::thread::spawn(move || client.read_at(0, 4096));
+    expect_known_failure("no reply with two running members", || {
+        wait_until(OBSERVATION_DURATION, || {
+            read.is_finished().then_some(()).context("no reply with two running members")
+        })?;
+        Ok(read.join().expect("the read does not panic").map(drop)?)
+    })
+}

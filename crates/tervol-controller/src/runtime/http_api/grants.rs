@@ -7,10 +7,10 @@ use tervol_protocol::GatewayId;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
-use crate::Command;
 use crate::api::{ApiError, GatewayGrants};
 use crate::runtime::driver::commit_commands;
 use crate::state::validate_grant;
+use crate::{ClusterState, Command};
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -56,6 +56,11 @@ async fn remove_grant(
     validate_grant(&gateway, &pattern)?;
     let is_match = |(name, patterns): (&str, Vec<String>)| name == gateway && patterns.contains(&pattern);
     if !read_state(&context, |state| state.iter_grants().any(is_match)).await? {
+        // An attempt whose response was lost may have removed the grant, and the client takes this error for success.
+        if query.is_forced {
+            wait_for_primaries(&context, read_state(&context, |state| list_fenced_volumes(state, &gateway)).await?)
+                .await?;
+        }
         return Err(ApiError::UnknownGrant { gateway, pattern });
     }
     let gateway_id = GatewayId::from_name(&gateway);
@@ -67,7 +72,13 @@ async fn remove_grant(
     Ok(Json(wait_for_primaries(&context, volumes).await?).into_response())
 }
 
-/// Never fails with `NotLeader`, because the client's retry would find no grant and report success.
+fn list_fenced_volumes(state: &ClusterState, gateway: &str) -> Vec<String> {
+    let gateway_id = GatewayId::from_name(gateway);
+    let records =
+        state.get_volumes().values().filter(|record| record.fences.iter_gateways().any(|id| id == gateway_id));
+    records.map(|record| record.config.name.clone()).collect()
+}
+
 async fn wait_for_primaries(context: &Context, mut volumes: Vec<String>) -> Result<(), ApiError> {
     let commit_time = context.shared.lock().1;
     loop {
