@@ -170,7 +170,10 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let volume_id: VolumeId = report.volume_id;
         let ledger = self.get_ledger(volume_id);
-        let Some(position) = ledger.find_last_snapshot_record(report.epoch) else { return Ok(()) };
+        // A synchronization logs no record, and reports the snapshots with which the epoch started.
+        let is_synchronized = operation.action == SnapshotAction::Synchronize && !report.snapshots.is_empty();
+        let epoch_start = ledger.find_last_election().filter(|_| is_synchronized).map(|(_, position)| position);
+        let Some(position) = ledger.find_last_snapshot_record(report.epoch).or(epoch_start) else { return Ok(()) };
         let mut model = ledger.compute_model(position, &[]).expect("the log before a saved record was written");
         model.snapshots.retain(|id, _| !id.is_image());
         let expected: Vec<_> = model.snapshots.iter().map(|(id, image)| (*id, image.lsn)).collect();
