@@ -135,3 +135,17 @@ async fn close_a_stalled_writer_for_which_a_new_connection_waits() {
     assert_eq!(backend.lock_disk().command_count, 1);
     waiting_writer.assert_timed_out().await;
 }
+
+#[test]
+fn waiting_writes_of_a_closed_connection_never_overwrite_later_writes() {
+    const WRITE_BYTES: u32 = 132 << 10;
+    let server = TestServer::start(SIZE_BYTES);
+    let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
+    let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();
+    RawClient::open_export(&server, false).send_bytes(&[write, encode_request(CMD_WRITE, 0, 0, 1), vec![1]].concat());
+    server.wait_until(|disk| disk.open_count == ADMITTED_READ_COUNT);
+    drop(readers);
+    server.wait_until(|disk| disk.open_count == 0);
+    let disk = server.lock_disk();
+    assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![0], ADMITTED_READ_COUNT));
+}

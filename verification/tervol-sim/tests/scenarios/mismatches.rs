@@ -10,6 +10,7 @@ define_tests!(
     keep_returning_backup_that_differs_from_wrong_primary,
     keep_former_member_with_read_errors,
     promote_no_copy_of_wrong_primary,
+    promote_no_unwitnessed_copy_of_wrong_primary,
 );
 
 /// The blocks are in the data files. No acknowledgment is audited, because an audit refuses a member with wrong content.
@@ -83,4 +84,17 @@ fn promote_no_copy_of_wrong_primary(seed: u64) -> Outcome {
     assert!(simulation.get_server_counters(a).digest_mismatches > 0 && !simulation.list_members(0).contains(&c));
     simulation.wipe_disk(a);
     simulation.finish().map(drop)
+}
+
+/// As above, but B is down during the copy.
+fn promote_no_unwitnessed_copy_of_wrong_primary(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_three_servers(seed)?;
+    assert!(simulation.corrupt_block_undetectably(a, 0, 0));
+    simulation.pause_node(tervol_sim::Address::Server(b));
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    let outcome = simulation.run_for(TIMEOUT / 2);
+    let test = || outcome.map_err(|violation| anyhow::anyhow!("{violation:?}"));
+    tervol_harness::known_issue::expect_known_failure("occasion: \"at its promotion\"", test).unwrap();
+    Ok(())
 }
