@@ -15,9 +15,9 @@ pub enum Mutation {
     SkipHedgeCatchUp,
     SkipTailTruncation,
     SkipAttachmentFencing,
-    /// Also removes an election's wait for all voters, which protects against the same fault.
+    SkipVoterWait,
     SkipOldDiskCheck,
-    /// Also removes a learner's repair of the damage that its digest finds.
+    SkipLearnerRepair,
     SkipDigestComparison,
     ReportSnapshotBeforeSave,
     SkipRollbackFencing,

@@ -39,8 +39,7 @@ impl LocalState {
 
     /// Returns whether a peer's current versions may be merged into this replica.
     pub fn is_repairable(&self) -> bool {
-        // The repair would mask a missing comparison.
-        self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipDigestComparison)
+        self.is_readable() || self.has_current_session() && !mutation::is_enabled(Mutation::SkipLearnerRepair)
     }
 
     pub fn mark_suspect(&mut self, context: &mut Context) {

@@ -117,7 +117,7 @@ impl Election {
         let quorum = compute_seal_quorum(view.config);
         let is_collection_complete = self.reports.len() >= quorum
             && (view.config.is_new
-                || mutation::is_enabled(Mutation::SkipOldDiskCheck)
+                || mutation::is_enabled(Mutation::SkipVoterWait)
                 || view.iter_expected_voters().all(|voter| self.reports.contains_key(&voter.replica_id)));
         let is_electable = |candidate: &SealReport| {
             let iter_supporters = || self.reports.values().filter(|report| report.position <= candidate.position);

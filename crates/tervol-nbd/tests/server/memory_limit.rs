@@ -138,7 +138,6 @@ async fn close_a_stalled_writer_for_which_a_new_connection_waits() {
 
 #[test]
 fn waiting_writes_of_a_closed_connection_never_overwrite_later_writes() {
-    const WRITE_BYTES: u32 = 132 << 10;
     let server = TestServer::start(SIZE_BYTES);
     let readers = start_unread_reads(&server, ADMITTED_READ_COUNT);
     let write = [encode_request(CMD_WRITE, 0, 0, WRITE_BYTES), vec![1; WRITE_BYTES as usize]].concat();

@@ -23,7 +23,8 @@ macro_rules! define_mutation_tests {
     ($($test:ident: $mutation:ident { $($(besides $other:ident:)? ($scenario:path, $violation:pat);)+ })*) => {
         const _: fn(Mutation) = |mutation| match mutation {
             $(Mutation::$mutation => {})*
-
+            // Second defenses, which would mask the removal of another rule.
+            Mutation::SkipVoterWait | Mutation::SkipLearnerRepair => {}
         };
         $(
             #[test]
@@ -80,6 +81,7 @@ define_mutation_tests! {
         (fencing::refuse_write_of_replaced_gateway, FencedOperationSucceeded { .. });
     }
     remove_old_disk_check: SkipOldDiskCheck {
+        besides SkipVoterWait:
         (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });
     }
     remove_coalescing_barrier: CoalesceAcrossSnapshot {
@@ -100,6 +102,7 @@ define_mutation_tests! {
         (snapshots::hold_repair_until_log_catches_up, ReplicaDiffers { .. });
     }
     remove_digest_comparison: SkipDigestComparison {
+        besides SkipLearnerRepair:
         (proof::refuse_learner_with_flipped_bit, ReplicaDiffers { occasion: "at its promotion", .. });
         (
             proof::refuse_learner_with_wrong_block_and_matching_checksum,
