@@ -110,6 +110,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A migrated guest that had only read did not hold its volume](bugs/migrated-guest-without-holder.md)
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)
+- [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
 - [A short connection released the volume of a guest that had yet to reconnect](bugs/probe-releases-absent-writer.md)

@@ -9,6 +9,7 @@ Model testers and model fixers noted these. None has a confirmed cause and a tes
 - `lose_volatile_device_caches_under_load` and `change_shard_count_under_load_and_fail_over_on_every_shard` each failed once on two cores, and
   `rebuild_sparse_volume_of_16_tib` once exceeded its space bound in release 0.1.0. All four tests run unchanged.
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
+- With default retention, 239 deleted clones filled small disks, and one new clone was refused while the early purge was running.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 
 ## By reading
