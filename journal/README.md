@@ -83,6 +83,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A file system that buffers `O_DIRECT` writes could hide a writeback error](bugs/buffered-direct-writes.md)
 - [A busy disk counted as stalled or slow](bugs/busy-disk-counted-as-failed.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
+- [A new leader served a client without recording it](bugs/client-served-before-its-record.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)

@@ -19,6 +19,10 @@ pub(super) fn find_actor() -> Option<String> {
     ACTOR.try_with(|actor| Some(actor.as_ref()?.identity.name.clone())).ok()?
 }
 
+pub(super) fn find_actor_certificate() -> Option<CertificateInfo> {
+    ACTOR.try_with(Clone::clone).ok()?
+}
+
 pub(super) fn is_actor_refused(credentials: &Credentials) -> bool {
     ACTOR
         .try_with(|actor| actor.as_ref().is_some_and(|actor| credentials.check_certificate(actor).is_err()))

@@ -114,7 +114,11 @@ async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)?;
     // The client's handshake may precede the entry that revokes it. The handshake of its retry then names the cause.
     super::revocation::publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
-    if super::actor::is_actor_refused(&context.credentials) { Err(ApiError::NotLeader) } else { Ok(()) }
+    if super::actor::is_actor_refused(&context.credentials) {
+        return Err(ApiError::NotLeader);
+    }
+    // The request may have arrived before this controller led.
+    revocations::commit_client(context).await
 }
 
 async fn read_state<T>(context: &Context, read: impl FnOnce(&crate::ClusterState) -> T) -> Result<T, ApiError> {

@@ -1,9 +1,9 @@
 //! Revoked credentials.
 
+use axum::Json;
 use axum::extract::{Query, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use serde::Deserialize;
 use tervol_protocol::{GatewayId, ServerId};
 use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::api::{ApiError, RevocationEntry};
+use crate::runtime::actor::find_actor_certificate;
 use crate::runtime::driver::commit_commands;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
 use crate::{ClusterState, Command};
@@ -31,24 +32,28 @@ struct RevokeQuery {
 }
 
 /// Credentials are issued offline, so the controllers learn of an API client only when it calls.
-pub(super) async fn record_client(
-    State(context): SharedContext,
-    Extension(peer): Extension<CertificateInfo>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let holder = peer.identity.get_holder();
-    let is_new = {
-        let core = &context.shared.lock().0.core;
-        core.is_leading()
-            && (!core.get_state().has_api_client(&holder) || core.get_state().get_used_serial(&holder) < peer.serial)
-    };
-    if is_new {
-        // After a failure, the client's next call repeats this.
-        let record_serial = Command::RecordSerial { holder: holder.clone(), serial: peer.serial };
-        let _ = commit_commands(&context, vec![record_serial, Command::RecordApiClient { holder }]).await;
+pub(super) async fn record_client(State(context): SharedContext, request: Request, next: Next) -> Response {
+    let is_leading = context.shared.lock().0.core.is_leading();
+    if is_leading {
+        // After a failure, `confirm_leadership` or the client's next call repeats this.
+        let _ = commit_client(&context).await;
     }
     next.run(request).await
+}
+
+/// Commits the name and serial of the request's client, unless the state has them.
+pub(super) async fn commit_client(context: &Context) -> Result<(), ApiError> {
+    let Some(CertificateInfo { identity, serial, .. }) = find_actor_certificate() else { return Ok(()) };
+    let holder = identity.get_holder();
+    let is_recorded = {
+        let core = &context.shared.lock().0.core;
+        core.get_state().has_api_client(&holder) && core.get_state().get_used_serial(&holder) >= serial
+    };
+    if is_recorded {
+        return Ok(());
+    }
+    let record_serial = Command::RecordSerial { holder: holder.clone(), serial };
+    commit_commands(context, vec![record_serial, Command::RecordApiClient { holder }]).await
 }
 
 fn is_identity_known(context: &Context, state: &ClusterState, identity: &Identity) -> bool {
