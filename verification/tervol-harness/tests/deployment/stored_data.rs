@@ -22,6 +22,9 @@ const EXPECTATION_FILE: &str = "expected.json";
 const WINDOW_BYTES: usize = 16 << 20;
 /// More than the log entries between two snapshots of a controller.
 const LOG_ENTRY_COUNT: usize = 2100;
+/// The fields of `volume show` that an operator sets.
+const SETTING_FIELDS: [&str; 6] =
+    ["fenced_gateways", "has_rebuild_priority", "is_multi_writer", "is_protected", "limits", "reserved_gateway"];
 
 /// The format of `EXPECTATION_FILE`. A new field needs `#[serde(default)]`.
 #[derive(Default, Serialize, Deserialize)]
@@ -30,6 +33,9 @@ struct Expectation {
     exports: BTreeMap<String, Window>,
     /// By command. The output must contain each listed field, and may have more.
     outputs: BTreeMap<String, Value>,
+    /// These commands run after `outputs` are checked, and before `exports` are.
+    #[serde(default)]
+    undo_commands: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +80,50 @@ impl Writer {
     }
 }
 
+/// Adds volumes with a retained deletion, a retained rollback, a fence, a reservation and each setting.
+fn add_operator_state(cluster: &LocalCluster, prefix: &str, expected: &mut Expectation) -> Result<()> {
+    const VOLUME_BYTES: usize = 1 << 20;
+    let run = |arguments: &str| run_line(cluster, &arguments.replace("PREFIX", prefix));
+    for name in ["removed", "reverted"].map(|suffix| format!("{prefix}-{suffix}")) {
+        run(&format!("volume create {name} --size 1MiB"))?;
+        let mut writer = Writer::connect(cluster, &name, 0, vec![0; VOLUME_BYTES])?;
+        writer.write_range(0, VOLUME_BYTES / 2, 8)?;
+        run(&format!("snapshot create {name} base"))?;
+        expected.exports.insert(format!("{name}@base"), writer.describe_window());
+        writer.write_range(VOLUME_BYTES / 4, VOLUME_BYTES / 2, 9)?;
+        expected.exports.insert(name.clone(), writer.describe_window());
+        drop(writer);
+        wait_until_detached(cluster, &name)?;
+    }
+    for arguments in [
+        "volume delete PREFIX-removed --with-snapshots",
+        "snapshot rollback PREFIX-reverted base",
+        "volume create PREFIX-fenced --size 1MiB",
+        "volume create PREFIX-tuned --size 1MiB",
+        "volume resize PREFIX-tuned --size 2MiB",
+        "volume protect PREFIX-tuned",
+        "volume multi-writer PREFIX-tuned on",
+        "volume limits PREFIX-tuned --max-iops 5000 --max-rate 100MB",
+        "rebuild priority PREFIX-tuned on",
+        "volume attach PREFIX-tuned --gateway gateway-1",
+    ] {
+        run(arguments)?;
+    }
+    let mut writer = Writer::connect(cluster, &format!("{prefix}-fenced"), 0, vec![0; VOLUME_BYTES])?;
+    writer.write_range(0, 4096, 10)?;
+    wait_for_recorded_writer(cluster, &format!("{prefix}-fenced"))?;
+    run("volume detach PREFIX-fenced --force")?;
+    expected.exports.insert(format!("{prefix}-fenced"), writer.describe_window());
+    expected.undo_commands.push(format!("volume restore {prefix}-removed"));
+    expected.undo_commands.push(format!("snapshot undo-rollback {prefix}-reverted"));
+    for name in ["fenced", "tuned"].map(|suffix| format!("{prefix}-{suffix}")) {
+        let volume = show_volume(cluster, &name)?;
+        let settings = SETTING_FIELDS.map(|field| (field, volume[field].clone()));
+        expected.outputs.insert(format!("volume show {name}"), settings.into_iter().collect());
+    }
+    Ok(())
+}
+
 fn build_fixture(archive_path: &Path) -> Result<()> {
     const MIB: usize = 1 << 20;
     let cluster = start_cluster()?;
@@ -101,6 +151,8 @@ fn build_fixture(archive_path: &Path) -> Result<()> {
     clone.write_range(MIB - 4096, 8192, 3)?;
     db.write_range(5 * MIB, 9 * MIB, 4)?;
 
+    add_operator_state(&cluster, "early", &mut expected)?;
+
     // What precedes these entries is in the controllers' snapshots, and what follows is only in their logs.
     run(&format!("grant add gateway-1{}", " *".repeat(LOG_ENTRY_COUNT)))?;
     for name in cluster.list_node_names("controller")? {
@@ -110,6 +162,10 @@ fn build_fixture(archive_path: &Path) -> Result<()> {
     run(&format!("volume set-primary db {}", cluster.find_server("db", tervol_harness::Role::Backup)?))?;
     run("volume create late --size 1MiB")?;
     run("grant add other-gateway late")?;
+    run("credentials revoke former-gateway --role gateway --force")?;
+    run("grant add third-gateway late")?;
+    run("grant remove third-gateway late")?;
+    add_operator_state(&cluster, "late", &mut expected)?;
     for command in ["grant list", "credentials list-revoked", "rebuild limits", "events --volume deleted"] {
         expected.outputs.insert(command.into(), serde_json::from_str(&run(&format!("{command} --json"))?)?);
     }
@@ -185,6 +241,7 @@ fn check_extracted_fixture(archive_path: &Path, (cluster, expected): (LocalClust
         let actual = serde_json::from_str(&run_line(&cluster, &format!("{command} --json"))?)?;
         ensure!(contains_fields(&actual, expected), "{command}: expected {expected}, got {actual}");
     }
+    expected.undo_commands.iter().try_for_each(|command| run_line(&cluster, command).map(drop))?;
     for (name, window) in &expected.exports {
         let is_volume = !name.contains('@');
         if is_volume && !archive_path.to_string_lossy().ends_with("-0.1.0.tar.gz") {
