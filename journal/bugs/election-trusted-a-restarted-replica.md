@@ -25,8 +25,8 @@ starts or is removed. A single crash, pause or partition leaves a quorum of memb
 and the controllers stopped with the servers, a disk restored to just before a write equals one that never received it. No rule can then both elect without the
 other holder and never serve old data.
 
-**Remains.** A second model tester showed that old data is still served if the other holder starts once on an empty directory, because it then has no vote.
-`wait_for_holder_whose_disk_is_absent` is an expected failure.
+**Later finds.** A second model tester showed that [a start on an empty directory ended the wait](election-ignored-an-absent-disk.md), and that
+[the status did not explain it](election-wait-not-explained.md).
 
 **Tests.** The simulator's `old_disks::lost_tails`, the controller's `wait_for_last_voter_when_quorum_has_unconfirmed_report` and
 `remove_vote_of_member_that_is_behind_its_proof`, the store's `wal_witness`, and `detect_a_missing_position_after_later_epochs_and_their_release`.

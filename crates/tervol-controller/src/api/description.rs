@@ -125,6 +125,10 @@ impl ClusterStatus {
             volume.replicas.iter().filter(|replica| replica.state == ReplicaState::InSync).count()
         };
         let min_in_sync_count = volumes.clone().map(count_in_sync).min()?;
+        let election_wait = volumes
+            .clone()
+            .find_map(|volume| Some(format!(" For volume {:?}, {}.", volume.name, volume.election_wait.as_ref()?)))
+            .unwrap_or_default();
         let entry = if min_in_sync_count < 2 { "TervolVolumeAtRisk" } else { "TervolVolumeUnavailable" };
         let replicas =
             volumes.flat_map(|volume| &volume.replicas).filter(|replica| replica.state == ReplicaState::Offline);
@@ -137,7 +141,7 @@ impl ClusterStatus {
             1..=MAX_ADVISED_SERVER_COUNT => format!("Restart {}", names.join(", ")),
             _ => format!("Restart {} and the other offline servers", names[..MAX_ADVISED_SERVER_COUNT].join(", ")),
         };
-        Some(format!("{action}. Do not wipe or replace a disk. See {entry} in docs/runbook.md."))
+        Some(format!("{action}. Do not wipe or replace a disk. See {entry} in docs/runbook.md.{election_wait}"))
     }
 }
 

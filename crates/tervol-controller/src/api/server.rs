@@ -58,6 +58,9 @@ pub struct ServerDetails {
     pub placement_error: Option<String>,
     /// The volumes that have a replica here.
     pub volumes: Vec<String>,
+    /// The volumes whose elections wait for this server or its previous disk.
+    #[serde(default)]
+    pub waiting_volumes: Vec<String>,
 }
 
 /// The work in progress after one round of rebalancing. The cluster is balanced when there is none.

@@ -54,6 +54,9 @@ pub struct VolumeStatus {
     pub epoch: Epoch,
     /// The primary's server. `None` during an election.
     pub primary: Option<String>,
+    /// The absent member that the election waits for, and how to end the wait.
+    #[serde(default)]
+    pub election_wait: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
     pub rebuilds: Vec<RebuildStatus>,
     pub attachment: Option<AttachmentStatus>,

@@ -34,6 +34,11 @@ impl Election {
         self.reports.get(&report.replica_id) == Some(report)
     }
 
+    /// Returns whether a restarted member has reported in the election of `epoch`.
+    pub fn has_unconfirmed_report(&self, epoch: Epoch) -> bool {
+        self.epoch == epoch && self.reports.values().any(|report| !report.is_confirmed)
+    }
+
     /// `report` must be valid for the current election.
     pub fn record_report(&mut self, report: SealReport) {
         if self.epoch != report.epoch {

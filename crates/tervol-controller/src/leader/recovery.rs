@@ -32,10 +32,6 @@ struct PlannedRecovery {
 }
 
 impl VolumeView<'_> {
-    fn count_online_voters(&self) -> usize {
-        self.iter_voters().filter(|voter| self.get_server(voter).is_online()).count()
-    }
-
     /// Whether a reachable replica holds every saved write and is, or can become, the primary.
     fn has_current_replica(&self) -> bool {
         self.is_primary_online() || self.count_online_voters() >= compute_seal_quorum(self.config)
@@ -63,15 +59,6 @@ impl VolumeView<'_> {
     fn find_server_without_disk(&self) -> Option<&str> {
         let is_absent = |location: &&ReplicaLocation| self.record.replicas[&location.replica_id].absent_disk.is_some();
         self.config.iter_locations().find(is_absent).map(|location| self.state.get_server_name(location.server_id))
-    }
-
-    /// Names an offline voter that a running election may wait for, and how to end the wait.
-    fn describe_election_wait(&self) -> Option<String> {
-        let voter = self.iter_expected_voters().find(|voter| !self.get_server(voter).is_online())?;
-        let server = self.state.get_server_name(voter.server_id);
-        self.config.primary.is_none().then(|| {
-            format!("the election waits for {server}; start it, or run `tervol server remove {server}` if it is lost")
-        })
     }
 
     fn check_recovery_need(&self) -> Result<(), String> {

@@ -114,7 +114,13 @@ impl<'a> StatusReader<'a> {
             ))
         });
         let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.clone()).collect();
-        Ok(ServerDetails { status: self.describe_server(server_id, record), stop_blocker, placement_error, volumes })
+        let waiting_volumes = (volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id])))
+            .filter(|view| !view.record.is_deleted())
+            .filter(|view| view.find_awaited_voter().is_some_and(|voter| voter.server_id == server_id))
+            .map(|view| view.config.name.clone())
+            .collect();
+        let status = self.describe_server(server_id, record);
+        Ok(ServerDetails { status, stop_blocker, placement_error, volumes, waiting_volumes })
     }
 
     /// Returns the names of the attached volumes whose I/O stops if they lose the server.
@@ -243,6 +249,9 @@ impl<'a> StatusReader<'a> {
             health: if record.import_token.is_some() { crate::api::Health::Unavailable } else { view.compute_health() },
             epoch: config.epoch,
             primary: record.find_primary_server().map(|server_id| self.state.get_server_name(server_id).to_owned()),
+            election_wait: tracker
+                .filter(|tracker| tracker.election.has_unconfirmed_report(config.epoch))
+                .and_then(|_| view.describe_election_wait()),
             replicas: members.chain(learners).collect(),
             rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
             attachment: config.attachment.map(|attachment| AttachmentStatus {

@@ -8,6 +8,7 @@ use tervol_protocol::{
 
 use super::servers::{ServerObservation, ServerTable};
 use crate::api::{Health, ServerMode};
+use crate::state::compute_seal_quorum;
 use crate::{ClusterState, Timeouts, VolumeRecord};
 
 /// The committed state, joined with the leader's observations of the servers.
@@ -74,10 +75,39 @@ impl<'a> VolumeView<'a> {
         self.config.members.iter().filter(|member| member.has_vote).map(|member| &member.location)
     }
 
-    /// Yields the voters that may still report. Only the operator can declare a lost server gone, by removing it.
+    /// Yields the members that may still report, including those that regain their votes with their absent disks. Only the
+    /// operator can declare a server or its disk lost, by removing the server.
     pub fn iter_expected_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> {
-        self.iter_voters()
-            .filter(|voter| self.get_mode(voter) != ServerMode::Removed || self.get_server(voter).lost_since.is_none())
+        let is_expected = |Member { location, has_vote }: &&Member| match self.get_mode(location) {
+            ServerMode::Removed => *has_vote && self.get_server(location).lost_since.is_none(),
+            _ => *has_vote || self.record.replicas[&location.replica_id].absent_disk.is_some_and(|disk| disk.had_vote),
+        };
+        self.config.members.iter().filter(is_expected).map(|member| &member.location)
+    }
+
+    pub fn count_online_voters(&self) -> usize {
+        self.iter_voters().filter(|voter| self.get_server(voter).is_online()).count()
+    }
+
+    /// Returns the expected voter that cannot report in the running election, if the others form a quorum without it.
+    pub fn find_awaited_voter(&self) -> Option<&'a ReplicaLocation> {
+        if self.config.primary.is_some() || self.count_online_voters() < compute_seal_quorum(self.config) {
+            return None;
+        }
+        self.iter_expected_voters()
+            .find(|voter| !self.get_server(voter).is_online() || !self.record.has_vote(voter.replica_id))
+    }
+
+    /// Names the server of [`Self::find_awaited_voter`], and how to end the wait.
+    pub fn describe_election_wait(&self) -> Option<String> {
+        let voter = self.find_awaited_voter()?;
+        let server = self.state.get_server_name(voter.server_id);
+        let remedy = if self.get_server(voter).is_online() {
+            "restart it with its previous disk, or stop it and run"
+        } else {
+            "start it, or run"
+        };
+        Some(format!("the election waits for {server}; {remedy} `tervol server remove {server}` if its data is lost"))
     }
 
     /// Returns the current primary's latest report, if it has anything to report.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tervol_controller::api::{RebalanceStatus, ServerDetails, ServerMode, ServerStatus, describe_usage};
+use tervol_controller::api::{Health, RebalanceStatus, ServerDetails, ServerMode, ServerStatus, describe_usage};
 
 use super::Client;
 use crate::output::{Format, create_spinner, format_bytes, format_table, print_line};
@@ -55,6 +55,10 @@ impl ServerCommand {
 
 /// Returns when the server is safe to stop. The controllers continue if this process is interrupted.
 async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()> {
+    let waiting_volumes = match mode {
+        ServerMode::Removed => client.api.get_server(name).await?.waiting_volumes,
+        _ => Vec::new(),
+    };
     client.api.set_server_mode(name, mode).await?;
     let spinner = create_spinner("");
     let mut placeable_at = Instant::now();
@@ -66,7 +70,15 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
         let Some(stop_blocker) = stop_blocker else { break };
         match placement_error {
             Some(error) if placeable_at.elapsed() > PLACEMENT_TIMEOUT => {
-                bail!("{error}; server {name:?} stays in mode={mode} until `tervol server activate`")
+                let message = format!("{error}; server {name:?} stays in mode={mode} until `tervol server activate`");
+                // A removal that ends an election's wait needs no spare server.
+                if waiting_volumes.is_empty() || !are_volumes_available(client, &waiting_volumes).await? {
+                    bail!(message);
+                }
+                drop(spinner);
+                return print_line(format!(
+                    "The volumes that waited for {name} are available, but degraded: {message}"
+                ));
             }
             Some(_) => {}
             None => placeable_at = Instant::now(),
@@ -82,6 +94,15 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
         ServerMode::Maintenance => format!("{name} is safe to stop"),
         _ => format!("{name} has no replicas"),
     })
+}
+
+async fn are_volumes_available(client: &Client, names: &[String]) -> Result<bool> {
+    for name in names {
+        if client.api.get_volume(name).await?.health == Health::Unavailable {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub async fn rebalance_cluster(client: &Client) -> Result<()> {

@@ -136,6 +136,7 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
             volume.attachment.as_ref().map_or("no".into(), |holder| format!("yes, to {}", holder.describe_gateway()))
         ),
     ];
+    lines.extend(volume.election_wait.iter().map(|wait| format!("Advice:\t{wait}")));
     lines.extend(volume.io.as_ref().map(format_io));
     lines.extend(volume.usage.iter().map(|usage| format!("Per replica:\t{}", describe_usage(usage))));
     lines.extend(volume.full_servers.iter().map(|server| format!("Full disk:\t{server}")));

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tervol_controller::api::Health;
 
 use super::VOLUME_BYTES;
+use crate::cluster::STEP_TIMEOUT;
 use crate::faults::{DiskFault, FaultCluster};
+use crate::wait_until;
 
 const GATEWAY: &str = "gateway-1";
 const THROTTLED_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -79,6 +82,7 @@ pub(super) struct ActiveFaults<'a> {
     controllers: Vec<String>,
     paused_nodes: BTreeSet<String>,
     throttled_nodes: Vec<String>,
+    wiped_server: Option<String>,
 }
 
 impl<'a> ActiveFaults<'a> {
@@ -92,7 +96,15 @@ impl<'a> ActiveFaults<'a> {
         servers.sort_by_key(|server| statuses.iter().any(|status| status.is_in_sync_on(server)));
         let leader = cluster.find_controller_leader()?;
         controllers.sort_by_key(|controller| *controller == leader);
-        Ok(Self { cluster, random, servers, controllers, paused_nodes: BTreeSet::new(), throttled_nodes: Vec::new() })
+        Ok(Self {
+            cluster,
+            random,
+            servers,
+            controllers,
+            paused_nodes: BTreeSet::new(),
+            throttled_nodes: Vec::new(),
+            wiped_server: None,
+        })
     }
 
     pub fn inject_fault(&mut self, kind: FaultKind) -> Result<()> {
@@ -148,6 +160,7 @@ impl<'a> ActiveFaults<'a> {
             FaultKind::EmptyDisk => {
                 cluster.kill_node(server)?;
                 cluster.wipe_node(server)?;
+                self.wiped_server = Some(server.into());
                 cluster.start_node(server)?;
             }
             FaultKind::OldDisk => {
@@ -200,6 +213,26 @@ impl<'a> ActiveFaults<'a> {
             }
             cluster.get_disk(&server).clear_faults();
         }
-        cluster.start_all_nodes()
+        cluster.start_all_nodes()?;
+        self.wiped_server.map_or(Ok(()), |server| remove_server_if_awaited(cluster, &server))
     }
+}
+
+/// If another member has restarted, an election waits for the previous disk of `server` until an operator removes it.
+fn remove_server_if_awaited(cluster: &FaultCluster, server: &str) -> Result<()> {
+    let expected_wait = format!("waits for {server}; restart it with its previous disk");
+    let is_awaited = wait_until(STEP_TIMEOUT, || {
+        let statuses = cluster.list_volume_statuses()?;
+        let is_awaited =
+            statuses.iter().flat_map(|status| &status.election_wait).any(|wait| wait.contains(&expected_wait));
+        ensure!(is_awaited || statuses.iter().all(|status| status.health == Health::Healthy), "statuses={statuses:?}");
+        Ok(is_awaited)
+    })?;
+    if is_awaited {
+        cluster.kill_node(server)?;
+        wait_until(STEP_TIMEOUT, || cluster.run_tervol(&["server", "remove", server]))?;
+        cluster.start_node(server)?;
+        cluster.run_tervol(&["server", "activate", server])?;
+    }
+    Ok(())
 }

@@ -87,6 +87,15 @@ fn check_wait_for_primary(loss: DiskLoss) -> Result<()> {
 
     scenario.limit_rebuild_rate(None)?;
     scenario.start_node(&scenario.primary)?;
+    if let DiskLoss::Empty = loss {
+        // The primary has restarted, so the election waits for the previous disk of the failed node.
+        scenario.wait_for(|status| status.election_wait.is_some())?;
+        scenario.kill_node(failed_node)?;
+        scenario
+            .wait_for(|status| status.election_wait.as_ref().is_some_and(|wait| !wait.contains("previous disk")))?;
+        crate::power_loss::elect_without_server(&scenario, failed_node)?;
+        scenario.start_node(failed_node)?;
+    }
     assert_eq!(scenario.get_primary()?, scenario.primary);
     scenario.finish()
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tervol_protocol::{BLOCK_BYTES, Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, VolumeConfig, VolumeId};
+use tervol_protocol::{
+    BLOCK_BYTES, Member, Position, REPLICA_COUNT, ReplicaId, ReplicaLocation, VolumeConfig, VolumeId,
+};
 use tervol_server::ReplicaSnapshot;
 
 use super::Simulation;
@@ -88,10 +90,8 @@ impl Simulation {
         self.activate_servers()?;
         let initial_bytes = self.list_base_lane_bytes();
         let mut result = self.wait_for_stable_configs(self.config.failure_timeout * HEALING_TIMEOUTS);
-        if let (Err(Violation::Timeout { timeout, .. }), Some(server)) = (&result, self.find_awaited_destroyed_server())
-        {
-            self.count_state("removals_of_awaited_servers");
-            self.request_server_mode(server, tervol_controller::api::ServerMode::Removed);
+        if let (Err(Violation::Timeout { timeout, .. }), Some(server)) = (&result, self.find_awaited_lost_server()) {
+            self.remove_awaited_server(server)?;
             result = self.wait_for_stable_configs(*timeout);
         }
         let is_healthy_or_moving = |config: &VolumeConfig| {
@@ -119,16 +119,36 @@ impl Simulation {
         self.wait_for_stable_configs(copy_duration)
     }
 
-    /// Returns a destroyed voter of an election in which another voter has restarted. Only its removal ends that wait.
-    fn find_awaited_destroyed_server(&self) -> Option<usize> {
+    /// Returns a member that was destroyed or has another disk, in an election in which a voter has restarted. Only its
+    /// removal ends that wait.
+    fn find_awaited_lost_server(&self) -> Option<usize> {
         self.iter_configs().filter(|config| config.primary.is_none()).find_map(|config| {
             let voters = config.members.iter().filter(|member| member.has_vote);
-            let mut replicas = voters.clone().filter_map(|voter| self.inspect_location(&voter.location));
-            let mut servers = voters.map(|voter| self.find_server(&voter.location));
-            servers
-                .find(|server| self.servers[*server].is_destroyed)
-                .filter(|_| replicas.any(|replica| !replica.is_confirmed))
+            let mut replicas = voters.filter_map(|voter| self.inspect_location(&voter.location));
+            let is_lost = |member: &&Member| {
+                let server = &self.servers[self.find_server(&member.location)];
+                server.is_destroyed || !member.has_vote && server.replacement_time.is_some()
+            };
+            let lost_location = &config.members.iter().find(is_lost)?.location;
+            replicas.any(|replica| !replica.is_confirmed).then(|| self.find_server(lost_location))
         })
+    }
+
+    /// Stops and removes `server` until every volume has a primary, and then activates it unless it is destroyed.
+    pub fn remove_awaited_server(&mut self, server: usize) -> Result<(), Violation> {
+        self.count_state("removals_of_awaited_servers");
+        let timeout = self.config.failure_timeout;
+        self.crash_server(server, crate::CrashKind::Process);
+        self.run_for(timeout * STABILITY_TIMEOUTS)?;
+        self.request_server_mode(server, tervol_controller::api::ServerMode::Removed);
+        if self.servers[server].is_destroyed {
+            return Ok(());
+        }
+        self.run_until(timeout * HEALING_TIMEOUTS, |simulation| {
+            simulation.iter_configs().all(|config| config.primary.is_some())
+        })?;
+        self.start_server(server);
+        self.activate_servers()
     }
 
     /// Returns what one server would send, by the reference model, if it held the only replica of every volume.

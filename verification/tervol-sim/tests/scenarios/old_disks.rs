@@ -153,6 +153,7 @@ fn keep_removed_replica_until_its_volume_has_a_primary(seed: u64) -> Outcome {
     simulation.run_for(Duration::from_secs(20))?;
     assert!(simulation.snapshot_disk(b).has_replica_files(replica_id));
     [a, c].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.remove_awaited_server(b)?;
     simulation.run_for(Duration::from_secs(20))?;
     assert!(!simulation.snapshot_disk(b).has_replica_files(replica_id));
     simulation.finish().map(drop)

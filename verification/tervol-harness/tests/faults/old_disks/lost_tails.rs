@@ -2,10 +2,9 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::process::{Signal, kill_process};
 use tervol_harness::faults::{EventKind, FaultOptions};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::wait_until;
 
 use crate::lost_files::recover_volume;
@@ -65,21 +64,52 @@ fn restore_backup_without_write(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-/// The intact holder starts once without its disk, which costs it its vote and so ends the election's wait.
+/// The intact holder starts once without its disk, and regains its vote with that disk.
 #[test]
 fn wait_for_holder_whose_disk_is_absent() -> Result<()> {
     let scenario = start_scenario()?;
     restore_backup_without_write(&scenario)?;
     scenario.wait_for(|status| status.primary.is_none())?;
-    scenario.wipe_node(&scenario.primary)?;
+    let directory = scenario.get_node(&scenario.primary)?.data_directory;
+    let moved_directory = directory.with_extension("unmounted");
+    fs::rename(&directory, &moved_directory)?;
+    fs::create_dir(&directory)?;
     scenario.start_node(&scenario.primary)?;
     scenario.wait_for_event(0, EventKind::VoteLost, &scenario.primary)?;
     std::thread::sleep(OBSERVATION_DURATION / 2);
-    expect_known_failure("elected without the saved write", || {
-        let primary = scenario.get_status()?.primary;
-        ensure!(primary.is_none(), "primary={primary:?} was elected without the saved write");
-        Ok(())
-    })
+    assert_eq!(scenario.get_status()?.primary, None);
+    scenario.wait_for(|status| status.election_wait.as_ref().is_some_and(|wait| wait.contains("previous disk")))?;
+
+    scenario.kill_node(&scenario.primary)?;
+    fs::remove_dir_all(&directory)?;
+    fs::rename(&moved_directory, &directory)?;
+    scenario.start_node(&scenario.primary)?;
+    scenario.start_node(&scenario.backups[1])?;
+    scenario.wait_for_health()?;
+    assert!(scenario.volume.connect()?.read_at(scenario.volume.size_bytes, 4096)?[..] == BLOCK);
+    Ok(())
+}
+
+#[test]
+fn advise_and_complete_removal_of_awaited_server_without_a_spare() -> Result<()> {
+    let mut scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    scenario.stop_load()?.check_no_errors()?;
+    scenario.wait_for_health()?;
+    scenario.list_node_names("controller")?.iter().try_for_each(|name| scenario.kill_node(name))?;
+    scenario.kill_all_nodes()?;
+    start_nodes(&scenario, "controller")?;
+    start_nodes(&scenario, "gateway")?;
+    scenario.backups.iter().try_for_each(|backup| scenario.start_node(backup))?;
+    let command = format!("`tervol server remove {}`", scenario.primary);
+    for arguments in [&["status"][..], &["volume", "show", VOLUME]] {
+        wait_for_condition("the output names the removal", || {
+            let output = scenario.create_tervol_command().args(arguments).output()?;
+            Ok(String::from_utf8(output.stdout)?.contains(&command))
+        })?;
+    }
+    let output = scenario.run_tervol(&["server", "remove", &scenario.primary])?;
+    assert!(output.contains("are available, but degraded"), "output={output}");
+    scenario.volume.read_back().map(drop)
 }
 
 /// The operator removes the only intact holder of a write, and it returns later.

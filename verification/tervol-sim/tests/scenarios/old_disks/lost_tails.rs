@@ -10,7 +10,9 @@ use crate::support::*;
 define_tests!(
     wait_for_paused_holder_in_set_of_three,
     wait_for_crashed_holder_in_set_of_two,
+    wait_for_holder_that_starts_without_its_disk,
     elect_after_removal,
+    elect_after_removal_of_server_with_new_disk,
     elect_unaided_long_after_a_restart
 );
 
@@ -54,6 +56,38 @@ fn wait_for_crashed_holder_in_set_of_two(seed: u64) -> Outcome {
     simulation.crash_server(a, CrashKind::Process);
     [b, c].into_iter().for_each(|server| simulation.start_server(server));
     check_wait_for_holder(simulation, expected)
+}
+
+fn wait_for_holder_that_starts_without_its_disk(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let append_rule = simulation.drop_appends_to(c);
+    let expected = roll_back_saved_write(&mut simulation, client, b)?;
+    simulation.crash_server(a, CrashKind::Process);
+    let disk = simulation.snapshot_disk(a);
+    simulation.wipe_disk(a);
+    simulation.disable_rule(append_rule);
+    [a, b].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!((simulation.find_primary(0), simulation.get_count("controller.vote_lost")), (None, 1));
+    simulation.restore_disk(a, &disk);
+    simulation.start_server(a);
+    let client = simulation.attach_volume(0, 0, true)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+fn elect_after_removal_of_server_with_new_disk(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    let expected = simulation.write_block(client, 1)?;
+    simulation.wipe_disk(a);
+    simulation.crash_server(b, CrashKind::Process);
+    [a, b].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(simulation.find_primary(0), None);
+    simulation.remove_awaited_server(a)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
 }
 
 /// B's disk is intact. The operator's removal of A ends the wait, without a forced recovery.
