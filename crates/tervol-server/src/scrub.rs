@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use roaring::RoaringBitmap;
-use tervol_protocol::{
-    BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, END_REGION, Lsn, REGION_BYTES, ReplicaId, Timestamp, VolumeId,
-};
+use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, BlockVersions, END_REGION, Lsn, ReplicaId, Timestamp, VolumeId};
 use tervol_replication::Replica;
-use tervol_storage::{ReadError, Store};
+use tervol_storage::{ReadError, ScrubPosition, Store};
 
 use crate::ScrubOptions;
 use crate::effects::ReplicaKey;
@@ -24,6 +22,9 @@ use crate::tasks::TaskSet;
 const BLOCKS_PER_READ: u64 = 64;
 /// The scrub is this many times slower while a base lane needs the disk.
 const REBUILD_SLOWDOWN: u64 = 16;
+/// The interval between two saves of the position doubles within these bounds, so that a short boot keeps its progress too.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The versions of a prefix of the blocks, and its end.
 type ReadResult = Result<(BlockVersions, u64), ReadError>;
@@ -54,6 +55,10 @@ pub(crate) struct Scrubber {
     rescans: BTreeMap<VolumeId, Rescan>,
     next_read_time: Timestamp,
     next_pass_time: Timestamp,
+    next_save_time: Timestamp,
+    save_interval: Duration,
+    /// The first region since the last save in which the pass found damage.
+    damage_position: Option<ScrubPosition>,
     read: TaskSet<(Scan, ReplicaId, ReadResult)>,
     is_reading: bool,
     /// The last read found damage in this volume. The next waits until this time while its repair queue is busy.
@@ -81,6 +86,9 @@ impl Scrubber {
             rescans: BTreeMap::new(),
             next_read_time: now,
             next_pass_time: now + options.initial_delay,
+            next_save_time: now + options.initial_delay + MIN_SAVE_INTERVAL,
+            save_interval: MIN_SAVE_INTERVAL,
+            damage_position: None,
             read: TaskSet::new(),
             is_reading: false,
             repair_wait: None,
@@ -128,18 +136,28 @@ impl Scrubber {
         self.scans.iter().position(|scan| set.replicas.get(&scan.volume_id).is_some_and(Replica::is_readable))
     }
 
-    /// Each boot starts at another replica and region, so frequent restarts do not leave the same blocks unread.
+    /// A pass starts at the saved position and ends there, so restarts leave no block unread.
     fn queue_pass(&mut self, set: &ReplicaSet) {
         let create_scan =
             |volume_id| Scan { volume_id, damaged_regions: None, regions: 0..END_REGION, next_block: None };
         self.scans = set.replicas.keys().copied().map(create_scan).collect();
-        let (seed, scan_count) = (set.server.boot_id.0, self.scans.len().max(1) as u64);
-        self.scans.rotate_left((seed % scan_count) as usize);
-        let Some(first) = self.scans.front_mut() else { return };
-        let region_count = set.replicas[&first.volume_id].get_config().size_bytes.div_ceil(REGION_BYTES);
-        first.regions.start = seed / scan_count % region_count.max(1);
+        self.scans.make_contiguous().sort_unstable_by_key(|scan| scan.volume_id);
+        let position = set.effects.store.get_scrub_position();
+        self.scans.rotate_left(self.scans.partition_point(|scan| scan.volume_id < position.volume_id));
+        let Some(first) = self.scans.front_mut().filter(|scan| scan.volume_id == position.volume_id) else { return };
+        first.regions.start = position.region.min(END_REGION);
         let remainder = Scan { regions: 0..first.regions.start, next_block: Some(0), ..create_scan(first.volume_id) };
         self.scans.push_back(remainder);
+    }
+
+    /// `position` is that of the pass's next read. A restart drops the pending repairs, so the saved position stays
+    /// before new damage for one interval.
+    fn save_position(&mut self, set: &ReplicaSet, position: ScrubPosition) {
+        if set.server.now >= self.next_save_time {
+            set.effects.store.save_scrub_position(self.damage_position.take().unwrap_or(position));
+            self.save_interval = (2 * self.save_interval).min(MAX_SAVE_INTERVAL);
+            self.next_save_time = set.server.now + self.save_interval;
+        }
     }
 
     fn queue_due_scans(&mut self, set: &ReplicaSet) {
@@ -176,6 +194,9 @@ impl Scrubber {
                     let Some(region) = scan.find_region(store, replica_id, next_block / BLOCKS_PER_REGION) else {
                         continue;
                     };
+                    if scan.damaged_regions.is_none() {
+                        self.save_position(set, ScrubPosition { volume_id: scan.volume_id, region });
+                    }
                     let first_block = next_block.max(region * BLOCKS_PER_REGION);
                     let blocks = first_block..(first_block + 1).next_multiple_of(BLOCKS_PER_READ);
                     let stamps = Lsn(0)..=Lsn(u64::MAX);
@@ -209,6 +230,10 @@ impl Scrubber {
             Err(ReadError::Damaged { blocks }) => {
                 if set.is_new_damage(volume_id, &blocks) {
                     tracing::warn!(%volume_id, ?blocks, "scrub found blocks that fail their checksums");
+                }
+                if scan.damaged_regions.is_none() {
+                    let region = blocks.start / BLOCKS_PER_REGION;
+                    self.damage_position.get_or_insert(ScrubPosition { volume_id, region });
                 }
                 let rescan = self.schedule_rescan(set, volume_id, blocks.start);
                 rescan.due_time = now + rescan.backoff;

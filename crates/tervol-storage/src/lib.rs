@@ -64,6 +64,7 @@ pub use disk::*;
 pub use error::*;
 pub use file_name::FileName;
 pub use io::DiskLimits;
+pub use manifest::ScrubPosition;
 pub use options::StoreOptions;
 pub use replica::WriteTicket;
 pub use store::*;

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BootId, DiskId, ReplicaId};
+use tervol_protocol::{BootId, DiskId, ReplicaId, VolumeId};
 
 pub(crate) use self::writer::ManifestWriter;
 use crate::disk::{DiskQueue, PAGE_BYTES, PAGE_SIZE};
@@ -50,9 +50,18 @@ pub(crate) struct Manifest {
     /// For the checkpoints that have any, the snapshots whose versions their table pages keep for clones.
     #[serde(deserialize_with = "decode_optional_suffix")]
     pub cloned_snapshot_lsns: BTreeMap<ReplicaId, BTreeSet<tervol_protocol::Lsn>>,
+    #[serde(deserialize_with = "decode_optional_suffix")]
+    pub scrub_position: ScrubPosition,
 }
 
-/// A manifest of release 0.1.0 ends before this field.
+/// The next region that the scrub reads. It visits the replicas cyclically, in the order of their volume IDs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubPosition {
+    pub volume_id: VolumeId,
+    pub region: u64,
+}
+
+/// A manifest of an earlier build ends before this field.
 fn decode_optional_suffix<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
@@ -100,6 +109,7 @@ impl Manifest {
             covered_snapshot_lsns: BTreeMap::new(),
             log_checksums: BTreeMap::new(),
             cloned_snapshot_lsns: BTreeMap::new(),
+            scrub_position: ScrubPosition::default(),
         }
     }
 

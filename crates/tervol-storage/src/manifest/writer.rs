@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tervol_protocol::BootId;
 
-use super::{Manifest, ManifestEntry, SLACK_SIZE};
+use super::{Manifest, ManifestEntry, SLACK_SIZE, ScrubPosition};
 use crate::context::StoreContext;
 use crate::disk::{DiskOperation, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::error::StoreError;
@@ -62,6 +62,10 @@ impl ManifestWriter {
 
     pub fn list_recent_boot_ids(&self) -> Vec<BootId> {
         self.content.borrow().recent_boot_ids.clone()
+    }
+
+    pub fn get_scrub_position(&self) -> ScrubPosition {
+        self.content.borrow().scrub_position
     }
 
     /// Returns whether both copies are valid and current. One that is being written may not be.

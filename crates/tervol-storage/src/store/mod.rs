@@ -23,6 +23,7 @@ use crate::context::StoreContext;
 use crate::disk::DiskQueue;
 use crate::engine::{Engine, spawn_periodic_tasks};
 use crate::error::{ReadError, StoreError};
+use crate::manifest::ScrubPosition;
 use crate::metadata::ReplicaMetadata;
 use crate::options::StoreOptions;
 use crate::recovery::{LoadedStore, format_if_empty};
@@ -248,5 +249,18 @@ impl Store {
     pub fn scrub_metadata(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
         let scrub = self.find_replica(id).map(|replica| self.engine.scrubber.clone().scrub_metadata(replica));
         OptionFuture::from(scrub).map(drop)
+    }
+
+    pub fn get_scrub_position(&self) -> ScrubPosition {
+        self.engine.manifest.get_scrub_position()
+    }
+
+    /// Makes a changed `position` durable in the background.
+    pub fn save_scrub_position(&self, position: ScrubPosition) {
+        if position != self.get_scrub_position() {
+            let writer = self.engine.manifest.clone();
+            writer.modify_manifest(|manifest| manifest.scrub_position = position);
+            self.engine.context.runtime.spawn_task(async move { writer.commit_manifest().await });
+        }
     }
 }

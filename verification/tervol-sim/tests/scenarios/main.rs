@@ -41,6 +41,7 @@ mod read_probes;
 mod recovery;
 mod regressions;
 mod repairs;
+mod scrub_restarts;
 mod slow_servers;
 mod small_disks;
 mod snapshots;
