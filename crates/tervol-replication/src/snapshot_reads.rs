@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
     GatewayId, GatewayShard, Lane, MAX_STREAM_BYTES, MAX_STREAM_REQUESTS, Message, NodeId, Operation, OperationError,
-    OperationOutput, ReaderReply, ReaderRequest, ReaderTag, ShardIndex, VolumeId,
+    OperationOutput, ReaderReply, ReaderRequest, ReaderTag, RecordBody, ShardIndex, SnapshotId, VolumeId,
 };
 
 use crate::local_state::LocalState;
@@ -51,7 +51,7 @@ impl SnapshotReads {
             *attempt = tag.attempt.max(*attempt);
             return;
         }
-        let is_available = (is_readable || has_unchanged_snapshots(local))
+        let is_available = (is_readable || has_intact_snapshot(local, snapshot_id))
             && local.config.readers.contains(&gateway.gateway_id)
             && local.config.find_member(local.replica_id).is_some()
             && self.attempts.len() < MAX_STREAM_REQUESTS
@@ -99,10 +99,9 @@ impl SnapshotReads {
     }
 }
 
-/// After a restart, the disk may be ahead of the applied LSN. That affects no snapshot unless the catalog changes too.
-fn has_unchanged_snapshots(local: &LocalState) -> bool {
-    let log = &local.log;
-    local.can_vote() && log.compute_state(log.get_last_lsn()).catalog == log.get_applied_state().catalog
+/// After a restart, the disk may be ahead of the applied LSN. Only a snapshot's own deletion frees versions that it reads.
+fn has_intact_snapshot(local: &LocalState, id: SnapshotId) -> bool {
+    local.can_vote() && local.log.iter_unapplied().all(|record| record.body != RecordBody::DeleteSnapshot { id })
 }
 
 fn send_reply(

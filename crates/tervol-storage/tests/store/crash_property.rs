@@ -267,7 +267,8 @@ impl Workload {
             let is_same_replica = history.states.iter().skip(1).all(|(_, log)| log.is_some());
             let record_count = log.as_ref().map_or(0, |log| log.records.len());
             let applied_count = if is_same_replica { history.applied_count } else { record_count };
-            if let Some(log) = &log {
+            if let Some((log, replica)) = log.as_ref().zip(replica) {
+                verify_snapshots_before_replay(&mut self.driver, replica, log);
                 self.driver.store.apply_through(*id, log.get_lsn(applied_count));
                 verify_content(&mut self.driver, *id, &log.compute_content(applied_count));
             }
@@ -315,6 +316,18 @@ impl Workload {
         self.driver.run_for(Duration::from_secs(8));
         assert_eq!(self.driver.count_data_pages(), 0);
         assert_eq!(REPLICA_IDS.map(|id| self.driver.store.get_used_bytes(id)), [0; 3]);
+    }
+}
+
+/// The disk may be ahead of the recovered applied LSN, but only a deletion lets that affect a snapshot.
+fn verify_snapshots_before_replay(driver: &mut Driver, replica: &StoredReplica, log: &ReplicaLog) {
+    for (id, image) in log.compute_content(log.records.len() - replica.unapplied.len()).snapshots {
+        if replica.unapplied.iter().all(|record| record.body != RecordBody::DeleteSnapshot { id }) {
+            for blocks in TESTED_RANGES {
+                let read = driver.store.read_blocks_at(replica.replica_id, Some(id), blocks.clone());
+                assert!(driver.resolve_future(read) == Ok(image.read_blocks(blocks)), "snapshot_id={id} differs");
+            }
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod gateway_shards;
 mod healing_timeout;
 mod learner_log;
 mod log_bound;
+mod lone_replicas;
 mod mismatches;
 mod moves;
 #[cfg(feature = "mutations")]
