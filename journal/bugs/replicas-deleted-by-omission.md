@@ -17,4 +17,6 @@ One that has thereby seen a greater revision refuses the right controllers until
 A second model tester showed that a lost deletion passed the check. The ID in a deleted volume's name now counts too. Like a snapshot's, it proves
 nothing once other changes have advanced the restored counter past it.
 
+[Timelines](restored-controllers-accepted.md) have since closed most of these gaps.
+
 **Tests.** The simulator's `diverged_controllers` scenarios.

@@ -68,6 +68,9 @@ pub struct VolumeConfig {
     /// Like `writer`, for the standby.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     pub standby_writer: Option<crate::WriterRecord>,
+    /// The timeline that has allocated `revision`.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub timeline_id: crate::TimelineId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -166,7 +169,12 @@ impl VolumeConfig {
             has_rebuild_priority: false,
             writer: None,
             standby_writer: None,
+            timeline_id: crate::TimelineId::default(),
         }
+    }
+
+    pub fn get_timeline_position(&self) -> crate::TimelinePosition {
+        crate::TimelinePosition { revision: self.revision, timeline_id: self.timeline_id }
     }
 
     /// Returns the member that is to send the base lane of `learner`.

@@ -58,6 +58,8 @@ pub struct Holdings {
     pub unclaimed_replica_count: usize,
     /// The replica for which the server has refused the last `Assignments`.
     pub contradiction: Option<crate::ReplicaEvidence>,
+    /// That of the newest config that the server has applied.
+    pub config_position: crate::TimelinePosition,
 }
 
 /// All replicas of a server from before `generation`. They are durably sealed, so their logs no longer change.
@@ -85,6 +87,9 @@ pub struct InventoryEntry {
     pub has_image: bool,
     /// A server keeps configs only in memory, so this is `None` after a restart.
     pub config: Option<Box<VolumeConfig>>,
+    /// The volume had `volume_name` at this revision. Zero if the replica was last written in server format 2 or older.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub config_revision: Revision,
 }
 
 impl InventoryEntry {
@@ -108,6 +113,7 @@ impl InventoryEntry {
             attachment_generation: state.attachment_generation,
             has_image: state.catalog.find_image().is_some(),
             config: None,
+            config_revision: header.config_position.revision,
         }
     }
 }

@@ -26,6 +26,7 @@ mod space;
 mod stored_format;
 mod telemetry;
 mod time;
+mod timeline;
 mod validation;
 mod writer;
 
@@ -52,4 +53,5 @@ pub use space::*;
 pub use stored_format::*;
 pub use telemetry::*;
 pub use time::*;
+pub use timeline::*;
 pub use writer::*;

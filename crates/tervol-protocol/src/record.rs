@@ -126,6 +126,9 @@ pub struct ReplicaHeader {
     pub matched_epoch: Epoch,
     /// The replica may lack records that it acknowledged. It does not vote, and its next proof reads all its data.
     pub is_suspect: bool,
+    /// That of the last config that the replica has applied.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub config_position: crate::TimelinePosition,
 }
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the

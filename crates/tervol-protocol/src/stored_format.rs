@@ -31,6 +31,15 @@ where
     if DECODED_VERSION.get() < 3 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// Like [`decode_since_version_3`], for a field that version 4 added.
+pub fn decode_since_version_4<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if DECODED_VERSION.get() < 4 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -213,6 +213,13 @@ impl Log {
         self.start_write(context, LogWrite::Header(header.clone()));
     }
 
+    /// Like [`Self::write_header`], for a change that no acknowledgment has to wait for.
+    pub fn write_header_without_fence(&mut self, context: &mut Context, header: &ReplicaHeader) {
+        let pending_fence_count = self.pending_fence_count;
+        self.write_header(context, header);
+        self.pending_fence_count = pending_fence_count;
+    }
+
     pub fn truncate(&mut self, context: &mut Context, last_lsn: Lsn) {
         assert!(last_lsn >= self.commit_lsn, "truncation at last_lsn={last_lsn} removes committed records");
         self.entries.truncate((last_lsn.0 - self.floor.lsn.0) as usize);

@@ -111,13 +111,18 @@ impl Replica {
 
     fn apply_config(&mut self, context: &mut Context) {
         self.local.accept_recovery(context);
+        let LocalState { header, config, log, .. } = &mut self.local;
+        if header.config_position != config.get_timeline_position() {
+            header.config_position = config.get_timeline_position();
+            // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.
+            header.volume_name.clone_from(&config.name);
+            // The seal of a new epoch writes the header too.
+            if config.epoch <= header.sealed_epoch {
+                log.write_header_without_fence(context, header);
+            }
+        }
         self.seal_epoch(context, self.local.config.epoch);
         let local = &mut self.local;
-        // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.
-        if local.header.volume_name != local.config.name {
-            local.header.volume_name = local.config.name.clone();
-            local.log.write_header(context, &local.header);
-        }
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
             local.mark_suspect(context);
         }

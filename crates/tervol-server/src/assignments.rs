@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tervol_protocol::{
     ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, NetworkOutput, NodeId,
     Position, RemovedReplicas, ReplicaEvidence, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica,
-    VolumeConfig, VolumeId, VolumeState,
+    TimelinePosition, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
@@ -30,6 +30,8 @@ pub(crate) struct Assignments {
     revision: Option<Revision>,
     /// The highest revision of which the disk or a controller has given evidence.
     max_revision: Revision,
+    /// That of the newest config that a replica has stored, or that was installed since the start.
+    config_position: TimelinePosition,
     /// The replicas that must be kept although no config names them.
     unclaimed_ids: BTreeSet<ReplicaId>,
     /// The unclaimed replicas that ran until this server got another replica of their volume. Only a restart can run them.
@@ -42,6 +44,7 @@ impl Assignments {
     pub fn new(server_id: ServerId, recovered: Vec<StoredReplica>) -> Self {
         let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
         let max_revision = recovered.iter().map(find_max_revision).max().unwrap_or_default();
+        let config_position = recovered.iter().map(|replica| replica.header.config_position).max().unwrap_or_default();
         let recovered = recovered.into_iter().map(|replica| (replica.replica_id, replica)).collect();
         Self {
             server_id,
@@ -52,6 +55,7 @@ impl Assignments {
             waiting_clones: BTreeMap::new(),
             revision: None,
             max_revision,
+            config_position,
             unclaimed_ids: BTreeSet::new(),
             displaced: BTreeMap::new(),
             contradiction: None,
@@ -97,6 +101,7 @@ impl Assignments {
             max_replica_id: max_replica_id.unwrap_or_default(),
             unclaimed_replica_count: self.unclaimed_ids.len(),
             contradiction: self.contradiction,
+            config_position: self.config_position,
         }
     }
 
@@ -254,6 +259,7 @@ impl Assignments {
             return;
         }
         self.waiting_clones.remove(&volume_id);
+        self.config_position = self.config_position.max(config.get_timeline_position());
         let existing_id = existing.map(Replica::get_id);
         let assigned_id = self.find_assigned_id(&config);
         if existing_id != assigned_id {
@@ -323,5 +329,6 @@ fn find_max_revision(stored: &StoredReplica) -> Revision {
     let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(state.attachment_generation.0);
     let max_id = state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.0).fold(max_id, u64::max);
     let max_id = max_id.max(tervol_protocol::parse_retention_id(&stored.header.volume_name).unwrap_or(0));
+    let max_id = max_id.max(stored.header.config_position.revision.0);
     Revision(max_id).max(Revision::from_generation(stored.header.sealed_epoch.get_generation()))
 }

@@ -183,6 +183,8 @@ impl Node for Coordinator {
     fn handle_disconnect(&mut self, _: Timestamp, peer: NodeId) {
         if peer == NodeId::Controller {
             self.broadcast_input(&ShardInput::ControllerDisconnected);
+            // The next leader sends no config before it has received a heartbeat.
+            self.heartbeat_time = None;
         }
     }
 

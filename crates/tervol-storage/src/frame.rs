@@ -1,6 +1,6 @@
 //! The envelope of every on-disk structure: magic, version, length and checksums.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
@@ -9,8 +9,8 @@ use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
 
 /// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
-pub(crate) const FORMAT_VERSION: u32 = 2;
-/// Its frames lack the [`FrameChecksum`]s, and are otherwise equal.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+/// Its frames lack the [`FrameChecksum`]s, and otherwise equal those of version 2.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
 
@@ -98,7 +98,10 @@ impl FrameKey {
     /// Returns the value at the start of `bytes` and the padded size of its frame.
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<(T, usize), FormatError> {
         let body = self.parse_body(bytes)?;
-        let value = postcard::from_bytes(body).map_err(|_| FormatError::Malformed)?;
+        let format_version = (&bytes[4..]).get_u32_le();
+        // A replica header gained its `config_position` together with version 4 of the controller's directory.
+        let controller_version = if format_version < 3 { 3 } else { 4 };
+        let value = tervol_protocol::decode_stored(body, controller_version).map_err(|_| FormatError::Malformed)?;
         Ok((value, get_padded_size(body.len())))
     }
 }

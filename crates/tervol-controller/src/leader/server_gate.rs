@@ -146,7 +146,8 @@ impl ServerGate {
             **command,
             ControlCommand::Assignments { .. } | ControlCommand::Volume(_) | ControlCommand::VolumeDeleted { .. }
         );
-        !changes_replicas || !self.refused_servers.contains_key(server_id)
+        // A config that precedes the first heartbeat would overwrite the evidence that this state has diverged.
+        !changes_replicas || self.accepted_servers.contains(server_id)
     }
 
     pub(super) fn record_disconnect(&mut self, server_id: ServerId) {

@@ -8,7 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics};
 
 use tervol_metrics::MetricsEndpoint;
-use tervol_protocol::{ClusterId, Node};
+use tervol_protocol::{ClusterId, Node, TimelineId};
 use tervol_transport::NetworkEvent;
 
 use super::duplicates::DuplicateFilter;
@@ -73,7 +73,9 @@ pub(super) async fn drive_core(
                 duplicates = DuplicateFilter::default();
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
-                writes.extend(term.map(|_| write_batch(Batch([command, Command::EnableFences].into()), Vec::new())));
+                let timeline_id = TimelineId(rand::random());
+                let batch = Batch([command, Command::EnableFences, Command::StartTimeline { timeline_id }].into());
+                writes.extend(term.map(|_| write_batch(batch, Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
             {

@@ -238,6 +238,10 @@ pub enum Command {
         holder: String,
         serial: u64,
     },
+    /// Every leader starts with this command, and with a random `timeline_id`.
+    StartTimeline {
+        timeline_id: tervol_protocol::TimelineId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

@@ -24,6 +24,7 @@ mod shard_key;
 mod slowness;
 mod snapshot;
 mod space;
+mod timeline;
 mod transaction;
 mod update;
 mod volume;
@@ -99,6 +100,8 @@ pub struct ClusterState {
     /// The `report_id` of the last repair that was logged for each replica.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     logged_repairs: BTreeMap<(ServerId, VolumeId), u64>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    timelines: timeline::Timelines,
 }
 
 impl ClusterState {

@@ -99,6 +99,7 @@ impl Transaction<'_> {
                 self.choose_first_revision();
                 self.enable_fences()
             }
+            Command::StartTimeline { timeline_id } => self.start_timeline(*timeline_id),
             Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
@@ -153,6 +154,7 @@ impl Transaction<'_> {
         let volume_id = record.config.volume_id;
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
+        record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);

@@ -80,6 +80,29 @@ fn take_name_of_most_replicas() {
 }
 
 #[test]
+fn keep_rename_that_most_replicas_have_missed() {
+    let stale_config = Fixture::with_volume(3).0.get_config();
+    for (renamed_index, config) in [(0, None), (2, None), (1, Some(Box::new(stale_config.clone())))] {
+        let stale_entry = InventoryEntry { config, config_revision: stale_config.revision, ..build_entry(1, 5) };
+        let mut entries = vec![stale_entry; 3];
+        let config_revision = Revision(stale_config.revision.0 + 1);
+        entries[renamed_index] = InventoryEntry { volume_name: "renamed".into(), config_revision, ..build_entry(1, 5) };
+        let fixture = recover_from_entries(&entries);
+        assert!(fixture.core.get_state().find_volume("renamed").is_some(), "renamed_index={renamed_index}");
+    }
+}
+
+#[test]
+fn send_no_config_before_the_first_heartbeat() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let VolumeConfig { volume_id, attachment, .. } = fixture.get_config();
+    fixture.core.start_leading(fixture.now, 100);
+    fixture.core.apply(fixture.now, &Command::Detach { volume_id, generation: attachment.unwrap().generation });
+    let outputs = Vec::from_iter(std::iter::from_fn(|| fixture.core.poll_network_output()));
+    assert!(matches!(outputs[..], [NetworkOutput::Send { destination: NodeId::Gateway(_), .. }]), "{outputs:?}");
+}
+
+#[test]
 fn keep_holder_if_unpublished_change_keeps_it() {
     let (lost, _) = Fixture::with_volume(3);
     let config = lost.get_config();

@@ -34,7 +34,7 @@ const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
 /// Increment with every change of [`InheritedState`] or of a type in it.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time that guests wait for the requests of other guests to complete.
 const PAUSE_DURATION: Duration = Duration::from_millis(150);
@@ -268,8 +268,8 @@ fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<Inh
     source.read_to_end(&mut bytes)?;
     let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
         (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
-        // Its volume configs are those of version 2 of the controller's directory.
-        (1, remainder) => tervol_protocol::decode_stored(remainder, 2)?,
+        // Their volume configs are those of versions 2 and 3 of the controller's directory.
+        (format_version @ (1 | 2), remainder) => tervol_protocol::decode_stored(remainder, format_version + 1)?,
         (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
     };
     if state.identity != *identity {

@@ -60,6 +60,7 @@ fn merge_holdings(merged: Holdings, part: Holdings) -> Holdings {
         // Each shard gets the whole list.
         unclaimed_replica_count: merged.unclaimed_replica_count.max(part.unclaimed_replica_count),
         contradiction: merged.contradiction.or(part.contradiction),
+        config_position: merged.config_position.max(part.config_position),
     }
 }
 

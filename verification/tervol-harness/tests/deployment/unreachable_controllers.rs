@@ -74,7 +74,7 @@ fn replace_leader_that_no_server_reaches() -> Result<()> {
 }
 
 /// Restarts all nodes, with the controllers restored from copies that precede `fencing_command`.
-fn expect_lost_fence(fencing_command: &str) -> Result<()> {
+fn check_restore_refused(fencing_command: &str) -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
     let mut client = volume.connect()?;
@@ -91,22 +91,25 @@ fn expect_lost_fence(fencing_command: &str) -> Result<()> {
     for role in ["controller", "server", "gateway"] {
         cluster.list_node_names(role)?.iter().try_for_each(|name| cluster.start_node(name))?;
     }
-    expect_known_failure("the fenced gateway has written", || {
-        let result = wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(0, &[2; 4096])?));
-        result.err().map(drop).context("the fenced gateway has written")
+    wait_until(TIMEOUT, || {
+        let status: Value = serde_json::from_str(&run_line(&cluster, "recovery status --json")?)?;
+        ensure!(status["refused_server_count"] == 3, "the servers accept the restored controllers: status={status}");
+        Ok(())
     })?;
+    let result = volume.connect().and_then(|mut client| Ok(client.write_at(0, &[2; 4096])?));
+    ensure!(result.is_err(), "the fenced gateway has written");
     cluster.close();
     Ok(())
 }
 
 #[test]
 fn refuse_restored_controllers_that_lack_a_fence() -> Result<()> {
-    expect_lost_fence("volume detach db --force")
+    check_restore_refused("volume detach db --force")
 }
 
 #[test]
 fn refuse_restored_controllers_that_lack_a_grant_removal() -> Result<()> {
-    expect_lost_fence("grant remove gateway-1 * --force")
+    check_restore_refused("grant remove gateway-1 * --force")
 }
 
 #[test]

@@ -188,6 +188,9 @@ impl Simulation {
             replacement_delay: self.config.replacement_delay,
         };
         let group = &mut self.controllers;
+        let command = Command::StartTimeline { timeline_id: tervol_protocol::TimelineId(term + 1) };
+        group.committed.apply(&command);
+        group.log.push(command);
         let mut state = ClusterState::default();
         group.applied_count = group.log.len().saturating_sub(choose(&mut self.random, &[0, 0, 1, 3, 10]));
         group.log[..group.applied_count].iter().for_each(|command| drop(state.apply(command)));

@@ -1,7 +1,7 @@
 //! The controllers return with a state that lacks a change.
 
 use tervol_controller::{ClusterState, Command, SnapshotCommandKind};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_protocol::TimelineId;
 use tervol_sim::{CrashKind, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -11,6 +11,8 @@ define_tests!(
     refuse_controllers_that_lack_an_election,
     refuse_controllers_that_lack_a_snapshot,
     refuse_controllers_that_lack_a_deletion,
+    refuse_controllers_with_greater_ids_that_lack_a_snapshot,
+    refuse_controllers_with_greater_ids_that_lack_a_deletion,
 );
 
 fn replay_log(log: &[Command]) -> ClusterState {
@@ -22,6 +24,8 @@ fn replay_log(log: &[Command]) -> ClusterState {
 /// Creates and deletes volumes on the members of volume 0, until the state of `log` has greater IDs than the current one.
 fn advance_counters(simulation: &Simulation, log: &mut Vec<Command>) {
     let servers: Vec<_> = simulation.get_volume_config(0).iter_locations().map(|location| location.server_id).collect();
+    // Restored controllers elect a leader before they commit anything else.
+    log.push(Command::StartTimeline { timeline_id: TimelineId(u64::MAX) });
     // This shifts the IDs, as any other change would.
     let server = replay_log(log).get_servers()[&servers[0]].clone();
     let previous_mode_revision = server.mode_revision;
@@ -49,10 +53,6 @@ fn check_refusal(mut simulation: Simulation, outdated_log: Vec<Command>, are_ser
     assert!(members.iter().all(|server| simulation.count_stored_replicas(*server) == 1), "a replica was deleted");
     assert_eq!(simulation.find_controller_recovery().map(|status| status.refused_server_count), Some(3));
     simulation.destroy_controllers(&[]);
-    // A shard remembers the greater revision of a config that preceded the list, or of a list that suited its replicas.
-    if !are_servers_restarted || simulation.get_config().server_shards[0].count > 1 {
-        members.iter().for_each(|server| simulation.restart_server(*server, CrashKind::Process));
-    }
     simulation.replace_controllers(current_log)?;
     simulation.finish().map(drop)
 }
@@ -100,8 +100,8 @@ fn refuse_controllers_that_lack_a_snapshot(seed: u64) -> Outcome {
 }
 
 /// Restarts all servers, and restores a log that lacks the effect of `apply_change` but has greater IDs.
-fn expect_undetected_change(apply_change: impl FnOnce(&mut Simulation) -> Outcome) -> anyhow::Result<()> {
-    let mut simulation = Simulation::start(SimulationConfig::new(0))?;
+fn check_lost_change(seed: u64, apply_change: impl FnOnce(&mut Simulation) -> Outcome) -> Outcome {
+    let mut simulation = Simulation::start(SimulationConfig::new(seed))?;
     let (mut outdated_log, members) = (simulation.copy_controller_log(), simulation.list_members(0));
     advance_counters(&simulation, &mut outdated_log);
     apply_change(&mut simulation)?;
@@ -109,22 +109,15 @@ fn expect_undetected_change(apply_change: impl FnOnce(&mut Simulation) -> Outcom
     assert!(replay_log(&outdated_log).get_revision() > simulation.get_cluster_state().get_revision());
     simulation.destroy_controllers(&[]);
     members.iter().for_each(|server| simulation.restart_server(*server, CrashKind::Process));
-    expect_known_failure("refused_server_count=Some(0)", || {
-        simulation.replace_controllers(outdated_log)?;
-        let refused_server_count = simulation.find_controller_recovery().map(|status| status.refused_server_count);
-        anyhow::ensure!(refused_server_count == Some(3), "refused_server_count={refused_server_count:?}");
-        Ok(())
-    })
+    simulation.replace_controllers(outdated_log)?;
+    assert_eq!(simulation.find_controller_recovery().map(|status| status.refused_server_count), Some(3));
+    Ok(())
 }
 
-#[test]
-fn refuse_controllers_with_greater_ids_that_lack_a_snapshot() -> anyhow::Result<()> {
-    expect_undetected_change(|simulation| {
-        simulation.change_snapshots(0, SnapshotCommandKind::Create, "later").map(drop)
-    })
+fn refuse_controllers_with_greater_ids_that_lack_a_snapshot(seed: u64) -> Outcome {
+    check_lost_change(seed, |simulation| simulation.change_snapshots(0, SnapshotCommandKind::Create, "later").map(drop))
 }
 
-#[test]
-fn refuse_controllers_with_greater_ids_that_lack_a_deletion() -> anyhow::Result<()> {
-    expect_undetected_change(commit_deletion)
+fn refuse_controllers_with_greater_ids_that_lack_a_deletion(seed: u64) -> Outcome {
+    check_lost_change(seed, commit_deletion)
 }

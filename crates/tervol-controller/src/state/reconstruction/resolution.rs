@@ -31,7 +31,12 @@ impl<'a> Evidence<'a> {
         let rank_name =
             |name: &&String| (names.clone().filter(|other| other == name).count(), Some(*name) == surviving_name);
         let header_name = names.clone().min_by_key(|name| Reverse(rank_name(name)));
-        self.find_current_config().map(|config| &config.name).or(header_name).or(surviving_name).map(String::as_str)
+        // The majority decides only among headers of an older format, which have no revision.
+        let entries = self.replicas.iter().map(|replica| &replica.entry);
+        let revised_names = entries.map(|entry| (entry.config_revision, &entry.volume_name));
+        let config_name = self.find_current_config().map(|config| (config.revision, &config.name));
+        let newest_name = revised_names.filter(|(revision, _)| revision.0 > 0).chain(config_name).max();
+        newest_name.map(|(_, name)| name).or(header_name).or(surviving_name).map(String::as_str)
     }
 
     fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {

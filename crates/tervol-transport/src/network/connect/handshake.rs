@@ -16,7 +16,7 @@ use crate::tls::TlsStream;
 
 const MAGIC: u32 = u32::from_be_bytes(*b"TRVL");
 /// Increment with every incompatible change of the frames or messages.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 /// One byte of a hello has the lane in these low bits, and the shard key above them.
 const LANE_BIT_COUNT: u32 = 3;
 
