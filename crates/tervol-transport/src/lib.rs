@@ -14,7 +14,7 @@ pub use network::{
 };
 pub use pki::{
     CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,
-    PemParts, Role, TrustError, find_authority_name, get_current_serial,
+    PemParts, RevocationStore, Role, TrustError, find_authority_name, get_current_serial,
 };
 pub use resolver::resolve_address;
 pub use rustls;

@@ -19,12 +19,13 @@ use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{BootId, DiskId, MAX_SHARD_COUNT, ShardOptions};
 use tervol_server::{ReplicationLimits, ServerOptions};
 use tervol_storage::StoreOptions;
-use tervol_transport::{Credentials, Network, NetworkOptions, Role};
+use tervol_transport::{Credentials, Network, NetworkOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::data_directory::{claim_data_directory, resolve_data_directory};
 use crate::address::{resolve_address, validate_address, validate_controllers};
 use crate::config_file::{load_config, resolve_path};
+use crate::files::select_revocation_directory;
 use crate::logging::start_logging;
 use crate::signals::{STOP_SIGNALS, watch_signals};
 
@@ -103,6 +104,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         shards,
     };
     let data_directory = resolve_data_directory(directory, &config.data_directory)?;
+    let revocation_store = RevocationStore::open(credentials.clone(), data_directory.clone());
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: Some(listen_address),
@@ -119,6 +121,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
         .with_credentials(credentials.clone())
         .with_readiness_notification();
     claim_data_directory(&data_directory, credentials.get_identity())?;
+    revocation_store.start_saving()?;
     let stop_signal = watch_signals(&STOP_SIGNALS)?;
     tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics, stop_signal)
         .await
@@ -128,7 +131,8 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
 pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<GatewayConfig>(config_path)?;
     let _log_guard = start_logging()?;
-    let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Gateway)?;
+    let credentials_path = resolve_path(directory, "credentials", &config.credentials)?;
+    let credentials = initialize_node(&credentials_path, Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
     let tls = config.tls_listen_address.as_deref().map(resolve_address).transpose()?.map(|listen_address| {
@@ -165,6 +169,10 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
         return Ok(());
     };
+    // systemd sets the variable to the paths of the unit's `StateDirectory`.
+    let state_directory = std::env::var_os("STATE_DIRECTORY").and_then(|paths| std::env::split_paths(&paths).next());
+    let state_directory = state_directory.unwrap_or_else(|| select_revocation_directory(&credentials_path));
+    RevocationStore::open(credentials.clone(), state_directory).start_saving()?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),
         listen_address: None,

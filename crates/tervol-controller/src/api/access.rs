@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The response header that tells a client whether its copy of the revocations is current.
+pub const REVOCATION_VERSION_HEADER: &str = "tervol-revocation-version";
+
 /// The volumes that one gateway may use.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GatewayGrants {

@@ -1,8 +1,11 @@
 //! Grants and revocations.
 
-use reqwest::Method;
+use std::error::Error;
 
-use super::{ApiClient, ClientError};
+use reqwest::Method;
+use tervol_protocol::Revocation;
+
+use super::{ApiClient, ClientError, READ_TIMEOUT};
 use crate::api::{ApiError, GatewayGrants, RevocationEntry};
 use crate::state::validate_grant;
 
@@ -27,6 +30,27 @@ impl ApiClient {
 
     pub async fn list_revocations(&self) -> Result<Vec<RevocationEntry>, ClientError> {
         self.send_request(Method::GET, "revocations", |request| request).await
+    }
+
+    /// Stores the revocations of the leader at `address`, if its `version` differs from the stored one.
+    pub(super) async fn update_revocations(
+        &self,
+        address: &str,
+        version: u64,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        let Some(store) = self.revocation_store.as_ref().filter(|store| version > 0 && store.get_version() != version)
+        else {
+            return Ok(());
+        };
+        let response = self.http.get(format!("https://{address}/v1/revocations")).timeout(READ_TIMEOUT).send().await?;
+        let entries: Vec<RevocationEntry> = response.error_for_status()?.json().await?;
+        let build_revocation = |RevocationEntry { name, role, min_serial }| Revocation {
+            holder: format!("{name}.{role}"),
+            min_serial,
+            version,
+        };
+        store.get_credentials().merge_revocations(entries.into_iter().map(build_revocation), version);
+        Ok(store.save_revocations()?)
     }
 
     /// Returns the revocation that took effect, whose `min_serial` can be greater with `includes_used`.

@@ -18,9 +18,9 @@ use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
-use tervol_transport::{Credentials, Role};
+use tervol_transport::{Credentials, RevocationStore, Role};
 
-use crate::api::ApiError;
+use crate::api::{ApiError, REVOCATION_VERSION_HEADER};
 use crate::state::validate_name;
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +50,7 @@ pub struct ApiClient {
     addresses: Arc<[String]>,
     leader_index: Arc<AtomicUsize>,
     leader_timeout: Duration,
+    revocation_store: Option<RevocationStore>,
 }
 
 impl ApiClient {
@@ -64,12 +65,18 @@ impl ApiClient {
             addresses: addresses.into(),
             leader_index: Arc::default(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,
+            revocation_store: None,
         })
     }
 
     /// Sets how long each call looks for a leader. The default is 10 s. Every controller is tried at least once.
     pub fn with_leader_timeout(self, leader_timeout: Duration) -> Self {
         Self { leader_timeout, ..self }
+    }
+
+    /// Keeps `store` current. It must have this client's credentials.
+    pub fn with_revocation_store(self, store: RevocationStore) -> Self {
+        Self { revocation_store: Some(store), ..self }
     }
 
     async fn send_request<T: DeserializeOwned>(
@@ -101,11 +108,15 @@ impl ApiClient {
                 let request =
                     self.http.request(method.clone(), format!("https://{address}/v1/{path}")).timeout(timeout);
                 match execute_request(add_parameters(request), read_body).await {
-                    Ok(Err(error @ (ApiError::NotLeader | ApiError::Overloaded))) => {
+                    Ok((Err(error @ (ApiError::NotLeader | ApiError::Overloaded)), _)) => {
                         causes.push(format!("{address}: {error}"))
                     }
-                    Ok(result) => {
+                    Ok((result, revocation_version)) => {
                         self.leader_index.store(index, Ordering::Relaxed);
+                        if let Err(error) = self.update_revocations(address, revocation_version).await {
+                            // The request itself has its result, and the next one repeats the update.
+                            tracing::warn!(error, "cannot update the stored revocations");
+                        }
                         return Ok(result?);
                     }
                     Err(error) => {
@@ -125,12 +136,16 @@ impl ApiClient {
     }
 }
 
+/// Also returns the version of the controller's revocations.
 async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
     request: RequestBuilder,
     read_body: fn(Response) -> Body,
-) -> reqwest::Result<Result<T, ApiError>> {
+) -> reqwest::Result<(Result<T, ApiError>, u64)> {
     let response = request.send().await?;
-    Ok(if response.status().is_success() { Ok(read_body(response).await?) } else { Err(response.json().await?) })
+    let version = response.headers().get(REVOCATION_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let result =
+        if response.status().is_success() { Ok(read_body(response).await?) } else { Err(response.json().await?) };
+    Ok((result, version.unwrap_or(0)))
 }
 
 /// A valid name needs no escaping.

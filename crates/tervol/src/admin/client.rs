@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use tervol_controller::client::ApiClient;
 use tervol_gateway::format_pinned_name;
 use tervol_protocol::format_snapshot_name;
-use tervol_transport::Credentials;
+use tervol_transport::{Credentials, RevocationStore};
 
 use super::TlsGateway;
 use crate::address::validate_controllers;
 use crate::config_file::{Config, load_config};
+use crate::files::select_revocation_directory;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,14 +42,16 @@ impl Client {
     pub fn load(config_path: &Path) -> Result<Self> {
         let config_path = std::path::absolute(config_path)?;
         let (mut config, directory) = load_config::<ClientConfig>(&config_path)?;
-        let credentials = Credentials::load(&directory.join(config.credentials))?;
+        let credentials_path = directory.join(config.credentials);
+        let credentials = Credentials::load(&credentials_path)?;
         credentials.check_certificate(&credentials.get_certificate())?;
+        let store = RevocationStore::open(credentials.clone(), select_revocation_directory(&credentials_path));
         for gateway in config.tls_gateways.values_mut() {
             gateway.certificate_directory = directory.join(&gateway.certificate_directory);
         }
         Ok(Self {
             tls_gateways: config.tls_gateways,
-            api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?,
+            api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?.with_revocation_store(store),
             socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
         })
     }

@@ -16,6 +16,7 @@ mod services;
 mod single_writer;
 mod snapshot_issues;
 mod stored_data;
+mod stored_revocations;
 mod support;
 mod transfers;
 mod unreachable_controllers;

@@ -11,7 +11,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
-use crate::api::{ApiError, RevocationEntry};
+use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry};
 use crate::runtime::actor::find_actor_certificate;
 use crate::runtime::driver::commit_commands;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
@@ -39,6 +39,12 @@ pub(super) async fn record_client(State(context): SharedContext, request: Reques
         let _ = commit_client(&context).await;
     }
     next.run(request).await
+}
+
+pub(super) async fn add_version_header(State(context): SharedContext, request: Request, next: Next) -> Response {
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(REVOCATION_VERSION_HEADER, context.credentials.get_revocation_version().into());
+    response
 }
 
 /// Commits the name and serial of the request's client, unless the state has them.

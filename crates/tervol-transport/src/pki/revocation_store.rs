@@ -1,0 +1,182 @@
+//! A local copy of the revocations, which a process enforces before it reaches a controller.
+//!
+//! There is one file per trusted authority, so that a list never applies to the same names in another cluster. A file
+//! holds a postcard-encoded `StoredList`, followed by its BLAKE3 hash: a damaged serial could refuse valid credentials.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tervol_protocol::Revocation;
+
+use super::{Credentials, CredentialsError};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct StoredList {
+    /// The last version of the controllers' list that was merged into `min_serials`.
+    version: u64,
+    /// By holder.
+    min_serials: BTreeMap<String, u64>,
+}
+
+impl StoredList {
+    fn merge_entries(&mut self, entries: impl IntoIterator<Item = (String, u64)>) {
+        for (holder, min_serial) in entries {
+            let stored_serial = self.min_serials.entry(holder).or_default();
+            *stored_serial = min_serial.max(*stored_serial);
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct RevocationStore {
+    credentials: Credentials,
+    directory: PathBuf,
+    restored_version: u64,
+}
+
+impl RevocationStore {
+    /// Makes `credentials` refuse what is stored in `directory`. It must precede the first connection.
+    pub fn open(credentials: Credentials, directory: PathBuf) -> Self {
+        let store = Self { credentials, directory, restored_version: 0 };
+        let StoredList { version, min_serials } = store.read_lists(|path, error| {
+            tracing::error!(?path, %error, "cannot read the stored revocations; waiting for the controllers' list");
+        });
+        let build_revocation = |(holder, min_serial)| Revocation { holder, min_serial, version };
+        store.credentials.restore_revocations(Vec::from_iter(min_serials.into_iter().map(build_revocation)).iter());
+        Self { restored_version: version, ..store }
+    }
+
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// Returns the last version of the controllers' list that this process or an earlier one has received.
+    pub fn get_version(&self) -> u64 {
+        Some(self.credentials.get_revocation_version()).filter(|version| *version > 0).unwrap_or(self.restored_version)
+    }
+
+    /// Durably adds the revocations that the credentials have received.
+    pub fn save_revocations(&self) -> Result<(), CredentialsError> {
+        let (revocations, version) = self.credentials.list_revocations();
+        let mut list = self.read_lists(|_, _| {});
+        list.merge_entries(revocations.into_iter().map(|revocation| (revocation.holder, revocation.min_serial)));
+        if version > 0 {
+            list.version = version;
+        }
+        for path in self.list_paths() {
+            if !read_list(&path).is_ok_and(|stored| stored == list) {
+                self.write_list(&path, &list).map_err(|error| CredentialsError::File { path, error })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves each change for the rest of the process. A thread does it, so that a stalled disk cannot stall the node.
+    pub fn start_saving(self) -> io::Result<()> {
+        let mut changes = self.credentials.trust.changes.subscribe();
+        let mut is_failing = false;
+        let save_changes = move || {
+            loop {
+                let result = self.save_revocations();
+                if let (Err(error), false) = (&result, is_failing) {
+                    tracing::error!(%error, "cannot store the revocations");
+                }
+                is_failing = result.is_err();
+                if is_failing {
+                    std::thread::sleep(RETRY_INTERVAL);
+                } else {
+                    futures::executor::block_on(changes.changed()).expect("`self` owns the sender");
+                }
+            }
+        };
+        std::thread::Builder::new().name("revocations".into()).spawn(save_changes).map(drop)
+    }
+
+    /// The names are hashes, because a holder's name alone can reach the length limit of a file name.
+    fn list_paths(&self) -> Vec<PathBuf> {
+        let holder = self.credentials.get_identity().get_holder();
+        let authorities = self.credentials.list_authorities();
+        let hashes = authorities.iter().map(|authority| blake3::hash(&[authority, holder.as_bytes()].concat()));
+        hashes.map(|hash| self.directory.join(format!("revocations.{}", &hash.to_hex()[..16]))).collect()
+    }
+
+    fn read_lists(&self, handle_error: impl Fn(&Path, io::Error)) -> StoredList {
+        let mut merged = StoredList::default();
+        for path in self.list_paths() {
+            match read_list(&path) {
+                Ok(list) => {
+                    merged.version = merged.version.max(list.version);
+                    merged.merge_entries(list.min_serials);
+                }
+                Err(error) => handle_error(&path, error),
+            }
+        }
+        merged
+    }
+
+    fn write_list(&self, path: &Path, list: &StoredList) -> io::Result<()> {
+        let payload = postcard::to_stdvec(list).map_err(io::Error::other)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        file.write_all(&[payload.as_slice(), blake3::hash(&payload).as_bytes()].concat())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(&self.directory)?.sync_all()
+    }
+}
+
+/// A missing file is an empty list.
+fn read_list(path: &Path) -> io::Result<StoredList> {
+    let content = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(StoredList::default()),
+        result => result?,
+    };
+    let parts = content.split_last_chunk::<{ blake3::OUT_LEN }>();
+    let (payload, _) = (parts.filter(|(payload, hash)| blake3::hash(payload) == **hash))
+        .ok_or_else(|| io::Error::other("the checksum does not match"))?;
+    postcard::from_bytes(payload).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pki::{CertificateAuthority, Identity, Role};
+
+    #[test]
+    fn restore_only_intact_list_of_trusted_authority() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] = [(); 2].map(|()| CertificateAuthority::generate().unwrap());
+        let identity = Identity::new("leaked", Role::Controller);
+        let open_store = |authorities: &[&CertificateAuthority]| {
+            let credentials = authorities[0].issue_credentials(&Identity::new("h1", Role::Gateway), &[]).unwrap();
+            let certificates = Vec::from_iter(authorities.iter().map(|authority| authority.get_certificate().clone()));
+            RevocationStore::open(credentials.with_authorities(&certificates).unwrap(), directory.path().into())
+        };
+        let is_refused = |authority: &CertificateAuthority| {
+            let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
+            open_store(&[authority]).credentials.check_certificate(&certificate).is_err()
+        };
+        let store = open_store(&[&first]);
+        let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 3 };
+        store.credentials.merge_revocations([revocation], 3);
+        store.save_revocations().unwrap();
+        assert_eq!([is_refused(&first), is_refused(&second)], [true, false]);
+
+        open_store(&[&first, &second]).save_revocations().unwrap();
+        assert_eq!([is_refused(&first), is_refused(&second)], [true, true]);
+        assert_eq!(open_store(&[&second]).get_version(), 3);
+
+        let path = &store.list_paths()[0];
+        let mut content = fs::read(path).unwrap();
+        content[0] ^= 1;
+        fs::write(path, content).unwrap();
+        assert!(!is_refused(&first));
+        store.save_revocations().unwrap();
+        assert!(is_refused(&first));
+    }
+}

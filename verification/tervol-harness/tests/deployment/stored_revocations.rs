@@ -1,0 +1,66 @@
+//! Gateways and the command line enforce a revocation without a controller that tells them of it.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use tervol_harness::process::run_command;
+use tervol_harness::{LocalCluster, wait_until};
+use tervol_transport::RevocationStore;
+
+use crate::support::*;
+
+/// Waits until a new process of `node` would refuse the credentials called `revoked_name`.
+pub fn wait_for_stored_revocation(
+    cluster: &LocalCluster,
+    node: &str,
+    directory: &Path,
+    revoked_name: &str,
+) -> Result<()> {
+    let certificate = load_credentials(cluster, revoked_name)?.get_certificate();
+    wait_until(TIMEOUT, || {
+        let store = RevocationStore::open(load_credentials(cluster, node)?, directory.into());
+        ensure!(
+            store.get_credentials().check_certificate(&certificate).is_err(),
+            "{node} has not stored the revocation"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn refuse_revoked_nbd_client_after_gateway_restart_without_controllers() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume uri db --tls")?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
+    let directory = cluster.get_cluster_directory().join("credentials");
+    wait_for_stored_revocation(&cluster, "gateway-1", &directory, "nbd-client")?;
+    cluster.kill_all_nodes()?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || {
+        assert!(run_command(cluster.get_network().create_command("nbdinfo").args(["--size", &uri])).is_err());
+        let log = std::fs::read_to_string(cluster.get_cluster_directory().join("logs/gateway-1.log"))?;
+        ensure!(log.contains("invalid peer certificate: Revoked"), "the gateway has refused no handshake");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_revoked_controller_in_later_command() -> Result<()> {
+    let cluster = start_cluster()?;
+    let leader = find_leader(&cluster)?;
+    let follower = if leader == "controller-1" { "controller-2" } else { "controller-1" };
+    run_line(&cluster, &format!("credentials revoke {follower} --role controller"))?;
+    let addresses = format!("[\"{}:{API_PORT}\"]", cluster.get_node(follower)?.ip);
+    wait_until(TIMEOUT, || {
+        run_line(&cluster, "status")?;
+        let result =
+            run_command(cluster.create_tervol_command().env("TERVOL_CLIENT_CONTROLLERS", &addresses).arg("status"));
+        ensure!(format!("{result:?}").contains("invalid peer certificate: Revoked"), "result={result:?}");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
