@@ -1,7 +1,14 @@
 //! Changes to a volume's size and to the gateways that may use it.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct VolumeIdQuery {
+    /// If the volume has another ID, it counts as unknown. A retry then cannot reach a later volume of that name.
+    pub volume_id: Option<u64>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -6,7 +6,7 @@ use reqwest::Method;
 use tervol_protocol::Revocation;
 
 use super::{ApiClient, ClientError, READ_TIMEOUT};
-use crate::api::{ApiError, GatewayGrants, RevocationEntry};
+use crate::api::{ApiError, GatewayGrants, RevocationEntry, VolumeIdQuery};
 use crate::state::validate_grant;
 
 impl ApiClient {
@@ -16,7 +16,13 @@ impl ApiClient {
     }
 
     pub async fn add_grant(&self, gateway: &str, pattern: &str) -> Result<(), ClientError> {
-        self.send_request(Method::PUT, &format_grant_path(gateway, pattern)?, |request| request).await
+        let path = format_grant_path(gateway, pattern)?;
+        let query = if pattern.ends_with('*') {
+            VolumeIdQuery { volume_id: None }
+        } else {
+            self.resolve_volume(pattern).await?
+        };
+        self.send_request(Method::PUT, &path, |request| request.query(&query)).await
     }
 
     /// Succeeds also if there is no such grant, because an attempt whose response was lost may have removed it.

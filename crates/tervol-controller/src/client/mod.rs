@@ -20,7 +20,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{Credentials, RevocationStore, Role};
 
-use crate::api::{ApiError, REVOCATION_VERSION_HEADER};
+use crate::api::{ApiError, REVOCATION_VERSION_HEADER, VolumeIdQuery};
 use crate::state::validate_name;
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -77,6 +77,11 @@ impl ApiClient {
     /// Keeps `store` current. It must have this client's credentials.
     pub fn with_revocation_store(self, store: RevocationStore) -> Self {
         Self { revocation_store: Some(store), ..self }
+    }
+
+    /// Returns the query that confines the retries of a request to the current volume called `name`.
+    async fn resolve_volume(&self, name: &str) -> Result<VolumeIdQuery, ClientError> {
+        Ok(VolumeIdQuery { volume_id: Some(self.get_volume(name).await?.volume_id.0) })
     }
 
     async fn send_request<T: DeserializeOwned>(

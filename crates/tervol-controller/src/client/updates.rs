@@ -6,25 +6,28 @@ use serde::Serialize;
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::api::{
     AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest, RecoverRequest,
-    RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
+    RecoveryStatus, ResizeRequest, TokenQuery, VolumeStatus, WritersRequest,
 };
 
 type UpdateResult = Result<VolumeStatus, ClientError>;
 
 impl ApiClient {
     async fn put_volume_resource(&self, name: &str, suffix: &str, body: impl Serialize) -> UpdateResult {
-        self.send_request(Method::PUT, &format_volume_path(name, suffix)?, |request| request.json(&body)).await
+        self.update_volume(Method::PUT, name, suffix, |request| request.json(&body)).await
     }
 
-    /// A retry of such a request could otherwise fence a gateway that has attached since the first attempt.
-    async fn change_holder(
+    /// A retry neither undoes a change that was made since the first attempt, nor reaches a later volume called `name`.
+    async fn update_volume(
         &self,
         method: Method,
-        path: &str,
+        name: &str,
+        suffix: &str,
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> UpdateResult {
-        let query = [("idempotency_token", rand::random::<u64>())];
-        self.send_request(method, path, |request| add_parameters(request).query(&query)).await
+        let path = format_volume_path(name, suffix)?;
+        let volume_id = self.resolve_volume(name).await?.volume_id;
+        let query = TokenQuery { volume_id, idempotency_token: Some(rand::random()) };
+        self.send_request(method, &path, |request| add_parameters(request).query(&query)).await
     }
 
     /// Returns when the new size is saved.
@@ -51,26 +54,26 @@ impl ApiClient {
 
     /// Returns when the flattening has started.
     pub async fn flatten_volume(&self, name: &str) -> UpdateResult {
-        self.send_request(Method::DELETE, &format_volume_path(name, "/parent")?, |request| request).await
+        self.update_volume(Method::DELETE, name, "/parent", |request| request).await
     }
 
     pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
         let body = AttachRequest { gateway: gateway.into(), is_forced };
-        self.change_holder(Method::PUT, &format_volume_path(name, "/attachment")?, |request| request.json(&body)).await
+        self.update_volume(Method::PUT, name, "/attachment", |request| request.json(&body)).await
     }
 
     pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
-        let path = format_volume_path(name, "/attachment")?;
-        self.change_holder(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await
+        self.update_volume(Method::DELETE, name, "/attachment", |request| request.query(&[("is_forced", is_forced)]))
+            .await
     }
 
     pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {
         let body = HandoffRequest { gateway: gateway.into() };
-        self.change_holder(Method::PUT, &format_volume_path(name, "/handoff")?, |request| request.json(&body)).await
+        self.update_volume(Method::PUT, name, "/handoff", |request| request.json(&body)).await
     }
 
     pub async fn cancel_handoff(&self, name: &str) -> UpdateResult {
-        self.change_holder(Method::DELETE, &format_volume_path(name, "/handoff")?, |request| request).await
+        self.update_volume(Method::DELETE, name, "/handoff", |request| request).await
     }
 
     /// Poll [`Self::get_recovery_plan`] until it has an outcome.

@@ -80,7 +80,9 @@ impl ApiClient {
     /// Returns when the replica on `server` is the primary.
     pub async fn set_primary(&self, name: &str, server: &str) -> Result<VolumeStatus, ClientError> {
         let body = SetPrimaryRequest { server: server.into() };
-        self.send_request(Method::PUT, &format_volume_path(name, "/primary")?, |request| request.json(&body)).await
+        let path = format_volume_path(name, "/primary")?;
+        let query = self.resolve_volume(name).await?;
+        self.send_request(Method::PUT, &path, |request| request.query(&query).json(&body)).await
     }
 
     /// Starts a comparison of the volume's replicas. Poll [`Self::get_verification`] until it has an outcome.

@@ -3,6 +3,7 @@
 mod cluster;
 mod directories;
 mod mock_server;
+mod retries;
 mod revocations;
 
 use std::net::TcpListener;

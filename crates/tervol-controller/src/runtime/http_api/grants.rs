@@ -6,8 +6,8 @@ use axum::response::IntoResponse;
 use tervol_protocol::GatewayId;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Context, Routes, SharedContext, read_state};
-use crate::api::{ApiError, GatewayGrants};
+use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, read_state};
+use crate::api::{ApiError, GatewayGrants, VolumeIdQuery};
 use crate::runtime::driver::commit_commands;
 use crate::state::validate_grant;
 use crate::{ClusterState, Command};
@@ -34,10 +34,19 @@ async fn list_grants(State(context): SharedContext) -> ApiResult {
 }
 
 /// Lets a gateway use one volume, or all whose names start with the text before a final `*`.
-#[utoipa::path(put, path = "/v1/grants/{gateway}/{pattern}", responses((status = OK, body = ())))]
-async fn add_grant(State(context): SharedContext, Path((gateway, pattern)): Path<(String, String)>) -> ApiResult {
+#[utoipa::path(
+    put, path = "/v1/grants/{gateway}/{pattern}", params(VolumeIdQuery), responses((status = OK, body = ()))
+)]
+async fn add_grant(
+    State(context): SharedContext,
+    Path((gateway, pattern)): Path<(String, String)>,
+    Query(query): Query<VolumeIdQuery>,
+) -> ApiResult {
     validate_grant(&gateway, &pattern)?;
-    if !read_state(&context, |state| pattern.ends_with('*') || state.find_volume(&pattern).is_some()).await? {
+    let has_volume = |state: &ClusterState| {
+        state.find_volume(&pattern).is_some() && check_volume_id(state, &pattern, query.volume_id).is_ok()
+    };
+    if !read_state(&context, |state| pattern.ends_with('*') || has_volume(state)).await? {
         return Err(ApiError::UnknownVolume { name: pattern });
     }
     let gateway_id = GatewayId::from_name(&gateway);

@@ -139,11 +139,28 @@ async fn read_status<T: Serialize>(
     Ok(Json(body).into_response())
 }
 
+/// Keeps a retry from reaching a later volume of the same name.
+fn check_volume_id(state: &crate::ClusterState, name: &str, volume_id: Option<u64>) -> Result<(), ApiError> {
+    let current_id = state.find_volume(name).map(|record| record.config.volume_id.0);
+    let is_replaced = current_id.zip(volume_id).is_some_and(|(current, expected)| current != expected);
+    if is_replaced { Err(ApiError::UnknownVolume { name: name.into() }) } else { Ok(()) }
+}
+
 async fn execute_request(context: &Context, request: AdminRequest) -> ApiResult {
+    execute_checked_request(context, request, |_| Ok(())).await
+}
+
+/// `check_state` sees the same state in which the request's names are resolved.
+async fn execute_checked_request(
+    context: &Context,
+    request: AdminRequest,
+    check_state: impl FnOnce(&crate::ClusterState) -> Result<(), ApiError>,
+) -> ApiResult {
     confirm_leadership(context).await?;
     let (sender, receiver) = oneshot::channel();
     {
         let (mut locked, now) = context.shared.lock();
+        check_state(locked.core.get_state())?;
         let request_id = locked.core.submit_request_as(now, super::actor::find_actor(), request)?;
         locked.admin_waiters.insert(request_id, sender);
     }

@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use tokio::sync::Mutex;
 
-use super::{ApiResult, Context, execute_request, read_state};
+use super::{ApiResult, Context, execute_checked_request, read_state};
 use crate::api::ApiError;
 use crate::{AdminRequest, ClusterState};
 
 /// Keeps one update from restoring the old value of a field that a concurrent one sets.
 static UPDATE_LOCK: Mutex<()> = Mutex::const_new(());
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct PartialUpdate(Map<String, Value>);
 
 impl PartialUpdate {
@@ -20,14 +20,14 @@ impl PartialUpdate {
     pub async fn execute_update<T: Serialize + DeserializeOwned>(
         self,
         context: &Context,
-        read_current: impl FnOnce(&ClusterState) -> Result<T, ApiError>,
+        read_current: impl Fn(&ClusterState) -> Result<T, ApiError>,
         build_request: impl FnOnce(T) -> AdminRequest,
     ) -> ApiResult {
         let _guard = UPDATE_LOCK.lock().await;
-        let mut value = serde_json::json!(read_state(context, read_current).await??);
+        let mut value = serde_json::json!(read_state(context, &read_current).await??);
         value.as_object_mut().expect("`T` is a struct").extend(self.0);
         let updated =
             T::deserialize(value).map_err(|error| ApiError::MalformedRequest { reason: error.to_string() })?;
-        execute_request(context, build_request(updated)).await
+        execute_checked_request(context, build_request(updated), |state| read_current(state).map(drop)).await
     }
 }

@@ -9,10 +9,10 @@ use utoipa_axum::routes;
 
 use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
-use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
+use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
-    RecoverRequest, RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
+    RecoverRequest, RecoveryStatus, ResizeRequest, TokenQuery, VolumeStatus, WritersRequest,
 };
 use crate::{AdminRequest, VolumeUpdate};
 
@@ -22,13 +22,8 @@ struct DetachQuery {
     /// Whether to fence a gateway that has clients or is gone.
     #[serde(default)]
     is_forced: bool,
-    /// Repeating a request with the same token has no effect.
-    idempotency_token: Option<u64>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-struct TokenQuery {
+    /// If the volume has another ID, it counts as unknown. A retry then cannot reach a later volume of that name.
+    volume_id: Option<u64>,
     /// Repeating a request with the same token has no effect.
     idempotency_token: Option<u64>,
 }
@@ -50,73 +45,105 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(recover_volume))
 }
 
-async fn update_volume(State(context): SharedContext, Path(name): Path<String>, update: VolumeUpdate) -> ApiResult {
-    execute_request(&context, AdminRequest::UpdateVolume { name, update }).await
+fn build_update_request(name: &str, update: VolumeUpdate, token: Option<u64>) -> AdminRequest {
+    match token {
+        Some(idempotency_token) => AdminRequest::UpdateVolumeOnce { name: name.into(), update, idempotency_token },
+        None => AdminRequest::UpdateVolume { name: name.into(), update },
+    }
 }
 
-async fn update_volume_once(
-    context: SharedContext,
-    name: Path<String>,
+async fn update_volume(
+    State(context): SharedContext,
+    Path(name): Path<String>,
     update: VolumeUpdate,
-    token: Option<u64>,
+    query: TokenQuery,
 ) -> ApiResult {
-    let Some(idempotency_token) = bind_token(token, &update) else { return update_volume(context, name, update).await };
-    execute_request(&context, AdminRequest::UpdateVolumeOnce { name: name.0, update, idempotency_token }).await
+    let token = bind_token(query.idempotency_token, &update);
+    let request = build_update_request(&name, update, token);
+    execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
 }
 
 /// Grows a volume, and returns once the new size is saved. After a timeout, the resize stays pending.
-#[utoipa::path(put, path = "/v1/volumes/{name}/size", responses((status = OK, body = VolumeStatus)))]
-async fn resize_volume(context: SharedContext, name: Path<String>, Json(request): Json<ResizeRequest>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::Resize { size_bytes: request.size_bytes }).await
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/size", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn resize_volume(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<ResizeRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Resize { size_bytes: request.size_bytes }, query).await
 }
 
 /// Changes a volume's IOPS and bandwidth limits. An omitted field keeps its value.
 #[utoipa::path(
-    put, path = "/v1/volumes/{name}/limits", request_body = IoLimits, responses((status = OK, body = VolumeStatus))
+    put,
+    path = "/v1/volumes/{name}/limits",
+    params(TokenQuery),
+    request_body = IoLimits,
+    responses((status = OK, body = VolumeStatus))
 )]
 async fn set_volume_limits(
     State(context): SharedContext,
     Path(name): Path<String>,
+    Query(query): Query<TokenQuery>,
     Json(update): Json<PartialUpdate>,
 ) -> ApiResult {
     let read_limits = |state: &crate::ClusterState| {
+        check_volume_id(state, &name, query.volume_id)?;
         Ok(state.find_volume(&name).ok_or_else(|| ApiError::UnknownVolume { name: name.clone() })?.config.limits)
     };
-    let build_request =
-        |limits| AdminRequest::UpdateVolume { name: name.clone(), update: VolumeUpdate::SetLimits(limits) };
+    let token = bind_token(query.idempotency_token, ("limits", &update));
+    let build_request = |limits| build_update_request(&name, VolumeUpdate::SetLimits(limits), token);
     update.execute_update(&context, read_limits, build_request).await
 }
 
 /// Sets whether several clients may write to a volume at once. Turning that off is refused while a gateway holds it.
-#[utoipa::path(put, path = "/v1/volumes/{name}/writers", responses((status = OK, body = VolumeStatus)))]
-async fn set_writers(context: SharedContext, name: Path<String>, Json(request): Json<WritersRequest>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetMultiWriter(request.is_multi_writer)).await
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/writers", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn set_writers(
+    context: SharedContext,
+    name: Path<String>,
+    Query(query): Query<TokenQuery>,
+    Json(request): Json<WritersRequest>,
+) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::SetMultiWriter(request.is_multi_writer), query).await
 }
 
 /// Sets whether a volume's rebuilds start before others and do not yield to guests.
-#[utoipa::path(put, path = "/v1/volumes/{name}/rebuild-priority", responses((status = OK, body = VolumeStatus)))]
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/rebuild-priority", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
 async fn set_rebuild_priority(
     context: SharedContext,
     name: Path<String>,
+    Query(query): Query<TokenQuery>,
     Json(request): Json<RebuildPriorityRequest>,
 ) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetRebuildPriority(request.has_rebuild_priority)).await
+    update_volume(context, name, VolumeUpdate::SetRebuildPriority(request.has_rebuild_priority), query).await
 }
 
 /// Sets whether a volume refuses deletion and rollback.
-#[utoipa::path(put, path = "/v1/volumes/{name}/protection", responses((status = OK, body = VolumeStatus)))]
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/protection", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
 async fn set_protection(
     context: SharedContext,
     name: Path<String>,
+    Query(query): Query<TokenQuery>,
     Json(request): Json<ProtectionRequest>,
 ) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::SetProtection(request.is_protected)).await
+    update_volume(context, name, VolumeUpdate::SetProtection(request.is_protected), query).await
 }
 
 /// Starts to copy the blocks that a clone shares into its own files. `parent` is null once that has finished.
-#[utoipa::path(delete, path = "/v1/volumes/{name}/parent", responses((status = OK, body = VolumeStatus)))]
-async fn flatten_volume(context: SharedContext, name: Path<String>) -> ApiResult {
-    update_volume(context, name, VolumeUpdate::Flatten).await
+#[utoipa::path(
+    delete, path = "/v1/volumes/{name}/parent", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn flatten_volume(context: SharedContext, name: Path<String>, Query(query): Query<TokenQuery>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::Flatten, query).await
 }
 
 /// Reserves a volume for one gateway until it is detached, and lifts the fence of that gateway.
@@ -130,19 +157,17 @@ async fn attach_volume(
     Json(request): Json<AttachRequest>,
 ) -> ApiResult {
     let update = VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced };
-    update_volume_once(context, name, update, query.idempotency_token).await
+    update_volume(context, name, update, query).await
 }
 
 /// Ends a volume's reservation and handoff. Refused while a gateway holds the volume, unless forced.
 #[utoipa::path(
-    delete,
-    path = "/v1/volumes/{name}/attachment",
-    params(DetachQuery),
-    responses((status = OK, body = VolumeStatus))
+    delete, path = "/v1/volumes/{name}/attachment", params(DetachQuery), responses((status = OK, body = VolumeStatus))
 )]
 async fn detach_volume(context: SharedContext, name: Path<String>, Query(query): Query<DetachQuery>) -> ApiResult {
     let update = VolumeUpdate::Detach { is_forced: query.is_forced };
-    update_volume_once(context, name, update, query.idempotency_token).await
+    let query = TokenQuery { volume_id: query.volume_id, idempotency_token: query.idempotency_token };
+    update_volume(context, name, update, query).await
 }
 
 /// Lets a second gateway read a volume, and take it over with its first write.
@@ -156,7 +181,7 @@ async fn start_handoff(
     Json(request): Json<HandoffRequest>,
 ) -> ApiResult {
     let update = VolumeUpdate::SetHandoff { gateway: Some(request.gateway) };
-    update_volume_once(context, name, update, query.idempotency_token).await
+    update_volume(context, name, update, query).await
 }
 
 /// Fences the second gateway. Refused once it has taken over.
@@ -165,7 +190,7 @@ async fn start_handoff(
 )]
 async fn cancel_handoff(context: SharedContext, name: Path<String>, Query(query): Query<TokenQuery>) -> ApiResult {
     let update = VolumeUpdate::SetHandoff { gateway: None };
-    update_volume_once(context, name, update, query.idempotency_token).await
+    update_volume(context, name, update, query).await
 }
 
 /// Starts to determine what a forced recovery would lose. Changes nothing.

@@ -5,10 +5,11 @@ use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
 use super::idempotency::bind_token;
-use super::{ApiResult, Routes, SharedContext, execute_request, read_status};
+use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::AdminRequest;
 use crate::api::{
-    CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeQuery, VolumeStatus,
+    CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumeIdQuery, VolumePage, VolumeQuery,
+    VolumeStatus,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -52,13 +53,17 @@ async fn delete_volume(
 }
 
 /// Hands over to the replica on a server, and returns once it is the primary.
-#[utoipa::path(put, path = "/v1/volumes/{name}/primary", responses((status = OK, body = VolumeStatus)))]
+#[utoipa::path(
+    put, path = "/v1/volumes/{name}/primary", params(VolumeIdQuery), responses((status = OK, body = VolumeStatus))
+)]
 async fn set_primary(
     State(context): SharedContext,
     Path(name): Path<String>,
+    Query(query): Query<VolumeIdQuery>,
     Json(request): Json<SetPrimaryRequest>,
 ) -> ApiResult {
-    execute_request(&context, AdminRequest::SetPrimary { name, server: request.server }).await
+    let request = AdminRequest::SetPrimary { name: name.clone(), server: request.server };
+    execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
 }
 
 /// Starts a comparison of the replicas, or returns the one that is running.

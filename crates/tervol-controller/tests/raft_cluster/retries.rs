@@ -1,0 +1,129 @@
+//! The client repeats a request whose response was lost. That must not affect what has happened since.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::http::{Method, Uri};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use reqwest::{RequestBuilder, StatusCode};
+use serde_json::json;
+use tervol_controller::client::ApiClient;
+use tervol_transport::Role;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use crate::cluster::*;
+
+type RecordedRequest = (Method, Uri, Bytes);
+
+/// Forwards a client's requests to the leader, and records the last one.
+struct RecordingProxy {
+    http: reqwest::Client,
+    addresses: Vec<String>,
+    last_request: Mutex<Option<RecordedRequest>>,
+}
+
+impl RecordingProxy {
+    async fn start(cluster: &Cluster) -> (Arc<Self>, ApiClient) {
+        let credentials = cluster.issue_credentials("admin", Role::Admin);
+        let builder =
+            reqwest::Client::builder().tls_backend_preconfigured(credentials.build_client_config(Role::Controller));
+        let proxy = Arc::new(Self {
+            http: builder.no_proxy().build().unwrap(),
+            addresses: cluster.configs.values().map(|config| config.api_listen_address.to_string()).collect(),
+            last_request: Mutex::default(),
+        });
+        let recorder = proxy.clone();
+        let router = axum::Router::new().fallback(|method: Method, uri: Uri, body: Bytes| async move {
+            let request = (method, uri, body);
+            *recorder.last_request.lock() = Some(request.clone());
+            recorder.send_request(&request).await
+        });
+        let server_config = cluster.issue_credentials("proxy", Role::Controller).build_server_config();
+        let acceptor = TlsAcceptor::from(Arc::new(server_config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = ApiClient::new(&credentials, vec![listener.local_addr().unwrap().to_string()]).unwrap();
+        tokio::spawn(async move {
+            loop {
+                let Ok(stream) = acceptor.accept(listener.accept().await.unwrap().0).await else { continue };
+                let service = TowerToHyperService::new(router.clone());
+                tokio::spawn(
+                    hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service),
+                );
+            }
+        });
+        (proxy, client.with_leader_timeout(TEST_TIMEOUT))
+    }
+
+    fn take_request(&self) -> RecordedRequest {
+        self.last_request.lock().take().unwrap()
+    }
+
+    fn build_request(&self, address: &str, (method, uri, body): &RecordedRequest) -> RequestBuilder {
+        let request = self.http.request(method.clone(), format!("https://{address}{uri}"));
+        request.header("content-type", "application/json").body(body.clone())
+    }
+
+    async fn send_request(&self, request: &RecordedRequest) -> (StatusCode, Bytes) {
+        let send_to_leader = async {
+            loop {
+                for address in &self.addresses {
+                    let response = self.build_request(address, request).send().await.ok();
+                    if let Some(response) =
+                        response.filter(|response| response.status() != StatusCode::SERVICE_UNAVAILABLE)
+                    {
+                        return (response.status(), response.bytes().await.unwrap());
+                    }
+                }
+                tokio::time::sleep(FAILURE_TIMEOUT / 20).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, send_to_leader).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn refuse_retried_update_of_replaced_volume() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    let volume = client.create_volume("db", 1 << 20).await.unwrap();
+    let requests = [
+        client.add_grant("h1", "db").await.map(|()| proxy.take_request()),
+        client.set_primary("db", &volume.primary.unwrap()).await.map(|_| proxy.take_request()),
+        client.resize_volume("db", 1 << 20).await.map(|_| proxy.take_request()),
+        client.set_volume_limits("db", json!({"max_iops": 10})).await.map(|_| proxy.take_request()),
+        client.set_multi_writer("db", true).await.map(|_| proxy.take_request()),
+        client.set_rebuild_priority("db", true).await.map(|_| proxy.take_request()),
+        client.set_protection("db", false).await.map(|_| proxy.take_request()),
+        client.flatten_volume("db").await.map(|_| proxy.take_request()),
+        client.attach_volume("db", "h1", true).await.map(|_| proxy.take_request()),
+        client.detach_volume("db", true).await.map(|_| proxy.take_request()),
+    ];
+    client.delete_volume("db", false, true).await.unwrap();
+    client.create_volume("db", 1 << 20).await.unwrap();
+    for request in requests.map(Result::unwrap) {
+        assert_eq!(proxy.send_request(&request).await.0, StatusCode::NOT_FOUND, "request={request:?}");
+    }
+}
+
+#[tokio::test]
+async fn keep_later_settings_after_retried_update() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await.unwrap();
+    let requests = [
+        client.set_volume_limits("db", json!({"max_iops": 10})).await.map(|_| proxy.take_request()),
+        client.set_protection("db", false).await.map(|_| proxy.take_request()),
+    ];
+    client.set_volume_limits("db", json!({"max_iops": 20, "max_bytes_per_second": 1 << 30})).await.unwrap();
+    client.set_protection("db", true).await.unwrap();
+    for request in requests.map(Result::unwrap) {
+        assert_eq!(proxy.send_request(&request).await.0, StatusCode::OK, "request={request:?}");
+    }
+    let volume = client.get_volume("db").await.unwrap();
+    assert_eq!((volume.limits.max_iops, volume.is_protected), (Some(20), true));
+}
