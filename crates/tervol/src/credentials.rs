@@ -78,6 +78,9 @@ pub enum CredentialsCommand {
         /// Revoke only those that are older than this file
         #[arg(long, value_name = "FILE")]
         older_than: Option<PathBuf>,
+        /// The issuer, whose serial log also covers credentials with a future date [default: authority.pem, if it exists]
+        #[arg(long, value_name = "FILE", conflicts_with = "older_than")]
+        authority: Option<PathBuf>,
         /// Accept a name that the controllers do not know, such as that of an nbd-client or of unused credentials,
         /// and a gateway or server that running guests depend on
         #[arg(long)]
@@ -141,13 +144,19 @@ impl CredentialsCommand {
             }
             Self::Show { files, format } => show_files(files, format),
             Self::Export { file, output_directory } => export_file(&file, &output_directory),
-            Self::Revoke { name, role, older_than, force } => {
+            Self::Revoke { name, role, older_than, authority, force } => {
                 let has_file = older_than.is_some();
                 let identity = Identity { name, role };
                 let min_serial = older_than.map_or(Ok(get_current_serial()), |path| read_serial(&path, &identity))?;
                 let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
-                let api = load_client()?.api;
-                let revocation = match api.revoke_credentials(&entry, !has_file, force).await {
+                let Client { api, credentials, .. } = load_client()?;
+                let result = if has_file {
+                    api.revoke_credentials(&entry, false, force).await
+                } else {
+                    let issued_serial = read_issued_serial(authority.as_deref(), &credentials, &identity)?;
+                    api.revoke_issued_credentials(&entry, issued_serial, force).await
+                };
+                let revocation = match result {
                     // The file proves that the name exists, and no guest depends on an unknown one.
                     Err(ClientError::Api(ApiError::UnknownHolder { .. })) if has_file => {
                         api.revoke_credentials(&entry, false, true).await?
@@ -182,6 +191,19 @@ fn read_serial(path: &Path, expected: &Identity) -> Result<u64> {
     let certificate = Credentials::load(path)?.get_certificate();
     anyhow::ensure!(certificate.identity == *expected, "{path:?} belongs to {}, not {expected}", certificate.identity);
     Ok(certificate.serial)
+}
+
+/// Returns 0 if `authority` is omitted and the working directory has no authority that `client` trusts.
+fn read_issued_serial(authority: Option<&Path>, client: &Credentials, identity: &Identity) -> Result<u64> {
+    let path = authority.unwrap_or(Path::new("authority.pem"));
+    match CertificateAuthority::load_certificate(path) {
+        Ok(certificate) if client.list_authorities().contains(&certificate) => {
+            Ok(CertificateAuthority::read_issued_serial(path, identity)?)
+        }
+        _ if authority.is_none() => Ok(0),
+        Ok(_) => anyhow::bail!("authority={path:?} is not among the authorities that this client trusts"),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Changes no file unless `convert` accepts all of them.

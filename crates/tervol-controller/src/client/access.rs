@@ -66,8 +66,35 @@ impl ApiClient {
         includes_used: bool,
         is_forced: bool,
     ) -> Result<RevocationEntry, ClientError> {
-        let query = [("includes_used", includes_used), ("is_forced", is_forced)];
-        self.send_request(Method::POST, "revocations", |request| request.query(&query).json(entry)).await
+        if includes_used {
+            return self.revoke_issued_credentials(entry, 0, is_forced).await;
+        }
+        self.post_revocation(entry, 0, &[("is_forced", is_forced)]).await
+    }
+
+    /// Also revokes the serials that the controllers have seen, and those through `issued_serial`.
+    pub async fn revoke_issued_credentials(
+        &self,
+        entry: &RevocationEntry,
+        issued_serial: u64,
+        is_forced: bool,
+    ) -> Result<RevocationEntry, ClientError> {
+        let entry =
+            RevocationEntry { min_serial: entry.min_serial.max(issued_serial.saturating_add(1)), ..entry.clone() };
+        // The dry run fixes `min_serial`, so that a retry cannot cover credentials that were issued after the first attempt.
+        let flags = [("is_forced", is_forced), ("includes_used", true), ("is_dry_run", true)];
+        let entry = self.post_revocation(&entry, issued_serial, &flags).await?;
+        self.post_revocation(&entry, issued_serial, &[("is_forced", is_forced)]).await
+    }
+
+    async fn post_revocation(
+        &self,
+        entry: &RevocationEntry,
+        issued_serial: u64,
+        flags: &[(&str, bool)],
+    ) -> Result<RevocationEntry, ClientError> {
+        let path = format!("revocations?issued_serial={issued_serial}");
+        self.send_request(Method::POST, &path, |request| request.query(flags).json(entry)).await
     }
 }
 

@@ -9,8 +9,9 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::json;
+use tervol_controller::api::RevocationEntry;
 use tervol_controller::client::ApiClient;
-use tervol_transport::Role;
+use tervol_transport::{Role, get_current_serial};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
@@ -126,4 +127,16 @@ async fn keep_later_settings_after_retried_update() {
     }
     let volume = client.get_volume("db").await.unwrap();
     assert_eq!((volume.limits.max_iops, volume.is_protected), (Some(20), true));
+}
+
+#[tokio::test]
+async fn keep_later_credentials_after_retried_revocation() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    let entry = RevocationEntry { name: "alice".into(), role: "admin".into(), min_serial: get_current_serial() };
+    client.revoke_credentials(&entry, true, true).await.unwrap();
+    let request = proxy.take_request();
+    cluster.build_client(&cluster.issue_credentials("alice", Role::Admin)).get_status().await.unwrap();
+    assert_eq!(proxy.send_request(&request).await.0, StatusCode::OK);
+    assert_eq!(client.list_revocations().await.unwrap(), [entry]);
 }

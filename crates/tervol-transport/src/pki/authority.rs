@@ -12,11 +12,12 @@ use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer};
 use super::certificate::REPLACEMENT_UNIT;
 use super::credentials::{create_private_file, encode_certificate, parse_file};
 use super::identity::DOMAIN_SUFFIX;
-use super::serial_log::{allocate_serial, compute_next_serial};
+use super::serial_log::{allocate_serial, compute_next_serial, read_highest_serial};
 use super::{CertificateInfo, Credentials, CredentialsError, Identity};
 
 /// The default, P-384, makes handshakes several times slower, and a new controller gets one from every node.
 const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+const SERIAL_LOG_EXTENSION: &str = "serials";
 pub const MAX_VALIDITY: Duration = Duration::from_secs(100 * 31_557_600);
 
 pub struct CertificateAuthority {
@@ -61,7 +62,16 @@ impl CertificateAuthority {
 
     /// The serials of each identity then increase, whatever the clock does. They are recorded in `<path>.serials`.
     pub fn load_with_serial_log(path: &Path) -> Result<Self, CredentialsError> {
-        Ok(Self { serial_log_path: Some(path.with_added_extension("serials")), ..Self::load(path)? })
+        Ok(Self { serial_log_path: Some(path.with_added_extension(SERIAL_LOG_EXTENSION)), ..Self::load(path)? })
+    }
+
+    /// Returns the highest serial of `identity` in the log of the authority at `path`, or 0.
+    pub fn read_issued_serial(path: &Path, identity: &Identity) -> Result<u64, CredentialsError> {
+        let path = path.with_added_extension(SERIAL_LOG_EXTENSION);
+        match std::fs::File::open(&path).and_then(|file| read_highest_serial(&file, &identity.get_holder())) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+            result => result.map_err(|error| CredentialsError::File { path, error }),
+        }
     }
 
     /// Reads only the certificate, so the file need not contain the private key.

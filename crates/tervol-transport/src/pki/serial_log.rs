@@ -12,6 +12,13 @@ pub(super) fn compute_next_serial(previous_serial: u64, current_serial: u64) -> 
     if current_serial > previous_serial { current_serial } else { previous_serial.saturating_add(MIN_SERIAL_STEP) }
 }
 
+/// Returns 0 if `file` has no serial of `holder`.
+pub(super) fn read_highest_serial(file: &File, holder: &str) -> io::Result<u64> {
+    let text = io::read_to_string(file)?;
+    let serials = text.lines().filter_map(|line| line.strip_prefix(holder)?.strip_prefix(' ')?.parse().ok());
+    Ok(serials.max().unwrap_or(0))
+}
+
 /// Returns a serial of at least `min_serial`. An authority in a read-only directory or a pipe records none.
 pub(super) fn allocate_serial(path: &Path, holder: &str, min_serial: u64) -> io::Result<u64> {
     let unwritable_kinds = [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem, ErrorKind::NotFound];
@@ -20,9 +27,7 @@ pub(super) fn allocate_serial(path: &Path, holder: &str, min_serial: u64) -> io:
         result => result?,
     };
     file.lock()?;
-    let text = io::read_to_string(&file)?;
-    let serials = text.lines().filter_map(|line| line.strip_prefix(holder)?.strip_prefix(' ')?.parse().ok());
-    let serial = compute_next_serial(serials.max().unwrap_or(0), min_serial);
+    let serial = compute_next_serial(read_highest_serial(&file, holder)?, min_serial);
     file.write_all(format!("{holder} {serial}\n").as_bytes())?;
     file.sync_all().map(|()| serial)
 }

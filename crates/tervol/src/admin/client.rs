@@ -34,6 +34,7 @@ impl Config for ClientConfig {
 
 pub struct Client {
     pub api: ApiClient,
+    pub credentials: Credentials,
     socket_paths: BTreeMap<String, PathBuf>,
     pub(super) tls_gateways: BTreeMap<String, TlsGateway>,
 }
@@ -52,6 +53,7 @@ impl Client {
         Ok(Self {
             tls_gateways: config.tls_gateways,
             api: ApiClient::new(&credentials, validate_controllers(config.controllers)?)?.with_revocation_store(store),
+            credentials,
             socket_paths: config.gateways.into_iter().map(|(name, path)| (name, directory.join(path))).collect(),
         })
     }

@@ -1,11 +1,11 @@
-//! Gateways and the command line enforce a revocation without a controller that tells them of it.
+//! A revocation holds without a connection to the controllers, and for credentials that they have never seen.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use tervol_harness::process::run_command;
 use tervol_harness::{LocalCluster, wait_until};
-use tervol_transport::RevocationStore;
+use tervol_transport::{RevocationStore, Role, get_current_serial};
 
 use crate::support::*;
 
@@ -61,6 +61,23 @@ fn refuse_revoked_controller_in_later_command() -> Result<()> {
         ensure!(format!("{result:?}").contains("invalid peer certificate: Revoked"), "result={result:?}");
         Ok(())
     })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn revoke_unused_credentials_from_a_fast_clock() -> Result<()> {
+    let cluster = start_cluster()?;
+    let future_serial = get_current_serial() + std::time::Duration::from_secs(8 * 3600).as_micros() as u64;
+    let log_path = locate_credentials(&cluster, "authority").with_added_extension("serials");
+    std::fs::write(log_path, format!("alice.admin {future_serial}\n"))?;
+    issue_credentials(&cluster, "alice", Role::Admin)?;
+    run_line(&cluster, "credentials revoke alice --role admin --force")?;
+    let path = locate_credentials(&cluster, "alice");
+    ensure!(run_with_credentials(&cluster, &path, "status").is_err(), "the revoked credentials are accepted");
+    std::fs::remove_file(&path)?;
+    issue_credentials(&cluster, "alice", Role::Admin)?;
+    run_with_credentials(&cluster, &path, "status")?;
     cluster.close();
     Ok(())
 }

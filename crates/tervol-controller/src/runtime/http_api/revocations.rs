@@ -29,6 +29,13 @@ struct RevokeQuery {
     /// Whether to raise `min_serial` above every serial of this name and role that the controllers have seen.
     #[serde(default)]
     includes_used: bool,
+    /// The highest serial that the authority has issued to this name and role. `min_serial` may cover it, whatever its date.
+    #[serde(default)]
+    issued_serial: u64,
+    /// Whether to only return the effective time. A retry with `includes_used` can revoke later credentials, whereas a
+    /// request with the result of a dry run can be repeated.
+    #[serde(default)]
+    is_dry_run: bool,
 }
 
 /// Credentials are issued offline, so the controllers learn of an API client only when it calls.
@@ -113,7 +120,10 @@ async fn revoke_credentials(
     let RevocationEntry { name, role, min_serial } = entry;
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
-    if min_serial > get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64 {
+    let max_serial =
+        (get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64).max(query.issued_serial.saturating_add(1));
+    if min_serial > read_state(&context, |state| state.include_used_serials(&identity.get_holder(), max_serial)).await?
+    {
         return Err(refuse(format!("min_serial={min_serial} is over {MAX_SERIAL_LEAD:?} ahead of the leader's clock")));
     }
     let is_known = read_state(&context, |state| is_identity_known(&context, state, &identity)).await?;
@@ -129,6 +139,9 @@ async fn revoke_credentials(
     } else {
         min_serial
     };
+    if query.is_dry_run {
+        return Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response());
+    }
     let command = Command::RevokeCredentials { holder: identity.get_holder(), min_serial };
     commit_commands(&context, vec![command]).await?;
     // The driver does the same, but possibly after the response.
