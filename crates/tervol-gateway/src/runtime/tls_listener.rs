@@ -118,7 +118,7 @@ async fn serve_socket(
     };
     let result = tokio::select! {
         biased;
-        error = config.credentials.wait_for_refusal(&peer) => {
+        error = config.credentials.wait_for_revocation(&peer) => {
             // Only a revocation is permanent.
             if !matches!(error, TrustError::Revoked { .. }) {
                 backend.mark_peer_unreachable();

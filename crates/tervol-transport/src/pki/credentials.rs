@@ -174,9 +174,29 @@ impl Credentials {
 
     /// Completes when `peer` is no longer acceptable. Its connection must then be closed.
     pub async fn wait_for_refusal(&self, peer: &CertificateInfo) -> TrustError {
+        self.wait_for_error(peer, || self.check_certificate(peer)).await
+    }
+
+    /// Like [`Self::wait_for_refusal`], but the connection outlasts a rotation of the authority. That excludes a `peer`
+    /// that is dated after this process's new certificate: a leaked authority can sign a serial that no revocation covers.
+    pub async fn wait_for_revocation(&self, peer: &CertificateInfo) -> TrustError {
+        let check_peer = || match self.check_certificate(peer) {
+            Err(TrustError::UnknownAuthority { .. }) if peer.serial < self.get_certificate().serial => {
+                self.trust.check_revocation(peer)
+            }
+            result => result,
+        };
+        self.wait_for_error(peer, check_peer).await
+    }
+
+    async fn wait_for_error(
+        &self,
+        peer: &CertificateInfo,
+        check_peer: impl Fn() -> Result<(), TrustError>,
+    ) -> TrustError {
         let mut changes = self.trust.changes.subscribe();
         loop {
-            if let Err(error) = self.check_certificate(peer) {
+            if let Err(error) = check_peer() {
                 return error;
             }
             let validity = peer.expires_at.duration_since(SystemTime::now()).unwrap_or_default();

@@ -5,7 +5,6 @@ use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{Load, LoadOptions, LocalCluster, wait_until};
 use tervol_transport::{Credentials, Role};
@@ -105,23 +104,43 @@ fn rotate_credentials_and_authority_under_load() -> Result<()> {
     Ok(())
 }
 
+/// Returns an `nbdcopy` that has connected before the rotation.
+fn rotate_authority_with_nbd_connection(cluster: &LocalCluster) -> Result<ChildGuard> {
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(cluster, "volume uri db --tls")?;
+    // nbdcopy keeps its connection while it waits for input.
+    let mut command = cluster.get_network().create_command("nbdcopy");
+    let copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+    wait_for_recorded_writer(cluster, "db")?;
+    run_line(cluster, "credentials create-authority --output new.pem")?;
+    update_files(cluster, "trust", "nbd-client.pem --authority authority.pem --authority new.pem", 1)?;
+    update_files(cluster, "rotate", "nbd-client.pem --authority new.pem", 2)?;
+    update_files(cluster, "trust", "nbd-client.pem --authority new.pem", 3)?;
+    Ok(copy)
+}
+
 #[test]
 fn keep_nbd_connection_over_tls_across_rotation_of_authority() -> Result<()> {
     let cluster = start_cluster()?;
-    cluster.create_volume("db", MIB)?;
-    let uri = run_line(&cluster, "volume uri db --tls")?;
-    // nbdcopy keeps its connection while it waits for input.
-    let mut command = cluster.get_network().create_command("nbdcopy");
-    let mut copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
-    wait_for_recorded_writer(&cluster, "db")?;
-    run_line(&cluster, "credentials create-authority --output new.pem")?;
-    update_files(&cluster, "trust", "nbd-client.pem --authority authority.pem --authority new.pem", 1)?;
-    update_files(&cluster, "rotate", "nbd-client.pem --authority new.pem", 2)?;
-    update_files(&cluster, "trust", "nbd-client.pem --authority new.pem", 3)?;
+    let mut copy = rotate_authority_with_nbd_connection(&cluster)?;
     copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
-    expect_known_failure("the write has failed", || {
-        copy.wait()?.success().then_some(()).context("the write has failed")
+    ensure!(copy.wait()?.success(), "the write has failed");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn close_revoked_nbd_connection_of_dropped_authority() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut copy = rotate_authority_with_nbd_connection(&cluster)?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --older-than nbd-client.pem")?;
+    wait_until(TIMEOUT, || {
+        let log = fs::read_to_string(cluster.get_cluster_directory().join("logs/gateway-1.log"))?;
+        let is_closed = log.lines().any(|line| line.contains("closed an NBD connection") && line.contains("revoked"));
+        is_closed.then_some(()).context("the connection is open")
     })?;
+    copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
+    ensure!(!copy.wait()?.success(), "the revoked client has written");
     cluster.close();
     Ok(())
 }
