@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tervol_protocol::{ServerId, Timestamp};
+use tervol_protocol::{ReplicaSpace, ServerId, Timestamp};
 
 use super::StatusReader;
 use super::admin::Step;
 use super::claims::compute_demand;
-use super::ledger::SpaceAccount;
+use super::ledger::{Demand, SpaceAccount};
 use super::placement::{PlacementRequest, check_server};
 use super::servers::ServerTable;
 use super::view::VolumeView;
@@ -101,6 +101,25 @@ pub(super) fn choose_purge_step(state: &ClusterState, item: &RetainedItem, cause
     Step::Propose(Command::Purge { retention_id: item.retention.id, cause }, Vec::new())
 }
 
+/// Returns whether a server refuses new replicas for lack of space that a purge is about to free.
+pub(super) fn is_purge_pending(state: &ClusterState, servers: &ServerTable) -> bool {
+    state.get_servers().keys().any(|&server_id| {
+        let server = servers.get_observation(server_id);
+        let space = &server.space;
+        let is_refusing = !space.has_free_space(Demand::default()) || space.get_report().is_out_of_resources;
+        let is_freeing =
+            || iter_purged_replicas(state, space).next().is_some() || !list_server_items(state, server_id).is_empty();
+        server.is_online() && is_refusing && is_freeing()
+    })
+}
+
+/// Iterates over the replicas of purged volumes that the server still reports.
+fn iter_purged_replicas<'a>(state: &ClusterState, space: &'a SpaceAccount) -> impl Iterator<Item = &'a ReplicaSpace> {
+    space.get_report().replicas.iter().filter(|replica| {
+        !state.get_volumes().contains_key(&replica.volume_id) && !state.is_volume_unresolved(replica.volume_id)
+    })
+}
+
 /// Returns what the purge of `item` frees on one server. A hidden snapshot counts for itself, not for its volume.
 fn count_item_bytes(item: &RetainedItem, space: &SpaceAccount) -> u64 {
     let Some(replica) = space.find_replica(item.record.config.volume_id) else { return 0 };
@@ -134,12 +153,8 @@ fn count_required_items(
     items: &[RetainedItem],
     is_sufficient: impl Fn(u64) -> bool,
 ) -> Option<usize> {
-    let reported_replicas = space.get_report().replicas.iter();
-    let purged_replicas = reported_replicas.filter(|replica| {
-        !state.get_volumes().contains_key(&replica.volume_id) && !state.is_volume_unresolved(replica.volume_id)
-    });
     // An upper bound, so that nothing more is purged for space that is about to become free.
-    let mut freed_bytes = purged_replicas.map(|replica| replica.get_copy_bytes()).sum();
+    let mut freed_bytes = iter_purged_replicas(state, space).map(|replica| replica.get_copy_bytes()).sum();
     for (index, item) in items.iter().enumerate() {
         if is_sufficient(freed_bytes) {
             return Some(index);

@@ -105,6 +105,26 @@ fn purge_only_the_oldest_items_of_a_filling_server() {
 }
 
 #[test]
+fn delay_creation_until_purge_has_freed_space() {
+    for (usable_percent, is_success_expected) in [(62, true), (60, false)] {
+        let (mut fixture, server_ids) = fill_three_servers(&[5, 55]);
+        delete_volume(&mut fixture, "volume-0");
+        for &server_id in &server_ids[..3] {
+            fixture.get_server(server_id).registration.free_bytes = usable_percent << 30;
+            fixture.send(server_id, ControlRequest::Heartbeat(fixture.build_heartbeat(server_id)));
+        }
+        fixture.submit(build_creation("db", VOLUME_BYTES)).unwrap();
+        assert_eq!(fixture.core.poll_admin_reply(), None);
+        fixture.run_for(TIMEOUT * 3);
+        match fixture.core.poll_admin_reply().unwrap().1 {
+            Ok(_) if is_success_expected => {}
+            Err(ApiError::PlacementImpossible { .. }) if !is_success_expected => {}
+            result => panic!("usable_percent={usable_percent} result={result:?}"),
+        }
+    }
+}
+
+#[test]
 fn purge_what_blocks_a_rebuild() {
     let (mut fixture, server_ids) = fill_three_servers(&[60]);
     fixture.create_volume("db").unwrap();

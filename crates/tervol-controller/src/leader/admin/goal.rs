@@ -5,7 +5,7 @@ use tervol_protocol::{ControlCommand, REPLICA_COUNT, ServerId, VolumeId};
 use super::{AdminReply, Step};
 use crate::api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
-use crate::leader::retention::choose_purge_step;
+use crate::leader::retention::{choose_purge_step, is_purge_pending};
 use crate::leader::servers::Resource;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_flattening};
 use crate::leader::view::ClusterView;
@@ -30,6 +30,15 @@ pub(super) enum Goal {
 pub(super) enum InitialContent {
     Empty { size_bytes: u64, import_token: Option<u64> },
     Clone(CloneGoal),
+}
+
+impl InitialContent {
+    fn place_replicas(&self, cluster: ClusterView, name: &str, token: u64) -> Result<Step, ApiError> {
+        match self {
+            Self::Empty { size_bytes, import_token } => place_volume(cluster, name, *size_bytes, token, *import_token),
+            Self::Clone(goal) => place_clone(cluster, goal, name, token),
+        }
+    }
 }
 
 impl Goal {
@@ -65,11 +74,11 @@ impl Goal {
                 None if cluster.state.is_creation_deleted(name, token) => {
                     return Err(ApiError::ResultDeleted { name: name.into() });
                 }
-                None => match content {
-                    InitialContent::Empty { size_bytes, import_token } => {
-                        place_volume(cluster, name, *size_bytes, token, *import_token)?
+                None => match content.place_replicas(cluster, name, token) {
+                    Err(ApiError::PlacementImpossible { .. }) if is_purge_pending(cluster.state, cluster.servers) => {
+                        Step::Wait
                     }
-                    InitialContent::Clone(goal) => place_clone(cluster, goal, name, token)?,
+                    result => result?,
                 },
                 Some(record) if record.creation_token != token => {
                     return Err(ApiError::VolumeExists { name: name.into() });
