@@ -144,7 +144,7 @@ impl AttachedVolume {
     ) {
         self.take_over_for_write(request, outputs);
         if request.is_mutation() {
-            self.write_access.record_write(client_id);
+            outputs.have_writers_changed |= self.write_access.record_write(client_id);
         }
         self.detector.record_activity();
         outputs.counters.restricted_requests += u64::from(self.flow.is_window_full());
@@ -288,8 +288,7 @@ impl AttachedVolume {
     /// Sends a change of the writer to the controller, and repeats it at each tick until the config shows it. Must precede
     /// [`Self::send_due_requests`].
     pub fn report_writer(&mut self, now: Timestamp, boot_id: BootId, outputs: &mut Outputs) {
-        let writers = self.write_access.list_writers();
-        let writer = (!writers.is_empty()).then_some(WriterRecord { writers, boot_id });
+        let writer = self.write_access.build_record(boot_id);
         let recorded_writer = if self.is_holder() { &self.config.writer } else { &self.config.standby_writer };
         let is_due = writer != self.reported_writer || now >= self.next_tick;
         if is_due && writer != *recorded_writer {

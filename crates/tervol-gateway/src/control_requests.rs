@@ -66,6 +66,7 @@ pub(crate) struct ControlRequests {
     queries: BTreeMap<QueryId, PendingQuery>,
     /// By request ID.
     attaches: BTreeMap<u64, PendingAttach>,
+    pub are_attaches_paused: bool,
     detaches: BTreeMap<VolumeId, PendingDetach>,
 }
 
@@ -77,6 +78,7 @@ impl ControlRequests {
             timeouts,
             queries: BTreeMap::new(),
             attaches: BTreeMap::new(),
+            are_attaches_paused: false,
             detaches: BTreeMap::new(),
         }
     }
@@ -216,7 +218,7 @@ impl ControlRequests {
             for WaitingClient { client_id, .. } in attach.clients.extract_if(.., |client| now >= client.deadline) {
                 outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(timeout_error.clone()) });
             }
-            if schedule_send(&mut attach.next_send) {
+            if schedule_send(&mut attach.next_send) && !self.are_attaches_paused {
                 // A client that has left must not fence another gateway.
                 let is_forced = attach.clients.iter().any(|client| client.is_forced);
                 outputs.send_control(ControlRequest::Attach {

@@ -123,6 +123,8 @@ pub enum ControlError {
         "volume {name:?} is locked for {peer}, which may reconnect: if it is gone, run `tervol volume detach --force`"
     )]
     AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
+    #[error("the gateway cannot record the client for its next process: {reason}")]
+    StateNotSaved { reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

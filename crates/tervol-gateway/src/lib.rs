@@ -20,6 +20,7 @@ mod readers;
 mod request_queue;
 pub mod runtime;
 mod timeouts;
+mod writer_replay;
 
 pub use counters::Counters;
 pub use gateway::pinned_name::format_pinned_name;

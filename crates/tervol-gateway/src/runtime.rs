@@ -14,7 +14,9 @@ mod restart;
 mod servers;
 mod shards;
 mod socket_peer;
+mod state_file;
 mod tls_listener;
+mod writer_file;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -34,7 +36,9 @@ pub use self::shards::Shards;
 pub use self::socket_peer::get_kernel_boot_id;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
+use self::writer_file::WriterFile;
 use crate::GatewayOptions;
+use crate::timeouts::Timeouts;
 
 #[derive(Clone, Debug)]
 pub struct RuntimeConfig {
@@ -80,7 +84,14 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), RuntimeError> {
     let drain_timeout = config.options.failure_timeout * 2;
-    let backend = Arc::new(VolumeBackend::new(shards.clone(), config.is_attach_forced, config.is_user_isolated));
+    let timeouts = Timeouts::new(config.options.failure_timeout);
+    let writer_file = WriterFile::load(&config.socket_path, shards.clone(), timeouts);
+    let backend = Arc::new(VolumeBackend::new(
+        shards.clone(),
+        writer_file.clone(),
+        config.is_attach_forced,
+        config.is_user_isolated,
+    ));
     let is_successor = restarter.as_ref().is_some_and(Restarter::is_successor);
     let restored_servers =
         restarter.as_mut().map_or(Ok(None), |restarter| restarter.restore_servers(&config, &backend));
@@ -96,10 +107,12 @@ pub async fn run(
     let result = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
     result.unwrap_or_else(|error| tracing::warn!(%error, "cannot send READY=1 to NOTIFY_SOCKET"));
     let (control_sender, control_receiver) = mpsc::channel(CONTROL_QUEUE_CAPACITY);
+    writer_file.start_replay();
     let mut drivers = shards.start_drivers(&config, &network, &control_sender);
     let mut controller_link = JoinSet::new();
     let (list_sender, list_receiver) = mpsc::channel(1);
-    controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
+    controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone(), writer_file.clone()));
+    controller_link.spawn(writer_file.synchronize_writers(control_sender.clone()));
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();

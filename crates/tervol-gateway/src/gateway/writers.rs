@@ -1,9 +1,10 @@
 //! Admits one writer per volume among the clients that share this gateway's attachment.
 
-use tervol_protocol::{AttachError, NbdPeer, Timestamp, VolumeConfig, Writer};
+use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, Writer};
 
 use super::GatewayCore;
 use crate::attachment::AttachedVolume;
+use crate::writer_replay::AttachmentWriters;
 use crate::{ClientId, ControlError};
 
 impl GatewayCore {
@@ -55,7 +56,44 @@ impl GatewayCore {
     /// `writer` must be unable to reconnect.
     pub(crate) fn remove_absent_writer(&mut self, writer: Writer) {
         self.volumes.values_mut().for_each(|volume| volume.write_access.remove_absent_writer(writer));
+        self.outputs.have_writers_changed = true;
         self.deadline = Timestamp::default();
+    }
+
+    /// Returns whether a volume may have lost a writer since the last call.
+    pub(crate) fn take_writer_change(&mut self) -> bool {
+        std::mem::take(&mut self.outputs.have_writers_changed)
+    }
+
+    pub(crate) fn iter_attachment_writers(&self) -> impl Iterator<Item = AttachmentWriters> {
+        self.volumes.values().map(|volume| AttachmentWriters {
+            cluster_id: volume.config.cluster_id,
+            volume_id: volume.config.volume_id,
+            attachment: Attachment { gateway_id: self.gateway_id, generation: volume.get_generation() },
+            record: volume.write_access.build_record(self.boot_id),
+        })
+    }
+
+    /// While `is_paused`, clients wait for new attachments as if no controller answered.
+    pub(crate) fn set_attaches_paused(&mut self, is_paused: bool) {
+        self.control_requests.are_attaches_paused = is_paused;
+        self.deadline = Timestamp::default();
+    }
+
+    /// Returns false while the client may write and the controllers' record lacks it.
+    pub(crate) fn is_writer_recorded(&mut self, client_id: ClientId) -> bool {
+        let gateway_id = self.gateway_id;
+        let Some(volume) = self.find_client_volume(client_id) else { return true };
+        let Some(writer) = volume.write_access.find_writer(client_id) else { return true };
+        volume.config.find_writer_record(gateway_id).is_some_and(|record| record.writers.contains(&writer))
+    }
+
+    /// Returns whether only a client of version 0.1.0, which may yet reconnect, competes for the right to write to `name`.
+    pub(crate) fn is_unrecorded_writer_awaited(&self, name: &str) -> bool {
+        self.volumes.values().filter(|volume| volume.config.name == name).any(|volume| {
+            let is_exclusive = volume.lock_token.is_none() && !volume.config.is_multi_writer;
+            is_exclusive && volume.write_access.list_writers() == [Writer::UNRECORDED]
+        })
     }
 
     /// Returns the writers that a new attachment with `config` takes over from the one that it replaces.
@@ -69,7 +107,7 @@ impl GatewayCore {
         is_absent.then(|| record.writers.clone())
     }
 
-    fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {
+    pub(crate) fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {
         self.volumes.get_mut(self.clients.get(&client_id)?.as_ref().ok()?)
     }
 }

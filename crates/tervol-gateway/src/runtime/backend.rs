@@ -15,12 +15,14 @@ use super::export_filter::ExportFilter;
 use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
+use super::writer_file::{WriterFile, wait_until};
 use crate::gateway::pinned_name::strip_pin;
 use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name, split_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
+    writer_file: Arc<WriterFile>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: NbdPeer,
@@ -32,9 +34,15 @@ pub(super) struct VolumeBackend {
 }
 
 impl VolumeBackend {
-    pub fn new(shards: Arc<Shards>, is_attach_forced: bool, is_user_isolated: bool) -> Self {
+    pub fn new(
+        shards: Arc<Shards>,
+        writer_file: Arc<WriterFile>,
+        is_attach_forced: bool,
+        is_user_isolated: bool,
+    ) -> Self {
         Self {
             shards,
+            writer_file,
             is_attach_forced,
             is_user_isolated,
             peer: NbdPeer::Unknown,
@@ -48,6 +56,7 @@ impl VolumeBackend {
     pub fn bind_tls_peer(&self, peer: NbdPeer, lock_token: u64, filter: ExportFilter) -> Self {
         Self {
             shards: self.shards.clone(),
+            writer_file: self.writer_file.clone(),
             peer,
             lock_token: Some(lock_token),
             filter: Some(filter),
@@ -113,6 +122,7 @@ impl Backend for VolumeBackend {
             let filter = if self.is_user_isolated { build_user_filter(credentials) } else { None };
             Arc::new(Self {
                 shards: self.shards.clone(),
+                writer_file: self.writer_file.clone(),
                 peer: identify_process(credentials),
                 filter,
                 writer: OnceLock::new(),
@@ -164,17 +174,27 @@ impl Backend for VolumeBackend {
         let may_force = self.is_attach_forced && is_writer;
         let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
         let locked_name = self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token));
-        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
-        let result = match self.attach_client(&locked_name, may_force && name.ends_with(FORCE_SUFFIX)).await {
-            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
-                self.attach_client(&locked_name, true).await
-            }
-            result => result,
+        let mut export = loop {
+            // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
+            let result = match self.attach_client(&locked_name, may_force && name.ends_with(FORCE_SUFFIX)).await {
+                Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
+                    self.attach_client(&locked_name, true).await
+                }
+                result => result,
+            };
+            let export = result.map_err(convert_control_error)?.check_pin(pinned_name)?;
+            let shard = export.shared.clone();
+            remove_exited_writers(&shard).await;
+            let deadline = self.writer_file.find_unrecorded_writer_deadline(&shard, &locked_name, self.peer);
+            let Some(deadline) = deadline.filter(|_| is_writer) else { break export };
+            // A client on the socket would exclude an old guest over TLS.
+            drop(export);
+            wait_until(deadline, || !shard.lock_state().core.is_unrecorded_writer_awaited(&locked_name)).await;
         };
-        let mut export = result.map_err(convert_control_error)?.check_pin(pinned_name)?;
-        remove_exited_writers(&export.shared).await;
-        let peer = is_writer.then_some(self.peer);
-        let may_write = export.shared.update_state(|state| state.core.admit_client(export.client_id, peer));
+        let may_write = match is_writer {
+            true => self.writer_file.admit_writer(&export.shared, export.client_id, self.peer).await,
+            false => export.shared.update_state(|state| state.core.admit_client(export.client_id, None)),
+        };
         export.is_read_only = !may_write.map_err(convert_control_error)?;
         if !export.is_read_only && matches!(self.peer, NbdPeer::Host(_)) {
             self.writer.get_or_init(|| export.guard.clone());

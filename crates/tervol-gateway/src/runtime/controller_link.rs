@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 
 use super::reporter::AttachmentList;
 use super::shards::Shards;
+use super::writer_file::WriterFile;
 
 /// Exceeds one message for each volume and listing. The shards repeat a message that is lost.
 pub(super) const CONTROL_QUEUE_CAPACITY: usize = 8192;
@@ -17,6 +18,7 @@ pub(super) async fn relay_messages(
     mut requests: mpsc::Receiver<Message>,
     attachment_lists: mpsc::Sender<AttachmentList>,
     shards: Arc<Shards>,
+    writer_file: Arc<WriterFile>,
 ) {
     let mut events = Vec::new();
     loop {
@@ -28,14 +30,21 @@ pub(super) async fn relay_messages(
                         events.iter().for_each(|event| event.clone().deliver_to(&mut state.core, shard.get_time()));
                     });
                 }
-                events.drain(..).filter_map(find_attachment_list).for_each(|list| _ = attachment_lists.try_send(list));
+                for command in events.drain(..).filter_map(find_command) {
+                    writer_file.handle_command(&command);
+                    // During the replay, a list may lack writers for which its attachments must be kept.
+                    if let ControlCommand::AttachmentList { boot_id, attachments } = *command
+                        && !writer_file.is_replaying()
+                    {
+                        let _ = attachment_lists.try_send((boot_id, attachments));
+                    }
+                }
             }
         }
     }
 }
 
-fn find_attachment_list(event: NetworkEvent) -> Option<AttachmentList> {
+fn find_command(event: NetworkEvent) -> Option<Box<ControlCommand>> {
     let NetworkEvent::Message { message: Message::ControlCommand(command), .. } = event else { return None };
-    let ControlCommand::AttachmentList { boot_id, attachments } = *command else { return None };
-    Some((boot_id, attachments))
+    Some(command)
 }

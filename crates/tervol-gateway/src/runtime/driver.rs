@@ -11,7 +11,7 @@ use tervol_nbd::MemoryPool;
 use tervol_protocol::{GuestLatency, LatencyKind, Message, NetworkOutput, Node, NodeId, Timestamp, VolumeSummary};
 use tervol_transport::{Network, NetworkEvent};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, QueryId};
@@ -143,7 +143,12 @@ impl State {
 }
 
 /// Returns once `is_stopping` is set and all volumes are detached.
-pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, control_sender: mpsc::Sender<Message>) {
+pub(super) async fn drive_core(
+    shared: Arc<SharedCore>,
+    mut network: Network,
+    control_sender: mpsc::Sender<Message>,
+    writer_changes: Arc<Notify>,
+) {
     let mut events: Vec<NetworkEvent> = Vec::new();
     let mut timer = pin!(tokio::time::sleep_until(shared.origin));
     poll_fn(|context| {
@@ -157,6 +162,9 @@ pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, co
             let deadline = shared.origin + state.core.advance(now).0;
             state.send_outputs(&mut network, &control_sender);
             state.route_events(now);
+            if state.core.take_writer_change() {
+                writer_changes.notify_one();
+            }
             // The connections send these replies before the next batch is read, so that their guests work in parallel.
             if has_events {
                 context.waker().wake_by_ref();

@@ -8,7 +8,7 @@ use tervol_nbd::MemoryPool;
 use tervol_protocol::{Message, ShardIndex};
 use tervol_transport::Network;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::RuntimeConfig;
@@ -21,6 +21,8 @@ pub struct Shards {
     memory_pool: Arc<MemoryPool>,
     /// Held from the selection of a shard until it has started its attach.
     selection_lock: Mutex<()>,
+    /// Notified when a volume may have lost a writer.
+    pub(super) writer_changes: Arc<Notify>,
     _stop_senders: Vec<oneshot::Sender<Infallible>>,
 }
 
@@ -34,7 +36,13 @@ impl Shards {
             shards.push(Arc::new(SharedCore::new(core, runtime, memory_pool.clone())));
             stop_senders.push(stop_sender);
         }
-        Ok(Arc::new(Self { shards, memory_pool, selection_lock: Mutex::default(), _stop_senders: stop_senders }))
+        Ok(Arc::new(Self {
+            shards,
+            memory_pool,
+            selection_lock: Mutex::default(),
+            writer_changes: Arc::default(),
+            _stop_senders: stop_senders,
+        }))
     }
 
     /// The drivers send their messages for the controller to `control_sender`.
@@ -51,9 +59,10 @@ impl Shards {
             let mut network = network.start_gateway_shard(shard_index);
             let shard = shard.clone();
             let control_sender = control_sender.clone();
+            let writer_changes = self.writer_changes.clone();
             drivers.spawn(async move {
                 network.enable_polling(poll_duration);
-                drive_core(shard, network, control_sender).await;
+                drive_core(shard, network, control_sender, writer_changes).await;
             });
         }
         drivers

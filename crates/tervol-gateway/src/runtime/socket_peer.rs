@@ -1,11 +1,14 @@
 //! Identifies the process and the user at the other end of the NBD socket. Everything here blocks.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use nix::unistd::{Uid, User};
 use procfs::process::{Process, StatFlags};
 use rustix::io::Errno;
+use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, test_kill_process};
+use rustix::time::{ClockId, clock_gettime};
 use tervol_protocol::{GatewayId, NbdPeer};
 use tokio::net::unix::UCred;
 
@@ -33,6 +36,18 @@ pub(super) fn has_process_exited(peer: NbdPeer) -> bool {
         NbdPeer::Process { pid, start_id } => find_start_id(pid) != Some(start_id),
         NbdPeer::Host(_) | NbdPeer::Unknown | NbdPeer::Unrecorded => false,
     }
+}
+
+/// Returns the present time on the clock of a process's start time.
+pub(super) fn get_uptime_ticks() -> u64 {
+    let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).expect("the uptime is not negative");
+    (uptime * clock_ticks_per_second() as u32).as_secs()
+}
+
+/// Returns false if the start time of `peer` is unknown.
+pub(super) fn has_started_since(peer: NbdPeer, uptime_ticks: u64) -> bool {
+    let NbdPeer::Process { start_id: start_id @ 1.., .. } = peer else { return false };
+    start_id.wrapping_sub(get_kernel_boot_id()) >= uptime_ticks
 }
 
 /// Returns `None` if the process has exited, or if `/proc` hides the processes of other users.

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::mock_cluster::{MockCluster, get_server};
 use crate::scenario::FAILURE_TIMEOUT;
 
-async fn start_network(
+pub async fn start_network(
     authority: &CertificateAuthority,
     name: &str,
     role: Role,
@@ -31,11 +31,11 @@ async fn start_network(
     network
 }
 
-fn get_address(network: &Network) -> String {
+pub fn get_address(network: &Network) -> String {
     network.get_local_address().unwrap().to_string()
 }
 
-async fn serve_node(node_id: NodeId, mut network: Network, cluster: Arc<Mutex<MockCluster>>) {
+pub async fn serve_node(node_id: NodeId, mut network: Network, cluster: Arc<Mutex<MockCluster>>) {
     let mut events = Vec::new();
     loop {
         network.receive_events(&mut events).await;
@@ -46,6 +46,27 @@ async fn serve_node(node_id: NodeId, mut network: Network, cluster: Arc<Mutex<Mo
                 network.send(source, Lane::Foreground, reply);
             }
         }
+    }
+}
+
+pub fn build_runtime_config(socket_path: &std::path::Path) -> RuntimeConfig {
+    let options = GatewayOptions {
+        name: "gateway".to_owned(),
+        boot_id: BootId(1),
+        instance: Default::default(),
+        failure_timeout: FAILURE_TIMEOUT * 5,
+    };
+    RuntimeConfig {
+        options,
+        socket_path: socket_path.to_owned(),
+        shard_count: 3,
+        poll_duration: Default::default(),
+        has_group_access: false,
+        is_user_isolated: false,
+        metrics_address: None,
+        request_memory_bytes: 512 << 20,
+        tls: None,
+        is_attach_forced: false,
     }
 }
 
@@ -65,24 +86,7 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
 
     let directory = tempfile::tempdir().unwrap();
     let socket_path = directory.path().join("nbd.sock");
-    let options = GatewayOptions {
-        name: "gateway".to_owned(),
-        boot_id: BootId(1),
-        instance: Default::default(),
-        failure_timeout: FAILURE_TIMEOUT * 5,
-    };
-    let config = RuntimeConfig {
-        options,
-        socket_path: socket_path.clone(),
-        shard_count: 3,
-        poll_duration: Default::default(),
-        has_group_access: false,
-        is_user_isolated: false,
-        metrics_address: None,
-        request_memory_bytes: 512 << 20,
-        tls: None,
-        is_attach_forced: false,
-    };
+    let config = build_runtime_config(&socket_path);
     let shards = Shards::start(&config).await.unwrap();
     let (shutdown_sender, shutdown) = oneshot::channel();
     let gateway = tokio::spawn(run(config, None, network, shards.clone(), async { shutdown.await.unwrap() }));

@@ -1,5 +1,7 @@
 //! What a new connection to a gateway gets, after faults and beside other clients.
 
+mod gateway_restarts;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::process::{Command, Stdio};

@@ -270,3 +270,22 @@ fn keep_volume_for_unreachable_writer_until_it_reconnects() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_writer_over_tls_until_controllers_have_recorded_it() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.arg("-r").args(arguments.replace("export=db", "export=db+read-only").split(' '));
+    let mut reader = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    // The first prompt follows the handshake.
+    reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let open_writer = || run_tool(&cluster, &format!("qemu-io {arguments} -c flush"));
+    assert_error(open_writer(), "no controller answered");
+    cluster.start_all_nodes()?;
+    wait_until(TIMEOUT, open_writer)?;
+    cluster.close();
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! A file beside the NBD socket that passes state to the gateway's next process, also after a crash. Everything here blocks.
+//!
+//! The file is never flushed, so it is valid only during the kernel boot that wrote it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::socket_peer::get_kernel_boot_id;
+
+/// Increment with every change of a type that is saved in a [`StateFile`].
+const FORMAT_VERSION: u32 = 1;
+
+pub(super) struct StateFile {
+    path: PathBuf,
+    /// The file's content, or empty if that is unknown.
+    saved_bytes: Mutex<Vec<u8>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write path={path:?}: {error}")]
+pub(super) struct SaveError {
+    path: PathBuf,
+    error: io::Error,
+}
+
+impl StateFile {
+    pub fn new(socket_path: &Path, extension: &str) -> Self {
+        Self { path: socket_path.with_added_extension(extension), saved_bytes: Mutex::default() }
+    }
+
+    /// Returns `None` unless a process of this kernel boot has saved a state.
+    pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
+        let read_state = || -> Result<_, Box<dyn std::error::Error>> {
+            let bytes = match fs::read(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+            match postcard::take_from_bytes::<(u32, u64)>(&bytes)? {
+                ((_, kernel_boot_id), _) if kernel_boot_id != get_kernel_boot_id() => Ok(None),
+                ((FORMAT_VERSION, _), remainder) => Ok(Some(postcard::from_bytes(remainder)?)),
+                ((version, _), _) => Err(format!("format_version={version} is not {FORMAT_VERSION}").into()),
+            }
+        };
+        // A power loss can leave any content.
+        read_state().inspect_err(|error| tracing::warn!(path = ?self.path, %error, "ignoring a state file")).ok()?
+    }
+
+    /// Replaces the file atomically, unless `build_state` returns `None`. Concurrent calls save their states in the order in
+    /// which they have built them.
+    pub fn save_state<T: Serialize>(&self, build_state: impl FnOnce() -> Option<T>) -> Result<(), SaveError> {
+        let mut saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
+        let Some(state) = build_state() else { return Ok(()) };
+        let bytes =
+            postcard::to_stdvec(&(FORMAT_VERSION, get_kernel_boot_id(), state)).expect("the state is encodable");
+        if bytes != *saved_bytes {
+            saved_bytes.clear();
+            self.replace_file(&bytes).map_err(|error| SaveError { path: self.path.clone(), error })?;
+            *saved_bytes = bytes;
+        }
+        Ok(())
+    }
+
+    /// Removes the file if the last attempt to save has failed. Returns whether the next process will find no outdated state.
+    pub fn remove_outdated_state(&self) -> bool {
+        let saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
+        !saved_bytes.is_empty() || fs::remove_file(&self.path).is_ok() || !self.path.is_file()
+    }
+
+    fn replace_file(&self, bytes: &[u8]) -> io::Result<()> {
+        // The name is constant, so that crashes leave at most one such file.
+        let temporary_path = self.path.with_added_extension("new");
+        let _ = fs::remove_file(&temporary_path);
+        File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?.write_all(bytes)?;
+        fs::rename(temporary_path, &self.path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn load_only_intact_state_of_this_kernel_boot() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = StateFile::new(&directory.path().join("nbd.sock"), "test");
+        assert_eq!(file.load_state::<u64>(), None);
+        file.save_state(|| Some(7u64)).unwrap();
+        file.save_state(|| None::<u64>).unwrap();
+        assert_eq!(file.load_state(), Some(7u64));
+        for bytes in [Vec::new(), postcard::to_stdvec(&(FORMAT_VERSION, !get_kernel_boot_id(), 7u64)).unwrap()] {
+            fs::write(&file.path, bytes).unwrap();
+            assert_eq!(file.load_state::<u64>(), None);
+        }
+    }
+}
