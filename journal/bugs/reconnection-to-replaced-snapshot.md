@@ -6,9 +6,14 @@
 
 **Cause.** An NBD client identifies its export only by name, and a reconnection looks like a new client.
 
-**Fix.** `snapshot uri` prints the export name with the IDs of the cluster, the volume and the snapshot. A client that is configured with the bare name is
-still affected, because the protocol gives the gateway nothing by which to recognize it.
+**Fix.** `snapshot uri` prints the export name with the IDs of the cluster, the volume and the snapshot. That first fix left out the bare name, on the wrong
+assumption that the gateway cannot recognize a client. It identifies readers as it does writers, and saves each open connection's IDs in a file beside its socket. A client
+that has not closed its connection is refused any other snapshot of that name.
 
-**Cost.** A stored URI no longer follows a snapshot's rotation.
+**Cost.** A stored URI no longer follows a snapshot's rotation. A connection by bare name costs one small file write. If such a client over TLS is killed, its host needs
+`snapshot uri` once after the next rotation.
 
-**Tests.** `refuse_uri_of_replaced_snapshot`, and `refuse_reconnection_by_name_to_replaced_snapshot` as an expected failure.
+**Limit.** The file does not outlive a reboot of the gateway's machine, although a client over TLS does.
+
+**Tests.** `refuse_uri_of_replaced_snapshot`, `refuse_reconnection_by_name_to_replaced_snapshot`,
+`refuse_replaced_snapshot_only_to_process_that_lost_its_connection` and `refuse_replaced_snapshot_to_absent_host_until_it_states_the_ids`.

@@ -210,7 +210,7 @@ impl GatewayCore {
 
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
     pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
-        self.readers.find_listing(client_id)
+        Some(&self.readers.find_reader(client_id)?.listing)
     }
 
     /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.

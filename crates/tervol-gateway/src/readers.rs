@@ -93,9 +93,9 @@ impl ReaderSet {
         self.clients.contains_key(&client_id)
     }
 
-    pub fn find_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
+    pub fn find_reader(&self, client_id: ClientId) -> Option<&SnapshotReader> {
         let ReaderState::Open(reader) = &self.clients.get(&client_id)?.state else { return None };
-        Some(&reader.listing)
+        Some(reader)
     }
 
     /// Reads have no effect, so the unanswered ones fail at once.

@@ -8,6 +8,7 @@ mod backend;
 mod controller_link;
 mod driver;
 mod export_filter;
+mod reader_file;
 mod release;
 mod reporter;
 mod restart;
@@ -30,6 +31,7 @@ use tokio::task::{JoinError, JoinSet};
 
 use self::backend::VolumeBackend;
 use self::controller_link::{CONTROL_QUEUE_CAPACITY, relay_messages};
+use self::reader_file::ReaderFile;
 pub use self::restart::{RestartError, Restarter, tolerate_error};
 use self::servers::Servers;
 pub use self::shards::Shards;
@@ -86,9 +88,11 @@ pub async fn run(
     let drain_timeout = config.options.failure_timeout * 2;
     let timeouts = Timeouts::new(config.options.failure_timeout);
     let writer_file = WriterFile::load(&config.socket_path, shards.clone(), timeouts);
+    let reader_file = ReaderFile::load(&config.socket_path);
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
         writer_file.clone(),
+        reader_file.clone(),
         config.is_attach_forced,
         config.is_user_isolated,
     ));
@@ -113,6 +117,7 @@ pub async fn run(
     let (list_sender, list_receiver) = mpsc::channel(1);
     controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone(), writer_file.clone()));
     controller_link.spawn(writer_file.synchronize_writers(control_sender.clone()));
+    controller_link.spawn(reader_file.synchronize_clients());
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));
     let tls_connections = restarter.as_ref().map(|restarter| restarter.tls_connections.clone()).unwrap_or_default();

@@ -3,7 +3,7 @@
 
 use std::fmt::Display;
 
-use tervol_protocol::{SNAPSHOT_SEPARATOR, VolumeId};
+use tervol_protocol::{SNAPSHOT_SEPARATOR, VolumeId, format_snapshot_name};
 
 use super::GatewayCore;
 use crate::ClientId;
@@ -27,6 +27,14 @@ pub(crate) fn strip_pin(pinned_name: &str) -> &str {
 }
 
 impl GatewayCore {
+    /// Returns the export name with all IDs, if the client has opened a snapshot.
+    pub(crate) fn find_pinned_snapshot_name(&self, client_id: ClientId) -> Option<String> {
+        let reader = self.readers.find_reader(client_id)?;
+        let config = &reader.listing.config;
+        let name = format_snapshot_name(&config.name, &reader.snapshot.name);
+        Some(format_pinned_name(&name, config.cluster_id, config.volume_id, Some(reader.snapshot.id.0)))
+    }
+
     /// Whether the client's export has the IDs in `pinned_name`, if that has any.
     pub(crate) fn matches_pin(&self, client_id: ClientId, pinned_name: &str) -> bool {
         let name = strip_pin(pinned_name);

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
 use super::export_filter::ExportFilter;
+use super::reader_file::{ReaderFile, SnapshotClient};
 use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
@@ -23,6 +24,7 @@ use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     writer_file: Arc<WriterFile>,
+    pub reader_file: Arc<ReaderFile>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: NbdPeer,
@@ -30,25 +32,27 @@ pub(super) struct VolumeBackend {
     lock_token: Option<u64>,
     filter: Option<ExportFilter>,
     /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is released.
-    writer: OnceLock<Arc<ClientGuard>>,
+    tls_client: OnceLock<Arc<ClientGuard>>,
 }
 
 impl VolumeBackend {
     pub fn new(
         shards: Arc<Shards>,
         writer_file: Arc<WriterFile>,
+        reader_file: Arc<ReaderFile>,
         is_attach_forced: bool,
         is_user_isolated: bool,
     ) -> Self {
         Self {
             shards,
             writer_file,
+            reader_file,
             is_attach_forced,
             is_user_isolated,
             peer: NbdPeer::Unknown,
             lock_token: None,
             filter: None,
-            writer: OnceLock::new(),
+            tls_client: OnceLock::new(),
         }
     }
 
@@ -57,17 +61,18 @@ impl VolumeBackend {
         Self {
             shards: self.shards.clone(),
             writer_file: self.writer_file.clone(),
+            reader_file: self.reader_file.clone(),
             peer,
             lock_token: Some(lock_token),
             filter: Some(filter),
-            writer: OnceLock::new(),
+            tls_client: OnceLock::new(),
             ..*self
         }
     }
 
     pub fn mark_peer_unreachable(&self) {
-        if let Some(writer) = self.writer.get() {
-            writer.shared.lock_state().core.mark_client_unreachable(writer.client_id);
+        if let Some(client) = self.tls_client.get() {
+            client.mark_unreachable();
         }
     }
 
@@ -92,11 +97,36 @@ impl VolumeBackend {
                 state.mailboxes.insert(client_id, Mailbox { attach_sender: Some(sender), ..Mailbox::default() });
                 client_id
             });
-            VolumeExport::new(shard, client_id)
+            VolumeExport::new(self, shard, client_id)
         });
         let result = receiver.await.expect("the mailbox holds the sender");
         export.size_bytes = result?.size_bytes;
         Ok(export)
+    }
+
+    /// Has no effect on the cluster.
+    async fn open_snapshot(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
+        let name = strip_pin(pinned_name);
+        self.check_export(name)?;
+        if !self.is_read_only(name) {
+            return Err(ExportError::Unknown { name: pinned_name.to_owned() });
+        }
+        self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name)
+    }
+
+    async fn admit_snapshot_client(&self, export: &VolumeExport, export_name: &str) -> Result<(), ControlError> {
+        let pinned_name = export.shared.lock_state().core.find_pinned_snapshot_name(export.client_id);
+        let pinned_name = pinned_name.ok_or_else(|| ControlError::UnknownSnapshot { name: export_name.to_owned() })?;
+        let client = SnapshotClient { peer: self.peer, lock_token: self.lock_token, pinned_name };
+        self.reader_file.admit_client(export.client_id, client, export_name).await?;
+        self.retain_tls_client(export);
+        Ok(())
+    }
+
+    fn retain_tls_client(&self, export: &VolumeExport) {
+        if matches!(self.peer, NbdPeer::Host(_)) {
+            self.tls_client.get_or_init(|| export.guard.clone());
+        }
     }
 
     async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ExportError> {
@@ -123,9 +153,10 @@ impl Backend for VolumeBackend {
             Arc::new(Self {
                 shards: self.shards.clone(),
                 writer_file: self.writer_file.clone(),
+                reader_file: self.reader_file.clone(),
                 peer: identify_process(credentials),
                 filter,
-                writer: OnceLock::new(),
+                tls_client: OnceLock::new(),
                 ..*self
             })
         };
@@ -147,7 +178,7 @@ impl Backend for VolumeBackend {
         if !self.is_read_only(name) {
             return Ok(Vec::new());
         }
-        let export = self.open_export(name).await?;
+        let export = self.open_snapshot(name).await?;
         let state = export.shared.lock_state();
         let snapshots =
             state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
@@ -156,8 +187,7 @@ impl Backend for VolumeBackend {
 
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
         if self.is_read_only(name) {
-            // Opening a snapshot has no effect on the cluster.
-            return Ok(self.open_export(name).await?.get_size_bytes());
+            return Ok(self.open_snapshot(name).await?.get_size_bytes());
         }
         self.check_export(name)?;
         let volumes = self.query_volumes(Some(name.strip_suffix(READ_ONLY_SUFFIX).unwrap_or(name))).await?;
@@ -168,7 +198,9 @@ impl Backend for VolumeBackend {
         let name = strip_pin(pinned_name);
         self.check_export(name)?;
         if self.is_read_only(name) {
-            return self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name);
+            let export = self.open_snapshot(pinned_name).await?;
+            self.admit_snapshot_client(&export, pinned_name).await.map_err(convert_control_error)?;
+            return Ok(export);
         }
         let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
         let may_force = self.is_attach_forced && is_writer;
@@ -196,8 +228,8 @@ impl Backend for VolumeBackend {
             false => export.shared.update_state(|state| state.core.admit_client(export.client_id, None)),
         };
         export.is_read_only = !may_write.map_err(convert_control_error)?;
-        if !export.is_read_only && matches!(self.peer, NbdPeer::Host(_)) {
-            self.writer.get_or_init(|| export.guard.clone());
+        if !export.is_read_only {
+            self.retain_tls_client(&export);
         }
         Ok(export)
     }
@@ -206,7 +238,15 @@ impl Backend for VolumeBackend {
 /// Releases a client when it is dropped.
 struct ClientGuard {
     shared: Arc<SharedCore>,
+    reader_file: Arc<ReaderFile>,
     client_id: ClientId,
+}
+
+impl ClientGuard {
+    fn mark_unreachable(&self) {
+        self.shared.lock_state().core.mark_client_unreachable(self.client_id);
+        self.reader_file.mark_client_absent(self.client_id);
+    }
 }
 
 pub(super) struct VolumeExport {
@@ -219,15 +259,22 @@ pub(super) struct VolumeExport {
 
 impl VolumeExport {
     /// Returns an empty, read-only export.
-    fn new(shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
-        let guard = Arc::new(ClientGuard { shared: shared.clone(), client_id });
+    fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
+        let guard =
+            Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
         Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true }
     }
 
     /// `client_id` is one that the core has restored.
-    pub fn restore(shared: &Arc<SharedCore>, client_id: ClientId, size_bytes: u64, is_read_only: bool) -> Self {
+    pub fn restore(
+        backend: &VolumeBackend,
+        shared: &Arc<SharedCore>,
+        client_id: ClientId,
+        size_bytes: u64,
+        is_read_only: bool,
+    ) -> Self {
         shared.update_state(|state| state.mailboxes.insert(client_id, Mailbox::default()));
-        Self { size_bytes, is_read_only, ..Self::new(shared, client_id) }
+        Self { size_bytes, is_read_only, ..Self::new(backend, shared, client_id) }
     }
 
     fn check_pin(self, pinned_name: &str) -> Result<Self, ExportError> {
@@ -262,7 +309,7 @@ impl Export for VolumeExport {
     }
 
     fn mark_client_unreachable(&self) {
-        self.shared.lock_state().core.mark_client_unreachable(self.client_id);
+        self.guard.mark_unreachable();
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
@@ -309,6 +356,10 @@ impl Drop for ClientGuard {
         self.shared.update_state(|state| {
             state.mailboxes.remove(&self.client_id);
             state.core.release_client(self.client_id);
+            // The clients of a gateway that stops may reconnect to its next process.
+            if !state.is_stopping {
+                self.reader_file.remove_client(self.client_id);
+            }
         });
     }
 }

@@ -10,6 +10,7 @@ use tervol_nbd::{ConnectionState, IdleConnection, ListenError, Listener, Server}
 
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport};
+use super::reader_file::SnapshotClient;
 use super::restart::adopt_descriptor;
 use super::socket_peer::identify_process;
 use crate::ClientId;
@@ -66,10 +67,16 @@ impl Servers {
         let shards = backend.shards.get_all();
         let mut nbd_connections = Vec::new();
         for (&(shard_index, client_id), (socket, size_bytes, saved)) in clients.iter().zip(state.nbd_connections) {
-            let export = VolumeExport::restore(&shards[shard_index], client_id, size_bytes, saved.is_read_only());
+            let export =
+                VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, saved.is_read_only());
             let connection = IdleConnection::restore(adopt_descriptor(socket)?, export, saved)?;
             if let Some(peer) = connection.find_writer().map(identify_process) {
                 shards[shard_index].lock_state().core.add_writer(client_id, peer);
+            }
+            let pinned_name = shards[shard_index].lock_state().core.find_pinned_snapshot_name(client_id);
+            if let Some(pinned_name) = pinned_name {
+                let peer = identify_process(connection.get_peer_credentials());
+                backend.reader_file.add_client(client_id, SnapshotClient { peer, lock_token: None, pinned_name });
             }
             nbd_connections.push(connection);
         }

@@ -1,4 +1,4 @@
-//! A file beside the NBD socket that passes state to the gateway's next process, also after a crash. Everything here blocks.
+//! A file beside the NBD socket that passes state to the gateway's next process, also after a crash. Its methods block.
 //!
 //! The file is never flushed, so it is valid only during the kernel boot that wrote it.
 
@@ -78,6 +78,15 @@ impl StateFile {
         let _ = fs::remove_file(&temporary_path);
         File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?.write_all(bytes)?;
         fs::rename(temporary_path, &self.path)
+    }
+}
+
+pub(super) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(function).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down.
+        Err(_) => std::future::pending().await,
     }
 }
 

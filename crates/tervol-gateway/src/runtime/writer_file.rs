@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::driver::SharedCore;
 use super::shards::Shards;
 use super::socket_peer::{get_uptime_ticks, has_started_since};
-use super::state_file::{SaveError, StateFile};
+use super::state_file::{SaveError, StateFile, run_blocking};
 use crate::timeouts::Timeouts;
 use crate::writer_replay::AttachmentWriters;
 use crate::{ClientId, ControlError, GatewayCore};
@@ -120,12 +120,7 @@ impl WriterFile {
             });
             result.map_err(|error| (error, writer_file.file.remove_outdated_state()))
         };
-        match tokio::task::spawn_blocking(save_state).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            Err(_) => std::future::pending().await,
-        }
+        run_blocking(save_state).await
     }
 
     /// Returns until when `peer` must leave the attached volume `name` to a client of version 0.1.0.

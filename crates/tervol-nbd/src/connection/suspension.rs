@@ -77,6 +77,10 @@ impl<E: Export> IdleConnection<E> {
         (!parser.get_negotiated().is_read_only).then(|| stream.get_peer_credentials())
     }
 
+    pub fn get_peer_credentials(&self) -> tokio::net::unix::UCred {
+        self.transmission.stream.get_peer_credentials()
+    }
+
     pub fn get_export(&self) -> &E {
         &self.transmission.export
     }

@@ -76,7 +76,7 @@ fn refuse_reconnection_by_name_to_replaced_snapshot() -> Result<()> {
     let volume = cluster.create_volume("db", MIB)?;
     run_line(&cluster, "snapshot create db nightly")?;
     let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
-    let options = format!("driver=nbd,export=db@nightly,path={socket_path},reconnect-delay=120");
+    let options = format!("driver=nbd,export=db@nightly,path={socket_path},reconnect-delay=5");
     let mut command = Command::new("qemu-io");
     command.args(["-r", "--image-opts", &options]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut qemu = ChildGuard::spawn(&mut command)?;
@@ -89,10 +89,8 @@ fn refuse_reconnection_by_name_to_replaced_snapshot() -> Result<()> {
     cluster.restart_node("gateway-1")?;
     qemu.stdin.take().context("no stdin")?.write_all(b"read -P 0 0 4k\n")?;
     let output = std::io::read_to_string(stdout)?;
-    expect_known_failure("has read the later snapshot", || {
-        ensure!(!output.contains("Pattern verification failed"), "qemu-io has read the later snapshot");
-        Ok(())
-    })?;
+    ensure!(output.contains("read failed"), "qemu-io has read the later snapshot: output={output:?}");
+    cluster.check_export("db@nightly", &[[1; 4096].as_slice(), &[0; MIB as usize - 4096]].concat())?;
     cluster.close();
     Ok(())
 }

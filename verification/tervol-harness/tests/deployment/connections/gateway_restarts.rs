@@ -59,3 +59,40 @@ fn discard_saved_writer_after_forced_detach() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
+    run_line(cluster, "snapshot delete db nightly")?;
+    run_line(cluster, "snapshot create db nightly").map(drop)
+}
+
+#[test]
+fn refuse_replaced_snapshot_only_to_process_that_lost_its_connection() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
+    let read_snapshot = || -> Result<NbdClient> {
+        let mut reader = NbdClient::connect(&uri)?;
+        reader.read_at(0, 1)?;
+        Ok(reader)
+    };
+    run_line(&cluster, "snapshot create db nightly")?;
+    let _lost_reader = read_snapshot()?;
+    cluster.restart_node("gateway-1")?;
+    let reader = wait_until(TIMEOUT, read_snapshot)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    drop(reader);
+    replace_snapshot(&cluster)?;
+
+    let _lost_reader = read_snapshot()?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::TERM)?;
+    wait_until(TIMEOUT, || {
+        anyhow::ensure!(cluster.find_running_pid("gateway-1")?.is_none(), "the gateway is running");
+        Ok(())
+    })?;
+    replace_snapshot(&cluster)?;
+    cluster.start_node("gateway-1")?;
+    wait_until(TIMEOUT, || cluster.connect_export("db@nightly"))?;
+    assert_error(read_snapshot().map(drop), "was replaced");
+    cluster.close();
+    Ok(())
+}
