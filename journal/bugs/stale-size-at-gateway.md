@@ -13,7 +13,10 @@ to the controller or a reload, the gateway requests each config until it has one
 **Failed attempt.** The primary first answered with the size that it had saved. `finish_resize_after_failover` showed that this exposes a size
 that the controllers have not committed.
 
-**Cost.** One round trip per connection, and up to 2 s while the primary does not answer. The gateway then uses its own copy, which can be old only if it reaches
-neither the primary nor the controllers' leader.
+**Second fix.** Without an answer in 2 s, the gateway still used its own copy, and a deposed primary answered with its old size. The primary now confirms its epoch
+first, as for a read. After 2 s the gateway also asks the controllers, and after 10 s it refuses the connection.
 
-**Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects` and `get_new_size_while_gateway_is_partitioned_from_controllers`.
+**Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
+
+**Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,
+`get_new_size_from_controller_*`, `report_no_stale_size_from_isolated_gateway` and `report_no_stale_size_from_deposed_primary`.

@@ -128,8 +128,7 @@ impl AttachedVolume {
         self.queue.take_activity()
     }
 
-    pub fn fail_requests(mut self, error: IoError, outputs: &mut Outputs) {
-        self.answer_size_queries(|_| true, outputs);
+    pub fn fail_requests(self, error: IoError, outputs: &mut Outputs) {
         self.queue.fail_requests(error, outputs);
     }
 

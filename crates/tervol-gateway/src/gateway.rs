@@ -267,7 +267,12 @@ impl GatewayCore {
 
     /// Fails all current and future requests of the volume's clients.
     fn end_attachment(&mut self, volume_id: VolumeId, error: IoError) {
-        let Some(volume) = self.volumes.remove(&volume_id) else { return };
+        let Some(mut volume) = self.volumes.remove(&volume_id) else { return };
+        let name = volume.config.name.clone();
+        for query in volume.drain_size_queries() {
+            self.control_requests.start_query(query.start_time, query.query_id, Some(name.clone()), &mut self.outputs);
+            self.deadline = Timestamp::default();
+        }
         tracing::warn!(volume = volume.config.name, client_count = volume.client_count, %error, "attachment ended");
         self.outputs.counters.fenced_attachments += u64::from(error == IoError::Fenced);
         volume.fail_requests(error, &mut self.outputs);

@@ -109,6 +109,8 @@ pub enum ControlError {
     Refused(#[from] AttachError),
     #[error("no controller answered within timeout={timeout:?}")]
     ControllerUnavailable { timeout: Duration },
+    #[error("neither the primary nor a controller confirmed the size of volume {name:?} within timeout={timeout:?}")]
+    SizeUnconfirmed { name: String, timeout: Duration },
     #[error("pending_limit={pending_limit} requests already wait for a controller")]
     TooManyRequests { pending_limit: usize },
     #[error("snapshot {name:?} does not exist")]

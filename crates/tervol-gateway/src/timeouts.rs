@@ -11,7 +11,7 @@ pub(crate) struct Timeouts {
     /// How long a primary may be silent about one volume while its server is alive.
     pub stream_timeout: Duration,
     min_retry_delay: Duration,
-    /// How long a new connection waits for the primary to confirm the volume's size.
+    /// How long a new connection waits for the primary to confirm the volume's size, before the controller is asked too.
     pub size_query_timeout: Duration,
     /// How long the read of a snapshot waits for the repair of its blocks.
     pub damaged_read_timeout: Duration,

@@ -36,7 +36,12 @@ impl GatewayCore {
                 self.readers.handle_listing(ClientId(request_id), revision, listing, &mut self.outputs);
             }
             ControlCommand::VolumeList { request_id, volumes } => {
-                self.control_requests.finish_query(QueryId(request_id), volumes, &mut self.outputs);
+                let query_id = QueryId(request_id);
+                let volume = self.volumes.values_mut().find(|volume| volume.has_size_query(query_id));
+                if let Some((volume, summary)) = volume.zip(volumes.first()) {
+                    volume.handle_listed_size(query_id, summary.size_bytes, &mut self.outputs);
+                }
+                self.control_requests.finish_query(query_id, volumes, &mut self.outputs);
             }
             ControlCommand::AttachResult { boot_id, request_id, result } if boot_id == self.boot_id => {
                 if let Some(attach) = self.control_requests.take_attach(request_id) {

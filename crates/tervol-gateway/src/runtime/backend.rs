@@ -87,7 +87,7 @@ impl VolumeBackend {
         let (volume_name, _) = split_locked_name(name);
         if shard.lock_state().core.is_volume_attached(volume_name) {
             // The query updates the attachment's size.
-            let _ = self.query_volumes(Some(volume_name)).await;
+            self.query_volumes(Some(volume_name)).await?;
         }
         shard.wait_for_socket_events().await;
         // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
@@ -129,7 +129,7 @@ impl VolumeBackend {
         }
     }
 
-    async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ExportError> {
+    async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ControlError> {
         let (sender, receiver) = oneshot::channel();
         let shard = self.shards.select_shard(name.unwrap_or_default(), Arc::clone);
         shard.update_state(|state| {
@@ -140,7 +140,7 @@ impl VolumeBackend {
             };
             state.query_senders.insert(query_id, sender);
         });
-        receiver.await.expect("`shard` holds the sender").map_err(convert_control_error)
+        receiver.await.expect("`shard` holds the sender")
     }
 }
 
@@ -165,7 +165,8 @@ impl Backend for VolumeBackend {
 
     async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
         self.filter.as_ref().map_or(Ok(()), ExportFilter::check_listing)?;
-        let names = self.query_volumes(None).await?.into_iter().map(|volume| volume.name);
+        let names =
+            self.query_volumes(None).await.map_err(convert_control_error)?.into_iter().map(|volume| volume.name);
         Ok(names.filter(|name| self.check_export(name).is_ok()).collect())
     }
 
@@ -190,7 +191,10 @@ impl Backend for VolumeBackend {
             return Ok(self.open_snapshot(name).await?.get_size_bytes());
         }
         self.check_export(name)?;
-        let volumes = self.query_volumes(Some(name.strip_suffix(READ_ONLY_SUFFIX).unwrap_or(name))).await?;
+        let volumes = self
+            .query_volumes(Some(name.strip_suffix(READ_ONLY_SUFFIX).unwrap_or(name)))
+            .await
+            .map_err(convert_control_error)?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
     }
 

@@ -25,6 +25,29 @@ fn get_new_size_from_primary() {
     scenario.deliver_command(ControlCommand::Volume(config_of_pending_resize));
     assert_eq!(scenario.execute_request(client_id, build_write(SIZE_BYTES, 4096, 1)), Ok(IoOutput::Done));
     scenario.unreachable_nodes.push(get_server(0));
+    scenario.gateway.describe_volume(scenario.now, "db");
+    let event = scenario.wait_for_event();
+    assert!(
+        matches!(event, GuestEvent::Listed { result: Err(ControlError::SizeUnconfirmed { .. }), .. }),
+        "event={event:?}"
+    );
+    assert_eq!(scenario.gateway.find_size_bytes(client_id), Some(2 * SIZE_BYTES));
+}
+
+#[test]
+fn get_new_size_from_controller_while_primary_is_unreachable() {
+    let (mut scenario, _) = Scenario::create_attached();
+    scenario.unreachable_nodes.push(get_server(0));
+    scenario.cluster.config.revision.0 += 1;
+    scenario.cluster.config.size_bytes *= 2;
+    assert_eq!(query_size_bytes(&mut scenario), 2 * SIZE_BYTES);
+}
+
+#[test]
+fn get_new_size_from_controller_after_fence() {
+    let (mut scenario, _) = Scenario::create_attached();
+    scenario.cluster.attach_gateway("other");
+    scenario.cluster.config.size_bytes *= 2;
     assert_eq!(query_size_bytes(&mut scenario), 2 * SIZE_BYTES);
 }
 

@@ -1,8 +1,9 @@
 //! The entry point of every guest request: routes it to the frontend of the attachment's holder or of its standby.
 
-use tervol_protocol::{Attachment, GatewayShard, GuestReplyBody, GuestRequest, GuestRequestBody, Operation, Position};
+use tervol_protocol::{Attachment, GatewayShard, GuestRequest, GuestRequestBody, Operation, Position};
 
-use super::{Primary, stream};
+use super::Primary;
+use super::size_queries::SizeQuery;
 use crate::Context;
 use crate::local_state::LocalState;
 
@@ -15,12 +16,13 @@ impl Primary {
         request: GuestRequest,
     ) {
         if let GuestRequestBody::GetSize { query_id } = request.body {
-            // A pending resize may already have returned, so the gateway must repeat its query.
-            if local.config.pending_size_bytes.is_none() {
-                let reply = GuestReplyBody::Size { query_id, size_bytes: local.config.size_bytes };
-                stream::send_reply(context, gateway, request.volume_id, request.stream_id, reply);
-            }
-            return;
+            let probe_sequence = self.frontend.reads.request_probe();
+            return self.size_queries.push_query(SizeQuery {
+                gateway,
+                stream_id: request.stream_id,
+                query_id,
+                probe_sequence,
+            });
         }
         let attachment = Attachment { gateway_id: gateway.gateway_id, generation: request.stream_id.generation };
         if local.config.standby == Some(attachment) {

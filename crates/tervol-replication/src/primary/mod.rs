@@ -11,6 +11,7 @@ mod membership;
 mod probes;
 mod reads;
 mod size;
+mod size_queries;
 mod snapshots;
 mod space;
 pub(crate) mod stream;
@@ -75,6 +76,7 @@ pub(crate) struct Primary {
     frontend: Frontend,
     standby: Frontend,
     size: size::VolumeSize,
+    size_queries: size_queries::SizeQueries,
     verification: Option<Verification>,
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
@@ -119,6 +121,7 @@ impl Primary {
             frontend: Frontend::new(local, epoch_start_lsn),
             standby: Frontend::new(local, epoch_start_lsn),
             size: size::VolumeSize::new(local, epoch_start_lsn),
+            size_queries: size_queries::SizeQueries::default(),
             verification: None,
             snapshot_operation: None,
             handover: None,
@@ -313,6 +316,7 @@ impl Primary {
         };
         self.frontend.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
         self.standby.send_replies(local, context, self.saved_lsn, confirmed_probe_sequence);
+        self.size_queries.send_replies(local, context, confirmed_probe_sequence);
         self.size.report_saved_size(local, context, self.saved_lsn, is_heartbeat);
         self.advance_handover(local, context, is_heartbeat);
         self.advance_snapshot_operation(local, context, is_heartbeat);

@@ -126,7 +126,13 @@ impl ReadQueue {
     pub fn share_next_probe(&mut self, owner: &mut Self) {
         // The owner does not see when these reads finish, so their probe must not wait.
         self.probe_sequence = owner.probe_sequence;
-        owner.unprobed_count = MAX_STREAM_REQUESTS;
+        owner.request_probe();
+    }
+
+    /// Returns the sequence of the next probe, which is then sent without delay.
+    pub fn request_probe(&mut self) -> u64 {
+        self.unprobed_count = MAX_STREAM_REQUESTS;
+        self.probe_sequence + 1
     }
 
     pub fn has_retries(&self) -> bool {

@@ -118,6 +118,24 @@ fn attach_volume_while_gateway_is_partitioned_from_leader() -> Result<()> {
 }
 
 #[test]
+fn report_no_stale_size_from_deposed_primary() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut guest = volume.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let primary = cluster.find_server("db", tervol_harness::Role::Primary)?;
+    let mut other_nodes = [cluster.list_node_names("server")?, cluster.list_node_names("controller")?].concat();
+    other_nodes.retain(|name| *name != primary);
+    cluster.partition_nodes(&[primary, "gateway-1".into()], &other_nodes)?;
+    wait_until(TIMEOUT, || run_line(&cluster, "volume resize db --size 2MiB"))?;
+    // A refused connection is correct too.
+    let size_bytes = volume.connect().ok().map(|client| client.get_size_bytes());
+    ensure!(size_bytes.is_none_or(|size| size == 2 * MIB), "a new connection has size_bytes={size_bytes:?}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn bound_connection_count_of_snapshot_export() -> Result<()> {
     const MAX_SOCKET_COUNT: usize = 24;
     let cluster = start_cluster()?;
