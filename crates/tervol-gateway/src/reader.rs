@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tervol_protocol::{
     Lane, Message, NetworkOutput, NodeId, Operation, OperationError, ReaderReply, ReaderRequest, ReaderTag, Revision,
-    SnapshotId, SnapshotListing, SnapshotSummary, Timestamp,
+    SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
 };
 
 use crate::outputs::Outputs;
@@ -35,6 +35,8 @@ pub(crate) struct SnapshotReader {
     damage_times: BTreeMap<u64, Timestamp>,
     /// A replica failed, so the members or the snapshots may have changed.
     pub is_listing_stale: bool,
+    /// The snapshot may be gone, so nothing is sent until a listing of at least this revision has arrived.
+    awaited_revision: Option<Revision>,
 }
 
 impl SnapshotReader {
@@ -55,6 +57,7 @@ impl SnapshotReader {
             retry_time: None,
             damage_times: BTreeMap::new(),
             is_listing_stale: false,
+            awaited_revision: None,
         }
     }
 
@@ -64,9 +67,27 @@ impl SnapshotReader {
         if revision < config.revision {
             return Ok(());
         }
+        self.awaited_revision.take_if(|awaited_revision| revision >= *awaited_revision);
         let listing = listing.filter(|listing| listing.config.volume_id == config.volume_id);
         self.listing = listing.ok_or(IoError::VolumeDeleted)?;
         self.is_listed(self.snapshot.id).then_some(()).ok_or(IoError::SnapshotDeleted)
+    }
+
+    pub fn needs_listing(&self) -> bool {
+        self.is_listing_stale || self.awaited_revision.is_some()
+    }
+
+    /// `config` is `None` if the volume is deleted or not granted at `revision`.
+    pub fn handle_volume_change(&mut self, revision: Revision, config: Option<&VolumeConfig>) {
+        let is_affected =
+            config.is_none_or(|config| config.name != self.listing.config.name || self.is_deleted_by(config));
+        if is_affected && revision > self.listing.config.revision {
+            self.awaited_revision = self.awaited_revision.max(Some(revision));
+        }
+    }
+
+    fn is_deleted_by(&self, config: &VolumeConfig) -> bool {
+        config.snapshot_operation.is_some_and(|operation| operation.action == SnapshotAction::Delete(self.snapshot.id))
     }
 
     fn is_listed(&self, id: SnapshotId) -> bool {
@@ -83,6 +104,10 @@ impl SnapshotReader {
             (_, None) => Err(IoError::InvalidRange { offset, length }),
             _ if length == 0 => Ok(request.get_empty_output()),
             (_, Some(end)) => {
+                // The pending deletion may have returned, and the replica need not know of it.
+                if self.is_deleted_by(&self.listing.config) {
+                    self.awaited_revision.get_or_insert(self.listing.config.revision);
+                }
                 return self.queue.push_request(self.client_id, tag, &request, offset..end, outputs);
             }
         };
@@ -191,6 +216,9 @@ impl SnapshotReader {
     /// Sends what the limits allow, and returns when it must be called again.
     pub fn send_due_reads(&mut self, now: Timestamp, outputs: &mut Outputs) -> Option<Timestamp> {
         self.queue.set_arrival_times(now);
+        if self.awaited_revision.is_some() {
+            return None;
+        }
         if self.get_silence_deadline().is_some_and(|deadline| now >= deadline) {
             self.switch_server(now, outputs);
         }

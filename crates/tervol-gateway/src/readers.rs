@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing, SnapshotSummary, Timestamp,
-    VolumeId, VolumeSummary, format_snapshot_name,
+    ClusterId, ControlCommand, ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing,
+    SnapshotSummary, Timestamp, VolumeId, VolumeSummary, format_snapshot_name,
 };
 
 use crate::common_state::CommonState;
@@ -85,7 +85,10 @@ impl ReaderSet {
         snapshot: SnapshotSummary,
     ) {
         let volume_name = listing.config.name.clone();
-        let state = ReaderState::Open(Box::new(SnapshotReader::new(client_id, self.timeouts, listing, snapshot)));
+        let mut reader = SnapshotReader::new(client_id, self.timeouts, listing, snapshot);
+        // A change that was pushed during the restart is lost.
+        reader.is_listing_stale = true;
+        let state = ReaderState::Open(Box::new(reader));
         self.clients.insert(client_id, ReaderClient { volume_name, state, next_query_time: now });
     }
 
@@ -123,6 +126,7 @@ impl ReaderSet {
     pub fn handle_listing(
         &mut self,
         client_id: ClientId,
+        cluster_id: ClusterId,
         revision: Revision,
         listing: Option<SnapshotListing>,
         outputs: &mut Outputs,
@@ -147,14 +151,31 @@ impl ReaderSet {
                 };
                 outputs.events.push_back(GuestEvent::Attached { client_id, result });
             }
-            ReaderState::Open(reader) => {
+            ReaderState::Open(reader) if reader.listing.config.cluster_id == cluster_id => {
                 reader.is_listing_stale = false;
                 if let Err(error) = reader.update_listing(revision, listing) {
                     std::mem::take(&mut reader.queue).fail_requests(error, outputs);
                     client.state = ReaderState::Failed(error);
                 }
             }
-            ReaderState::Failed(_) => {}
+            ReaderState::Open(_) | ReaderState::Failed(_) => {}
+        }
+    }
+
+    /// Passes a change of a volume to the readers of its snapshots.
+    pub fn handle_volume_change(&mut self, command: &ControlCommand) {
+        let (cluster_id, volume_id, revision, config) = match *command {
+            ControlCommand::Volume(ref config) => (config.cluster_id, config.volume_id, config.revision, Some(config)),
+            ControlCommand::VolumeDeleted { cluster_id, volume_id, revision }
+            | ControlCommand::NotGranted { cluster_id, volume_id, revision } => (cluster_id, volume_id, revision, None),
+            _ => return,
+        };
+        for client in self.clients.values_mut() {
+            if let ReaderState::Open(reader) = &mut client.state
+                && (reader.listing.config.cluster_id, reader.listing.config.volume_id) == (cluster_id, volume_id)
+            {
+                reader.handle_volume_change(revision, config);
+            }
         }
     }
 
@@ -168,6 +189,7 @@ impl ReaderSet {
     pub fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId, outputs: &mut Outputs) {
         for client in self.clients.values_mut() {
             if let ReaderState::Open(reader) = &mut client.state {
+                reader.is_listing_stale |= peer == NodeId::Controller;
                 reader.handle_disconnect(now, peer, outputs);
             }
         }
@@ -192,7 +214,7 @@ impl ReaderSet {
                 ReaderState::Opening { .. } => (None, true),
                 ReaderState::Open(reader) => {
                     reader.queue.byte_limit = byte_limit;
-                    (reader.send_due_reads(now, outputs), reader.is_listing_stale)
+                    (reader.send_due_reads(now, outputs), reader.needs_listing())
                 }
                 ReaderState::Failed(_) => (None, false),
             };

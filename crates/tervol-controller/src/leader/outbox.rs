@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tervol_protocol::{ControlCommand, Lane, Message, NetworkOutput, NodeId, ServerId, VolumeConfig, VolumeId};
+use tervol_protocol::{
+    ControlCommand, Lane, Message, NetworkOutput, NodeId, ServerId, SnapshotAction, VolumeConfig, VolumeId,
+};
 
 use crate::{ClusterState, Command, VolumeChange};
 
@@ -90,7 +92,9 @@ impl Outbox {
     pub fn publish_change(&mut self, state: &ClusterState, change: &VolumeChange) {
         let volume_id = change.volume_id;
         let config = state.get_volumes().get(&volume_id).map(|record| &record.config);
-        let recipients: BTreeSet<_> = config.into_iter().chain(&change.previous_config).flat_map(iter_nodes).collect();
+        let mut recipients: BTreeSet<_> =
+            config.into_iter().chain(&change.previous_config).flat_map(iter_nodes).collect();
+        recipients.extend(iter_affected_readers(change.previous_config.as_ref(), config));
         for recipient in recipients {
             self.send_volume(state, recipient, volume_id);
         }
@@ -120,6 +124,21 @@ impl Extend<NetworkOutput> for Outbox {
     fn extend<Outputs: IntoIterator<Item = NetworkOutput>>(&mut self, outputs: Outputs) {
         self.messages.extend(outputs.into_iter().take(MESSAGE_CAPACITY - self.messages.len()));
     }
+}
+
+/// Returns the gateways that may lose a snapshot which they have open. A partitioned replica would keep serving it to them.
+fn iter_affected_readers<'a>(
+    previous_config: Option<&'a VolumeConfig>,
+    config: Option<&'a VolumeConfig>,
+) -> impl Iterator<Item = NodeId> {
+    let is_unaffected = move |gateway_id| {
+        config.is_some_and(|config| {
+            let action = config.snapshot_operation.map(|operation| operation.action);
+            config.readers.contains(gateway_id) && !matches!(action, Some(SnapshotAction::Delete(_)))
+        })
+    };
+    let reader_ids = config.into_iter().chain(previous_config).flat_map(|config| &config.readers);
+    reader_ids.filter(move |gateway_id| !is_unaffected(*gateway_id)).copied().map(NodeId::Gateway)
 }
 
 fn iter_nodes(config: &VolumeConfig) -> impl Iterator<Item = NodeId> {

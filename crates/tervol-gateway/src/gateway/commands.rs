@@ -19,6 +19,7 @@ impl GatewayCore {
         if own_cluster_id.zip(cluster_id).is_some_and(|(own, other)| own != other) {
             return;
         }
+        self.readers.handle_volume_change(&command);
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
             ControlCommand::VolumeDeleted { volume_id, .. } => {
@@ -32,8 +33,8 @@ impl GatewayCore {
                     self.end_attachment(volume_id, IoError::Fenced);
                 }
             }
-            ControlCommand::SnapshotList { request_id, revision, listing, .. } => {
-                self.readers.handle_listing(ClientId(request_id), revision, listing, &mut self.outputs);
+            ControlCommand::SnapshotList { cluster_id, request_id, revision, listing } => {
+                self.readers.handle_listing(ClientId(request_id), cluster_id, revision, listing, &mut self.outputs);
             }
             ControlCommand::VolumeList { request_id, volumes } => {
                 let query_id = QueryId(request_id);

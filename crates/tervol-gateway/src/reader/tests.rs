@@ -73,3 +73,24 @@ fn fail_only_comparisons_with_deleted_base() {
     answer_read(&mut reader, 0, false, &mut outputs);
     assert_eq!(list_errors(&outputs), [Some(IoError::SnapshotDeleted), Some(IoError::SnapshotDeleted), None]);
 }
+
+#[test]
+fn confirm_each_read_with_a_listing_while_deletion_is_pending() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    let old_listing = reader.listing.clone();
+    let mut listing = old_listing.clone();
+    let revision = Revision(listing.config.revision.0 + 1);
+    listing.config.revision = revision;
+    let action = SnapshotAction::Delete(reader.snapshot.id);
+    listing.config.snapshot_operation = Some(tervol_protocol::SnapshotOperation { id: revision, action });
+    reader.handle_volume_change(revision, Some(&listing.config));
+    for tag in 0..2 {
+        reader.submit_request(tag, READ, 0, BLOCK_BYTES, &mut outputs);
+        assert_eq!(reader.update_listing(old_listing.config.revision, Some(old_listing.clone())), Ok(()));
+        reader.send_due_reads(Timestamp::default(), &mut outputs);
+        assert_eq!((reader.last_sequence, reader.needs_listing()), (tag, true));
+        assert_eq!(reader.update_listing(revision, Some(listing.clone())), Ok(()));
+        answer_read(&mut reader, 0, false, &mut outputs);
+    }
+    assert_eq!(list_errors(&outputs), [None; 2]);
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
-use tervol_harness::{Role, wait_until};
-use tervol_nbd::client::NbdClient;
+use tervol_harness::{LocalCluster, Role, wait_until};
+use tervol_nbd::client::{ClientError, NbdClient};
 use tervol_protocol::{Epoch, Lsn, MAX_INTERVAL_COUNT, Position, Record, RecordBody, SnapshotId, VolumeState};
 
 use crate::support::*;
@@ -29,13 +29,12 @@ fn accept_snapshot_after_many_rollbacks() -> Result<()> {
     })
 }
 
-#[test]
-fn fail_read_of_deleted_snapshot_on_partitioned_replica() -> Result<()> {
-    let cluster = start_cluster()?;
+/// Returns a reader of `db@first`. Its replica and `minority_nodes` are partitioned from the other servers and the controllers.
+fn open_snapshot_on_partitioned_replica(cluster: &LocalCluster, minority_nodes: &[String]) -> Result<NbdClient> {
     cluster.create_volume("db", MIB)?;
-    run_line(&cluster, "snapshot create db first")?;
+    run_line(cluster, "snapshot create db first")?;
     let primary = cluster.find_server("db", Role::Primary)?;
-    let mut reader = wait_until(TIMEOUT, || {
+    let reader = wait_until(TIMEOUT, || {
         let mut reader = cluster.connect_export("db@first")?;
         reader.read_at(0, 1)?;
         ensure!(cluster.get_counter(&primary, "snapshot_reads")? > 0, "no reader has used the primary");
@@ -43,12 +42,33 @@ fn fail_read_of_deleted_snapshot_on_partitioned_replica() -> Result<()> {
     })?;
     let mut other_nodes = [cluster.list_node_names("server")?, cluster.list_node_names("controller")?].concat();
     other_nodes.retain(|name| *name != primary);
-    cluster.partition_nodes(&[primary], &other_nodes)?;
+    cluster.partition_nodes(&[&[primary], minority_nodes].concat(), &other_nodes)?;
+    Ok(reader)
+}
+
+fn delete_snapshot(cluster: &LocalCluster) -> Result<()> {
     wait_until(TIMEOUT, || {
-        let result = run_line(&cluster, "snapshot delete db first");
-        ensure!(run_line(&cluster, "snapshot list db --json")? == "[]", "the snapshot remains: result={result:?}");
+        let result = run_line(cluster, "snapshot delete db first");
+        ensure!(run_line(cluster, "snapshot list db --json")? == "[]", "the snapshot remains: result={result:?}");
         Ok(())
-    })?;
+    })
+}
+
+#[test]
+fn fail_read_of_deleted_snapshot_on_partitioned_replica() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut reader = open_snapshot_on_partitioned_replica(&cluster, &[])?;
+    delete_snapshot(&cluster)?;
+    assert!(matches!(reader.read_at(0, 1), Err(ClientError::RequestFailed { error_code: 5 })));
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut reader = open_snapshot_on_partitioned_replica(&cluster, &["gateway-1".into()])?;
+    delete_snapshot(&cluster)?;
     expect_known_failure("is readable", || {
         ensure!(reader.read_at(0, 1).is_err(), "the deleted snapshot is readable");
         Ok(())
