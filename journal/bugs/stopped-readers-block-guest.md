@@ -8,7 +8,6 @@
 
 **Fix.** Read-only connections have their own budget. A first version gave them that of the snapshots' readers, and a model tester showed that they then blocked exports.
 
-**Cost.** Stopped readers still delay other readers of that volume. All volumes also share the gateway's limit, which stopped or rate-limited clients of
-many volumes can fill; `write_while_rate_limited_volume_holds_gateway_memory` shows that as an expected failure.
+**Cost.** Stopped readers still delay other readers of that volume. All volumes also share the gateway's limit, which stopped clients of many volumes can fill.
 
 **Test.** `write_while_read_only_clients_receive_no_replies`.

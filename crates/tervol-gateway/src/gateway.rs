@@ -208,6 +208,12 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
     }
 
+    /// Returns whether the client's volume has a limit on its IOPS or its bandwidth.
+    pub(crate) fn is_rate_limited(&mut self, client_id: ClientId) -> bool {
+        let limits = self.find_client_volume(client_id).map(|volume| volume.config.limits);
+        limits.is_some_and(|limits| limits.max_iops.or(limits.max_bytes_per_second).is_some())
+    }
+
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
     pub fn find_snapshot_listing(&self, client_id: ClientId) -> Option<&SnapshotListing> {
         Some(&self.readers.find_reader(client_id)?.listing)

@@ -1,7 +1,7 @@
 //! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -23,6 +23,8 @@ pub fn needs_reservation(byte_count: u32, is_idle: bool) -> bool {
 
 pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
+    /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
+    rate_limited_share: Arc<Budget>,
     exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
     wait_count: Arc<AtomicU64>,
 }
@@ -34,7 +36,14 @@ impl MemoryPool {
             tier_bytes[2] >= MAX_PAYLOAD_BYTES as usize,
             "limit_bytes={limit_bytes} does not fit the largest request"
         );
-        Self { tiers: tier_bytes.map(Budget::new), exports: Mutex::default(), wait_count: Arc::default() }
+        let max_payload_bytes = MAX_PAYLOAD_BYTES as usize;
+        let rate_limited_share = Budget::new((tier_bytes[2] - max_payload_bytes).max(max_payload_bytes));
+        Self {
+            tiers: tier_bytes.map(Budget::new),
+            rate_limited_share,
+            exports: Mutex::default(),
+            wait_count: Arc::default(),
+        }
     }
 
     /// Returns the memory that all connections to the exports with this `key` share.
@@ -43,10 +52,14 @@ impl MemoryPool {
         if let Some(memory) = exports.get(&key).and_then(Weak::upgrade) {
             return memory;
         }
-        let create_tier =
-            |index: usize| Tier { export: Budget::new(EXPORT_TIER_BYTES[index]), pool: self.tiers[index].clone() };
+        let create_tier = |index: usize| Tier {
+            export: Budget::new(EXPORT_TIER_BYTES[index]),
+            rate_limited_share: (index == 2).then(|| self.rate_limited_share.clone()),
+            pool: self.tiers[index].clone(),
+        };
         let memory = Arc::new(ExportMemory {
             tiers: std::array::from_fn(create_tier),
+            is_rate_limited: AtomicBool::new(false),
             waiting_writes: Arc::default(),
             wait_count: self.wait_count.clone(),
         });
@@ -63,6 +76,7 @@ impl MemoryPool {
 
 pub struct ExportMemory {
     tiers: [Tier; 3],
+    is_rate_limited: AtomicBool,
     /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
     waiting_writes: Arc<RwLock<()>>,
     wait_count: Arc<AtomicU64>,
@@ -70,7 +84,7 @@ pub struct ExportMemory {
 
 /// Dropping it returns the memory.
 pub struct Reservation {
-    permits: [Permit; 2],
+    permits: [Option<Permit>; 3],
     waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
 }
 
@@ -103,15 +117,21 @@ impl Reservation {
     pub fn has_waiters(&self) -> bool {
         // The lock is fair, so it refuses a reader while a writer waits.
         let is_lock_awaited = |guard| OwnedRwLockReadGuard::rwlock(guard).try_read().is_err();
-        self.permits.iter().any(|permit| permit.budget.waiter_count.load(Ordering::Relaxed) > 0)
+        self.permits.iter().flatten().any(|permit| permit.budget.waiter_count.load(Ordering::Relaxed) > 0)
             || self.waiting_write_guard.as_ref().is_some_and(is_lock_awaited)
     }
 }
 
 impl ExportMemory {
+    /// The requests of a rate-limited export can hold their memory for minutes, so they must not fill the pool.
+    pub fn set_rate_limited(&self, is_rate_limited: bool) {
+        self.is_rate_limited.store(is_rate_limited, Ordering::Relaxed);
+    }
+
     /// Never overtakes a request that waits for the same tier.
     pub fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
-        let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count));
+        let is_rate_limited = self.is_rate_limited.load(Ordering::Relaxed);
+        let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count, is_rate_limited));
         if reservation.is_none() {
             self.wait_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -120,12 +140,13 @@ impl ExportMemory {
 
     pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool) -> Reservation {
         let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
+        let is_rate_limited = self.is_rate_limited.load(Ordering::Relaxed);
         let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
         let reservation = tokio::select! {
             biased;
-            reservation = self.tiers[0].reserve_bytes(byte_count), if fits_tier(0) => reservation,
-            reservation = self.tiers[1].reserve_bytes(byte_count), if fits_tier(1) => reservation,
-            reservation = self.tiers[2].reserve_bytes(byte_count) => reservation,
+            reservation = self.tiers[0].reserve_bytes(byte_count, is_rate_limited), if fits_tier(0) => reservation,
+            reservation = self.tiers[1].reserve_bytes(byte_count, is_rate_limited), if fits_tier(1) => reservation,
+            reservation = self.tiers[2].reserve_bytes(byte_count, is_rate_limited) => reservation,
         };
         Reservation { waiting_write_guard, ..reservation }
     }
@@ -138,17 +159,30 @@ impl ExportMemory {
 
 struct Tier {
     export: Arc<Budget>,
+    rate_limited_share: Option<Arc<Budget>>,
     pool: Arc<Budget>,
 }
 
 impl Tier {
-    fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
-        let permits = [self.export.try_acquire_bytes(byte_count)?, self.pool.try_acquire_bytes(byte_count)?];
+    /// In the order of acquisition.
+    fn iter_budgets(&self, is_rate_limited: bool) -> impl Iterator<Item = &Arc<Budget>> {
+        let share = self.rate_limited_share.as_ref().filter(|_| is_rate_limited);
+        std::iter::once(&self.export).chain(share).chain([&self.pool])
+    }
+
+    fn try_reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Option<Reservation> {
+        let mut permits = [None, None, None];
+        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
+            *permit = Some(budget.try_acquire_bytes(byte_count)?);
+        }
         Some(Reservation { permits, waiting_write_guard: None })
     }
 
-    async fn reserve_bytes(&self, byte_count: u32) -> Reservation {
-        let permits = [self.export.acquire_bytes(byte_count).await, self.pool.acquire_bytes(byte_count).await];
+    async fn reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Reservation {
+        let mut permits = [None, None, None];
+        for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
+            *permit = Some(budget.acquire_bytes(byte_count).await);
+        }
         Reservation { permits, waiting_write_guard: None }
     }
 }

@@ -259,6 +259,7 @@ pub(super) struct VolumeExport {
     pub client_id: ClientId,
     pub size_bytes: u64,
     is_read_only: bool,
+    memory: OnceLock<Arc<ExportMemory>>,
 }
 
 impl VolumeExport {
@@ -266,7 +267,7 @@ impl VolumeExport {
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard =
             Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
-        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true }
+        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true, memory: OnceLock::new() }
     }
 
     /// `client_id` is one that the core has restored.
@@ -303,9 +304,11 @@ impl Export for VolumeExport {
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {
-        let state = self.shared.lock_state();
+        let mut state = self.shared.lock_state();
         let key = state.core.find_export_key(self.client_id, self.is_read_only);
-        self.shared.memory_pool.get_export_memory(key.unwrap_or_default())
+        let memory = self.memory.get_or_init(|| self.shared.memory_pool.get_export_memory(key.unwrap_or_default()));
+        memory.set_rate_limited(state.core.is_rate_limited(self.client_id));
+        memory.clone()
     }
 
     fn is_read_only(&self) -> bool {
@@ -336,6 +339,10 @@ impl Export for VolumeExport {
         self.shared.update_state(|state| {
             if state.is_stopping {
                 return;
+            }
+            // The volume's limits can change at any time.
+            if let Some(memory) = self.memory.get() {
+                memory.set_rate_limited(state.core.is_rate_limited(self.client_id));
             }
             if let Some((kind, mailbox)) = latency_kind.zip(state.mailboxes.get_mut(&self.client_id)) {
                 mailbox.arrival_times.insert(tag as u64, (kind, self.shared.get_time()));

@@ -46,12 +46,19 @@ fn write_while_rate_limited_volume_holds_gateway_memory() -> Result<()> {
     minimize_gateway_memory(&cluster)?;
     let uri = cluster.create_volume("db", 32 * MIB)?.uri;
     let limited_volume = cluster.create_volume("limited", 64 * MIB)?;
-    run_line(&cluster, "volume limits limited --max-rate 1MB")?;
+    // Each of the two writes holds its memory for longer than `TIMEOUT`.
+    run_line(&cluster, "volume limits limited --max-rate 100kB")?;
     let (mut sender, _receiver) = limited_volume.connect()?.split();
-    for offset in [0, 32 * MIB] {
-        sender.send_request(offset, NbdCommand::Write { offset, data: &vec![1; 32 << 20] })?;
-    }
-    expect_known_failure("is still running", || run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(8)))?;
+    let mut send_write =
+        move |offset| sender.send_request(offset, NbdCommand::Write { offset, data: &vec![1; 32 << 20] });
+    send_write(0)?;
+    // It blocks until the cluster closes if the gateway leaves this request in the socket.
+    let second_send = std::thread::spawn(move || send_write(32 * MIB));
+    wait_until(TIMEOUT, || {
+        let is_handled = second_send.is_finished() || cluster.get_counter("gateway-1", "memory_waits")? > 0;
+        is_handled.then_some(()).context("the second write is neither received nor delayed")
+    })?;
+    run_qemu_io(&["-c", "write 0 16M", &uri], TIMEOUT)?;
     cluster.close();
     Ok(())
 }
