@@ -15,6 +15,10 @@ use crate::{ClientId, ControlError, GuestEvent, QueryId};
 /// Limit on unanswered listings, and separately on unanswered attaches.
 const MAX_PENDING_CONTROL_REQUESTS: usize = 1024;
 
+/// Only this many clients of one volume wait beyond `control_timeout`. A client that disconnects during its handshake
+/// goes unnoticed, so its retries would otherwise use up the gateway's connections.
+const MAX_DELAYED_CLIENT_COUNT: usize = 16;
+
 const TOO_MANY_REQUESTS: ControlError = ControlError::TooManyRequests { pending_limit: MAX_PENDING_CONTROL_REQUESTS };
 
 struct PendingQuery {
@@ -125,6 +129,14 @@ impl ControlRequests {
     /// Sends an answered `attach` again under the new `request_id`.
     pub fn restart_attach(&mut self, now: Timestamp, request_id: u64, attach: PendingAttach) {
         self.attaches.insert(request_id, PendingAttach { has_token_changed: false, next_send: now, ..attach });
+    }
+
+    /// The controller answers an attach with an empty `VolumeList` while a rollback or the start of a clone delays it.
+    pub fn extend_attach_deadlines(&mut self, now: Timestamp, request_id: u64) {
+        let Some(attach) = self.attaches.get_mut(&request_id) else { return };
+        for client in attach.clients.iter_mut().rev().take(MAX_DELAYED_CLIENT_COUNT) {
+            client.deadline = now + self.timeouts.control_timeout;
+        }
     }
 
     pub fn list_attaches(&self) -> Vec<(String, Option<u64>)> {

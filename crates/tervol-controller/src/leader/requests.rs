@@ -322,6 +322,12 @@ impl Leader {
                 self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes });
             }
             ControlRequest::Attach { boot_id, request_id, name, is_forced, instance, lock_token } => {
+                if state.is_granted(gateway_id, &name)
+                    && state.find_volume(&name).is_some_and(VolumeRecord::is_attachment_delayed)
+                {
+                    // Tells the gateway that its request is delayed rather than lost, so that its clients keep waiting.
+                    self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes: Vec::new() });
+                }
                 let instance = Some(instance);
                 let command = AttachCommand { gateway_id, boot_id, request_id, name, is_forced, instance, lock_token };
                 self.outbox.propose(Command::Attach(command));

@@ -37,6 +37,7 @@ impl GatewayCore {
                 self.readers.handle_listing(ClientId(request_id), cluster_id, revision, listing, &mut self.outputs);
             }
             ControlCommand::VolumeList { request_id, volumes } => {
+                self.control_requests.extend_attach_deadlines(now, request_id);
                 let query_id = QueryId(request_id);
                 let volume = self.volumes.values_mut().find(|volume| volume.has_size_query(query_id));
                 if let Some((volume, summary)) = volume.zip(volumes.first()) {

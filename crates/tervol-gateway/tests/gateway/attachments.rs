@@ -162,3 +162,19 @@ fn lock_a_volume_from_the_request_on_and_without_fencing() {
     let result = Err(AttachError::AttachedElsewhere { name: "db".into() }.into());
     assert_eq!(scenario.wait_for_event(), GuestEvent::Attached { client_id, result });
 }
+
+#[test]
+fn keep_newest_clients_waiting_while_controller_delays_attach() {
+    let mut scenario = Scenario::new();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    let client_ids: Vec<_> = (0..17).map(|_| scenario.gateway.attach_volume(scenario.now, "db", false)).collect();
+    for _ in 0..30 {
+        scenario.deliver_command(ControlCommand::VolumeList { request_id: client_ids[0].0, volumes: Vec::new() });
+        scenario.run_for(FAILURE_TIMEOUT);
+    }
+    scenario.unreachable_nodes.clear();
+    for (index, expected_id) in client_ids.into_iter().enumerate() {
+        let GuestEvent::Attached { client_id, result } = scenario.wait_for_event() else { panic!("unexpected event") };
+        assert_eq!((client_id, result.is_ok()), (expected_id, index > 0));
+    }
+}

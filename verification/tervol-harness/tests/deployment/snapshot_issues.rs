@@ -86,12 +86,12 @@ fn keep_client_waiting_through_long_rollback() -> Result<()> {
     let paused_servers = ["server-1", "server-2"];
     paused_servers.iter().try_for_each(|server| cluster.pause_node(server))?;
     let _rollback = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "rollback", "db@first"]))?;
-    // A client that precedes the rollback connects at once, which is only an unexpected pass.
+    // A client that precedes the rollback connects at once, which passes too.
     std::thread::sleep(Duration::from_secs(1));
     let client = std::thread::spawn(move || NbdClient::connect(&uri).map(drop));
     std::thread::sleep(Duration::from_secs(12));
     paused_servers.iter().try_for_each(|server| cluster.resume_node(server))?;
-    expect_known_failure("no controller answered", || Ok(client.join().unwrap()?))?;
+    client.join().unwrap()?;
     cluster.close();
     Ok(())
 }
