@@ -23,7 +23,7 @@ pub(super) struct Checker {
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
-    /// When each learner's first session since it was last a member was admitted.
+    /// When each learner's first session of this epoch, and since it was last a member, was admitted.
     first_session_times: BTreeMap<ReplicaId, Duration>,
     /// How far each replica was proven at its last promotion. Those records need not have passed through its WAL.
     proven_lsns: BTreeMap<ReplicaId, Lsn>,
@@ -40,6 +40,11 @@ impl Simulation {
     /// Checks the guests' history so far.
     pub fn check_history(&self) -> Result<(), Violation> {
         (0..self.count_guests()).try_for_each(|volume| self.history.check_volume(volume))
+    }
+
+    /// Lets a scenario continue after a violation that a fault outside the fault model has caused.
+    pub fn clear_violation(&mut self) {
+        self.violation = None;
     }
 
     pub(super) fn get_ledger(&mut self, volume_id: VolumeId) -> &mut Ledger {
@@ -211,6 +216,7 @@ impl Simulation {
             Command::Elect { winner, reports } => {
                 self.statistics.add_count("elections_among_four_members", u64::from(config.members.len() == 4));
                 self.statistics.add_count("elections_by_one_report", u64::from(reports.len() == 1));
+                self.checker.first_session_times.retain(|replica_id, _| config.find_learner(*replica_id).is_none());
                 let ledger = self.get_ledger(volume_id);
                 ledger.record_election(winner.epoch, winner.position);
                 let saved = ledger.last_saved;
@@ -263,11 +269,14 @@ impl Simulation {
         });
         let session_time = self.checker.session_times.get(&location.replica_id).copied();
         let first_session_time = self.checker.first_session_times.remove(&location.replica_id);
-        let may_miss_damage =
-            server.is_corrupted && server.data_corruption_time.is_none_or(|time| Some(time) >= first_session_time);
+        // A start reads the WAL, the index log and the manifest, and the next proof reads all data.
+        let is_damage_recent = server.is_corrupted_since_start || Some(server.start_time) >= session_time;
+        let may_miss_damage = server.is_corrupted
+            && is_damage_recent
+            && server.data_corruption_time.is_none_or(|time| Some(time) >= first_session_time);
         match result {
             Ok(()) => self.count_state("compared_promotions"),
-            // A fault can follow the proof, or be in the WAL or the index log, which no proof reads.
+            // A fault can follow the proof, or be in the WAL or the index log of a running process.
             Err(Difference::Detected(_)) if may_miss_damage || server.replacement_time >= session_time => {
                 self.count_state("promotions_of_damaged_disks");
             }

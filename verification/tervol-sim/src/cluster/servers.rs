@@ -41,6 +41,8 @@ pub(super) struct Server {
     pub replacement_time: Option<Duration>,
     /// The disk may have flipped bits or unreadable sectors, which the checks then tolerate if the server detects them.
     pub is_corrupted: bool,
+    pub is_corrupted_since_start: bool,
+    pub start_time: Duration,
     /// When a bit was last flipped, if all damage is in data and table files, which a later proof reads.
     pub data_corruption_time: Option<Duration>,
     /// The server never returns.
@@ -60,6 +62,8 @@ impl Server {
             latency_factor: 1,
             replacement_time: None,
             is_corrupted: false,
+            is_corrupted_since_start: false,
+            start_time: Duration::ZERO,
             data_corruption_time: None,
             is_destroyed: false,
         }
@@ -70,6 +74,7 @@ impl Server {
         let has_other_damage = self.is_corrupted && self.data_corruption_time.is_none();
         self.data_corruption_time = data_corruption_time.filter(|_| !has_other_damage);
         self.is_corrupted = true;
+        self.is_corrupted_since_start = true;
     }
 
     /// A simulated server never changes its shard count.
@@ -127,6 +132,8 @@ impl Simulation {
         };
         let state = &mut self.servers[server];
         state.boot_id = options.boot_id;
+        state.start_time = self.now;
+        state.is_corrupted_since_start = state.disks.iter().any(|disk| disk.read_error_count > 0);
         state.core = Some(ServerProcess::new(options, self.config.batch_delay));
         self.start_process(Address::Server(server));
     }

@@ -170,13 +170,6 @@ impl Simulation {
             (Err(IoError::VolumeDeleted), _) if !self.get_cluster_state().get_volumes().contains_key(volume_id) => {
                 Ok("reads_of_deleted_snapshots")
             }
-            // Learners cannot restore the lost stamps of a sole member.
-            (Err(IoError::Unreadable), _)
-                if self.checker.sole_member_proposals.contains_key(volume_id)
-                    && self.servers.iter().any(|server| server.is_corrupted) =>
-            {
-                Ok("unreadable_errors")
-            }
             (Err(error), _) => Err(error.to_string()),
         }
     }

@@ -1,0 +1,28 @@
+# The simulator accepted three kinds of failure
+
+**Found by** a model tester, by reading the checker. This page records what was removed, and why the rest stays. The stricter checker passed 3,000 new seeds.
+
+## An unreadable snapshot, or a forced recovery, after the set has shrunk to one damaged member
+
+An unreadable snapshot is now always a violation, as an unreadable volume is. Its cause went with the [repair from learners](damaged-member-evicted-intact-replicas.md).
+
+The forced recovery stays, and one of the 3,000 seeds needed it. No general fix exists. Let C be evicted, and a write be saved on A and B. If B's disk is then
+lost and A's WAL is damaged at that write, no copy remains, and any automatic recovery serves old data.
+
+In `heal_after_wal_damage_on_the_sole_member`, C happens to hold every saved write. The nodes cannot tell that from the case above, because A's replay ends at the
+damaged batch, and nothing else records A's last saved write. A fix for this case alone is possible, and was not attempted. It needs either a replay that
+continues after a gap which a peer fills, or the position of the last write in the controllers' record of each shrinking set. The test stays an expected failure.
+
+## Damage at a promotion
+
+The checker accepted damage to metadata of any age, and damage to data since the learner's first session. It now accepts only what was injected after the
+start of the learner's process, and for data also after its first session of the epoch. That was 60 promotions in the 3,000 seeds.
+
+No proof can exclude damage that follows its read, so some excuse must stay. Two parts of it could still go, at the price of more reads: a resumed session could
+read all data again, and a learner could read back its WAL, index log and manifest. Neither was attempted. In all these cases a checksum detects the damage,
+as on any member. Undetected differences are always violations.
+
+## The removal of a lost server for which an election waits
+
+This stays, because [no election rule can avoid it](election-wait-not-explained.md#why-two-of-three-members-still-do-not-resume-unaided). It now also covers
+a server that [runs on another disk](election-ignored-an-absent-disk.md).
