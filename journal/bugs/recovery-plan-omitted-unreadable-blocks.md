@@ -8,6 +8,6 @@
 
 **Cost.** A plan also names blocks that a learner could repair, unless a guest, a rebuild or the scrub has found them first.
 
-**Remains.** By reading, a plan can still omit blocks that a guest read or the scrub has repaired at that moment.
+**Later find.** A plan could still [omit a block under repair](recovery-plan-omitted-block-under-repair.md).
 
 **Test.** The fault test `name_every_block_of_an_unreadable_disk_in_the_recovery_plan`.

@@ -9,7 +9,8 @@ use tervol_protocol::{
 };
 
 use crate::local_state::LocalState;
-use crate::{Context, InspectionRead, Job, JobOutput, JobTag, SnapshotQuery};
+use crate::repair::Repairer;
+use crate::{Context, InspectionRead, Job, JobOutput, JobTag, ServerState, SnapshotQuery};
 
 const MAX_READ_COUNT: usize = 4;
 
@@ -17,6 +18,7 @@ pub(crate) struct Inspection {
     id: u64,
     config_version: ConfigVersion,
     request_time: Timestamp,
+    is_awaiting_repair_write: bool,
     /// `None` once every region's read has started.
     next_region: Option<u64>,
     region_count: u64,
@@ -35,12 +37,22 @@ fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotId> {
 
 impl Inspection {
     /// Starts the inspection `id` unless it or a later one exists, and reports its state.
-    pub fn handle_request(slot: &mut Option<Self>, local: &LocalState, context: &mut Context, id: u64) {
+    ///
+    /// The store reads a repaired block from memory, even if the disk cannot return it. So an inspection cancels the repairs,
+    /// and starts its reads at the first request after their writes have completed.
+    pub fn handle_request(
+        slot: &mut Option<Self>,
+        local: &LocalState,
+        context: &mut Context,
+        repairer: &mut Repairer,
+        id: u64,
+    ) {
         slot.take_if(|inspection| inspection.id < id);
         let inspection = slot.get_or_insert_with(|| Self {
             id,
             config_version: local.config.config_version,
             request_time: context.server.now,
+            is_awaiting_repair_write: false,
             next_region: Some(0),
             region_count: 0,
             read_count: 0,
@@ -49,8 +61,12 @@ impl Inspection {
             damaged_blocks: BTreeSet::new(),
         });
         inspection.request_time = context.server.now;
+        if !inspection.is_finished() {
+            repairer.cancel_repairs();
+        }
+        inspection.is_awaiting_repair_write = repairer.has_pending_write();
         inspection.start_reads(context);
-        let is_finished = inspection.read_count == 0;
+        let is_finished = inspection.is_finished();
         context.send_to_controller(ControlRequest::InspectionReport(InspectionReport {
             volume_id: local.header.volume_id,
             replica_id: local.replica_id,
@@ -74,9 +90,17 @@ impl Inspection {
         self.config_version == local.config.config_version
     }
 
+    fn is_finished(&self) -> bool {
+        self.read_count == 0 && self.queued_reads.is_empty() && self.next_region.is_none()
+    }
+
+    /// No repair may start while this holds.
+    pub fn is_running(&self, server: &ServerState) -> bool {
+        !self.is_finished() && server.now - self.request_time <= server.timeouts.inspection
+    }
+
     fn start_reads(&mut self, context: &mut Context) {
-        let server = &*context.server;
-        if server.now - self.request_time > server.timeouts.inspection {
+        if self.is_awaiting_repair_write || !self.is_running(context.server) {
             return;
         }
         if self.damaged_blocks.len() as u64 >= MAX_DAMAGED_RANGE_COUNT as u64 * BLOCKS_PER_REGION {

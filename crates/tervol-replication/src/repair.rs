@@ -183,6 +183,11 @@ impl Repairer {
         self.write_count > 0 || self.last_write_lsn >= lsn
     }
 
+    /// Returns whether the store may answer a read of a repaired block from memory.
+    pub fn has_pending_write(&self) -> bool {
+        self.write_count > 0
+    }
+
     pub fn has_pending_repair(&self) -> bool {
         !self.repairs.is_empty() || self.write_count > 0
     }

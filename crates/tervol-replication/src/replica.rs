@@ -262,7 +262,7 @@ impl Replica {
     }
 
     pub fn handle_inspection_request(&mut self, context: &mut Context, inspection_id: u64) {
-        Inspection::handle_request(&mut self.inspection, &self.local, context, inspection_id);
+        Inspection::handle_request(&mut self.inspection, &self.local, context, &mut self.repairer, inspection_id);
     }
 
     pub fn handle_disconnect(&mut self, context: &mut Context, peer: NodeId) {
@@ -280,7 +280,9 @@ impl Replica {
     /// Starts the repair of `blocks`, which failed their checksums.
     pub fn handle_damage(&mut self, context: &mut Context, blocks: Range<u64>) {
         context.server.counters.damaged_reads += 1;
-        if self.local.is_repairable() {
+        if self.inspection.as_ref().is_some_and(|inspection| inspection.is_running(context.server)) {
+            self.local.damage_deadline = context.server.now + context.server.timeouts.failure;
+        } else if self.local.is_repairable() {
             self.repairer.start_repair(&self.local, blocks);
         }
     }

@@ -150,6 +150,8 @@ impl RecoveryPlanner {
             let unfinished = candidates.filter(|(_, report)| report.is_none_or(|report| report.damage.is_none()));
             let server_ids: Vec<_> = unfinished.map(|(location, _)| location.server_id).collect();
             let result = match server_ids.first() {
+                // An inspection suspends the repairs that a guest may need.
+                _ if let Err(reason) = view.check_recovery_need() => Err(reason),
                 None => recovery.build_plan(&view),
                 Some(server_id) if context.now - recovery.progressed_at > timeouts.report => {
                     Err(format!("server {:?} is online but does not report", context.state.get_server_name(*server_id)))
@@ -224,7 +226,6 @@ impl PlannedRecovery {
 
     /// Every candidate has finished its inspection. The error is the reason of a refusal.
     fn build_plan(&mut self, view: &VolumeView) -> Result<RecoveryPlan, String> {
-        view.check_recovery_need()?;
         let candidates = self.iter_candidates(view).filter_map(|(location, report)| Some((location, report?)));
         let (usable, incomplete): (Vec<_>, Vec<_>) =
             candidates.partition(|(_, report)| report.is_complete || self.required_server.is_some());

@@ -40,14 +40,11 @@ impl Simulation {
         name: &str,
         server: Option<usize>,
     ) -> Result<Option<RecoveryPlan>, Violation> {
-        let server = server.map(|server| Address::Server(server).to_string());
         let timeout = self.config.failure_timeout;
-        self.controllers.recovery_plan_id = None;
-        if !self.submit_admin_request(AdminRequest::PlanRecovery { name: name.into(), server }) {
+        if !self.request_recovery_plan(name, server) {
             return Ok(None);
         }
-        self.wait_until(timeout * 60, "the recovery is planned", |simulation| simulation.find_outcome().is_some())?;
-        let Some((plan_id, RecoveryOutcome::Planned(plan))) = self.find_outcome() else { return Ok(None) };
+        let Some((plan_id, plan)) = self.wait_for_recovery_plan()? else { return Ok(None) };
         trace!(self, "ADMIN {plan:?}");
         let config = self.get_cluster_state().find_volume(name).expect("the volume exists").config.clone();
         let survivor = (0..self.servers.len()).find(|server| Address::Server(*server).to_string() == plan.server);
@@ -70,6 +67,21 @@ impl Simulation {
             });
         }
         Ok(is_recovered.then_some(plan))
+    }
+
+    /// Returns false if the controller refuses the request.
+    pub fn request_recovery_plan(&mut self, name: &str, server: Option<usize>) -> bool {
+        let server = server.map(|server| Address::Server(server).to_string());
+        self.controllers.recovery_plan_id = None;
+        self.submit_admin_request(AdminRequest::PlanRecovery { name: name.into(), server })
+    }
+
+    /// Returns the requested plan with its ID, or `None` if the controller refuses it.
+    pub fn wait_for_recovery_plan(&mut self) -> Result<Option<(u64, RecoveryPlan)>, Violation> {
+        let timeout = self.config.failure_timeout * 60;
+        self.wait_until(timeout, "the recovery is planned", |simulation| simulation.find_outcome().is_some())?;
+        let Some((plan_id, RecoveryOutcome::Planned(plan))) = self.find_outcome() else { return Ok(None) };
+        Ok(Some((plan_id, plan)))
     }
 
     fn find_outcome(&self) -> Option<(u64, RecoveryOutcome)> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
+use tervol_storage::{DiskOperation, FileName};
 
 use crate::support::*;
 
@@ -11,6 +12,7 @@ define_tests!(
     keep_silent_member_while_primary_is_damaged,
     apply_saved_writes_before_a_reset,
     resign_only_once_a_successor_has_returned,
+    name_unreadable_block_under_repair_in_recovery_plan,
 );
 
 /// Three servers that merge every change into a table, and cache none of its pages.
@@ -94,5 +96,28 @@ fn resign_only_once_a_successor_has_returned(seed: u64) -> Outcome {
     assert_eq!((simulation.get_volume_config(0).epoch, simulation.list_members(0).len()), (epoch, 2));
     simulation.start_server(b);
     simulation.wait_for_success(Duration::from_secs(10), read)?;
+    simulation.finish().map(drop)
+}
+
+/// A guest's read makes A repair block 0 from the learner C again and again.
+fn name_unreadable_block_under_repair_in_recovery_plan(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_with_uncached_tables(seed)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.fail_next_reads(a, u32::MAX);
+    simulation.submit_read(client, get_block_bytes(0));
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.resume_node(Address::Server(c));
+    simulation.run_for(Duration::from_secs(5))?;
+    let name = simulation.get_volume_config(0).name.clone();
+    assert!(simulation.get_server_counters(a).repairs > 0);
+    simulation.stall_disk(a, |operation| matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, .. }));
+    simulation.run_for(Duration::from_millis(250))?;
+    assert!(simulation.request_recovery_plan(&name, None));
+    simulation.run_for(Duration::from_millis(100))?;
+    simulation.resume_disk(a);
+    let (_, plan) = simulation.wait_for_recovery_plan()?.expect("A is damaged");
+    assert!(plan.damaged_byte_ranges.iter().any(|range| range.contains(&0)), "{plan:?}");
     simulation.finish().map(drop)
 }

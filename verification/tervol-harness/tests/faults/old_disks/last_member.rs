@@ -30,15 +30,14 @@ fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
     scenario.start_node(&scenario.backups[1])?;
     scenario.wait_for_counter(&scenario.primary, "repairs", 1)?;
 
-    // A plan can coincide with a repair by the scrub.
-    wait_until(TIMEOUT, || {
+    // The guest's read and the scrub keep starting repairs.
+    (0..3).try_for_each(|_| {
         let output = scenario.run_tervol(&["volume", "recover", VOLUME, "--json"])?;
         let status: Value = serde_json::from_str(&output)?;
         let ranges: Vec<std::ops::Range<u64>> =
             serde_json::from_value(status["outcome"]["damaged_byte_ranges"].clone())?;
         let damaged_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
-        // The guest's read keeps one block under repair.
-        ensure!(damaged_bytes + 4096 >= size_bytes, "damaged_bytes={damaged_bytes} size_bytes={size_bytes}");
+        ensure!(damaged_bytes == size_bytes, "damaged_bytes={damaged_bytes} size_bytes={size_bytes}");
         Ok(())
     })
 }
