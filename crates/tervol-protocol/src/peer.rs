@@ -142,6 +142,8 @@ pub struct Acknowledgment {
     pub durable_lsn: Lsn,
     pub probe_sequence: u64,
     pub is_disk_full: bool,
+    /// Partial trims have taken their share of the reserve of the follower's full disk.
+    pub is_trim_reserve_exhausted: bool,
     /// The receive window: how much of the log the follower can hold, whether unacknowledged or kept for another member.
     pub window_bytes: u64,
     /// Increases while the follower computes a digest; 0 if it computes none.

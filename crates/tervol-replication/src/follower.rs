@@ -215,6 +215,7 @@ impl Follower {
         } else if matches!(record.body, RecordBody::Write { .. }) {
             context.server.record_guest_traffic();
         }
+        context.server.count_reserve_use(&record);
         local.log.append(context, record);
     }
 
@@ -289,6 +290,7 @@ impl Follower {
                 durable_lsn,
                 probe_sequence,
                 is_disk_full,
+                is_trim_reserve_exhausted: context.server.reserve.is_exhausted(),
                 window_bytes,
                 digest_step_count,
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),

@@ -90,6 +90,7 @@ pub(crate) struct FollowerLink {
     /// From the last acknowledgment.
     pub base_lane_count: u64,
     pub is_disk_full: bool,
+    pub is_trim_reserve_exhausted: bool,
     /// False while every acknowledgment has reported a full disk, as in a catch-up that delivers trims.
     pub had_free_space: bool,
     /// The follower is slow, and another backup can commit without it.
@@ -139,6 +140,7 @@ impl FollowerLink {
             confirmed_probe_sequence: 0,
             base_lane_count: 0,
             is_disk_full: false,
+            is_trim_reserve_exhausted: false,
             had_free_space: false,
             is_bypassed: false,
             announcement: Announcement::default(),
@@ -266,6 +268,7 @@ impl FollowerLink {
         let durable_lsn = acknowledgment.durable_lsn.min(log.get_last_lsn());
         self.base_lane_count = acknowledgment.base_lane_count;
         self.is_disk_full = acknowledgment.is_disk_full;
+        self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
         self.had_free_space |= !self.is_disk_full;
         self.receive_window_bytes = acknowledgment.window_bytes.max(1);
         self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);

@@ -76,7 +76,11 @@ impl Primary {
                 return Some(throttle);
             }
             let Some(stream) = &mut self.frontend.stream else { break };
+            let previous_lsn = local.log.get_last_lsn();
             self.frontend.writes.sequence_next(local, context, stream, verdict == SpaceVerdict::Refuse);
+            for record in local.log.iter_records(previous_lsn, local.log.get_last_lsn()) {
+                context.server.count_reserve_use(record);
+            }
             self.peers.iter_mut().for_each(|peer| peer.link.charge_credit(&local.log, context.server, size_bytes));
         }
         // Other volumes may need the budget that an idle one holds.

@@ -5,7 +5,8 @@ use tervol_protocol::{Lsn, Timestamp};
 use super::Peer;
 use crate::ServerState;
 
-/// While a member is full, the partial trims of a volume may take this many blocks of its reserve.
+/// While a member is full, the partial trims of a volume may take this many blocks of its reserve. Each server also
+/// limits the sum for all its replicas.
 const MAX_RESERVE_TRIM_COUNT: u64 = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +51,10 @@ impl SpaceGate {
     ) -> SpaceVerdict {
         if needs_space {
             self.reserve_trim_count += u64::from(std::mem::replace(&mut self.reserve_trim_lsn, last_lsn) != last_lsn);
-            if self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT || !has_full_member(server, peers) {
+            let is_limit_reached = self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT
+                || server.reserve.is_exhausted()
+                || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_trim_reserve_exhausted);
+            if is_limit_reached || !has_full_member(server, peers) {
                 return self.decide_admission(server, peers);
             }
         }

@@ -9,13 +9,14 @@ mod memory;
 pub(crate) mod operator_limit;
 pub(crate) mod queue_prober;
 pub(crate) mod repair_budget;
+mod reserve;
 mod shards;
 
 use std::ops::Deref;
 use std::time::Duration;
 
 use tervol_protocol::{
-    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, ServerId, Timestamp,
+    BootId, Message, NetworkOutput, NodeId, PeerMonitor, PeerState, RebuildSettings, Record, ServerId, Timestamp,
 };
 
 use self::activity::Activity;
@@ -24,6 +25,7 @@ use self::link_shaper::{BulkMessage, Direction, LinkShaper};
 use self::memory::MemoryAccount;
 use self::operator_limit::OperatorLimit;
 use self::repair_budget::RepairBudget;
+use self::reserve::ReserveAccount;
 use crate::{Counters, Timeouts};
 
 pub use self::environment::{ReplicationLimits, ServerEnvironment};
@@ -40,6 +42,7 @@ pub struct ServerState {
     pub(crate) operator_limit: OperatorLimit,
     pub(crate) link_shaper: LinkShaper,
     pub(crate) repair_budget: RepairBudget,
+    pub(crate) reserve: ReserveAccount,
     controller_probe: ControllerProbe,
 }
 
@@ -71,6 +74,7 @@ impl ServerState {
             memory: MemoryAccount::default(),
             operator_limit: OperatorLimit::new(),
             repair_budget: RepairBudget::default(),
+            reserve: ReserveAccount::default(),
             controller_probe: ControllerProbe::default(),
             link_shaper: LinkShaper::new(&Default::default(), 0),
         }
@@ -96,6 +100,15 @@ impl ServerState {
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
         self.environment.is_disk_full = is_disk_full;
+        if !is_disk_full {
+            self.reserve.block_count = 0;
+        }
+    }
+
+    pub(crate) fn count_reserve_use(&mut self, record: &Record) {
+        if self.is_disk_full {
+            self.reserve.count_record(record);
+        }
     }
 
     /// Returns the size of the logs of this shard.

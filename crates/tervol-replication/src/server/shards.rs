@@ -10,12 +10,14 @@ use crate::{LinkLimits, ServerState};
 pub struct ReplicationLoad {
     memory: MemoryUsage,
     activity: Activity,
+    reserve_block_count: u64,
 }
 
 impl ReplicationLoad {
     pub fn add_load(mut self, other: Self) -> Self {
         self.memory.replace_part(MemoryUsage::default(), other.memory);
         self.activity.add_activity(other.activity);
+        self.reserve_block_count += other.reserve_block_count;
         self
     }
 }
@@ -28,12 +30,17 @@ impl ServerState {
     }
 
     pub fn get_load(&self) -> ReplicationLoad {
-        ReplicationLoad { memory: self.memory.get_shard_usage(), activity: self.activity }
+        ReplicationLoad {
+            memory: self.memory.get_shard_usage(),
+            activity: self.activity,
+            reserve_block_count: self.reserve.block_count,
+        }
     }
 
     /// `load` is the total of the server's other shards.
     pub fn set_other_load(&mut self, load: ReplicationLoad) {
         self.memory.set_other_usage(load.memory);
         self.activity.add_activity(load.activity);
+        self.reserve.other_block_count = load.reserve_block_count;
     }
 }

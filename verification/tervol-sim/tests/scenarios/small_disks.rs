@@ -19,6 +19,7 @@ define_tests!(
     keep_reserve_despite_partial_trims,
     limit_partial_trims_under_snapshot,
     limit_partial_trims_of_blocks_shared_with_clone,
+    limit_partial_trims_of_all_volumes_together,
     leave_filling_server
 );
 
@@ -143,6 +144,46 @@ fn check_partial_trim_limit(seed: u64, use_snapshot: fn(&mut Simulation) -> Outc
     let result = trim_first_sector(MAX_TRIM_COUNT);
     assert!(matches!(result, Err(Violation::UnexpectedError { error: IoError::NoSpace, .. })), "result={result:?}");
     Ok(())
+}
+
+/// Server 0 has free space, so its primaries learn of the limit only from their backups.
+fn limit_partial_trims_of_all_volumes_together(seed: u64) -> Outcome {
+    const MAX_TRIM_COUNT: usize = 4096;
+    const VOLUME_COUNT: usize = 5;
+    const BLOCK_COUNT: u64 = 896;
+    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.volume_count = VOLUME_COUNT;
+    config.store.reserve_margin_bytes = 64 << 20;
+    let mut simulation = Simulation::start(config)?;
+    let mut clients = Vec::new();
+    for volume in 0..VOLUME_COUNT {
+        let client = simulation.attach_volume(0, volume, false)?;
+        for offset in (0..BLOCK_COUNT * BLOCK_BYTES).step_by(4 * WRITE_BYTES as usize) {
+            simulation.write_bytes(client, offset..offset + 4 * WRITE_BYTES)?;
+        }
+        simulation.change_snapshots(volume, SnapshotCommandKind::Create, "old")?;
+        clients.push(client);
+    }
+    assert!((0..VOLUME_COUNT).any(|volume| simulation.find_primary(volume) == Some(0)));
+    [1, 2].into_iter().for_each(|server| limit_free_space(&mut simulation, server, -4 * DATA_BYTES as i64));
+    simulation.run_for(Duration::from_secs(5))?;
+    // A primary admits one more trim before the next acknowledgment reaches it.
+    let (own_clients, other_clients): (Vec<Client>, Vec<_>) =
+        clients.into_iter().partition(|client| simulation.find_primary(client.volume) == Some(0));
+    let clients = if seed % 4 < 2 { [other_clients, own_clients] } else { [own_clients, other_clients] }.concat();
+    let trims = clients.into_iter().flat_map(|client| (0..BLOCK_COUNT).map(move |block| (client, block * BLOCK_BYTES)));
+    for (trim_count, (client, offset)) in trims.enumerate() {
+        let trim = simulation.submit_trim(client, offset..offset + 512);
+        match simulation.wait_for_success(TIMEOUT, trim) {
+            // The checker accepts this error for no trim.
+            Err(Violation::UnexpectedError { error: IoError::NoSpace, .. }) => {
+                assert!((MAX_TRIM_COUNT..=MAX_TRIM_COUNT + 1).contains(&trim_count), "trim_count={trim_count}");
+                return Ok(());
+            }
+            result => result?,
+        }
+    }
+    panic!("all partial trims were admitted");
 }
 
 fn leave_filling_server(seed: u64) -> Outcome {
