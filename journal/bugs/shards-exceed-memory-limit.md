@@ -15,9 +15,12 @@ These are the peaks of the largest of three servers after 8 s of mixed requests 
 | 16, with `MIMALLOC_PURGE_DELAY=0` | 256 MiB | 328 |
 | 16 | 1 GiB | 677 |
 
-**Partial fix.** A server refuses a `shard_count` above one per 64 MiB of the limit. Returning freed memory at once does not suffice.
+**Fix.** A server refuses a `shard_count` above one per 64 MiB of the limit. That alone left four shards above the minimum limit, because mimalloc keeps
+freed memory for a second. With more than one shard per 256 MiB, including those that remain after a decrease of `shard_count`, the server now sets that delay to zero.
+In one run each with four shards, a server's peak was 292 MiB by default, at most 190 MiB with a delay of 10 ms, and at most 170 MiB without a delay.
 
-**Still open.** Four shards exceed the minimum limit, for which the default is one. Shards that keep running after a decrease of
-`shard_count` are not counted.
+**Cost.** On such a server, each reuse of a large buffer faults its pages in again. The effect on throughput was not measured. The default `shard_count` is unaffected.
 
-**Tests.** `refuse_a_shard_count_that_exceeds_the_memory_limit`, and the expected failure `keep_four_busy_shards_within_the_minimum_memory_limit`.
+**Still open.** If `memory_limit` is lowered below 64 MiB per existing shard, those shards still run, and can exceed it.
+
+**Tests.** `refuse_a_shard_count_that_exceeds_the_memory_limit` and `keep_four_busy_shards_within_the_minimum_memory_limit`.

@@ -1,5 +1,6 @@
 //! `tervol controller`, `tervol server` and `tervol gateway`: from a configuration file to a running node.
 
+mod allocator;
 mod config;
 mod data_directory;
 mod gateway_metrics;
@@ -22,6 +23,7 @@ use tervol_storage::StoreOptions;
 use tervol_transport::{Credentials, Network, NetworkOptions, RevocationStore, Role};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::allocator::limit_freed_memory;
 use self::data_directory::{claim_data_directory, resolve_data_directory};
 use crate::address::{resolve_address, validate_address, validate_controllers};
 use crate::config_file::{load_config, resolve_path};
@@ -74,6 +76,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     let (config, directory) = load_config::<ServerConfig>(config_path)?;
     let (store, limits) = resolve_storage_settings(&config)?;
     let shards = resolve_shard_options(&config)?;
+    let affordable_shard_count = count_affordable_shards(&config)?;
     let _log_guard = start_logging()?;
     let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
@@ -123,6 +126,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     claim_data_directory(&data_directory, credentials.get_identity())?;
     revocation_store.start_saving()?;
     let stop_signal = watch_signals(&STOP_SIGNALS)?;
+    limit_freed_memory(&data_directory, shards.count, affordable_shard_count);
     tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics, stop_signal)
         .await
         .with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
@@ -302,13 +306,16 @@ fn resolve_storage_settings(config: &ServerConfig) -> Result<(StoreOptions, Repl
     ))
 }
 
+fn count_affordable_shards(config: &ServerConfig) -> Result<usize> {
+    Ok((validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?.0 / MIN_MEMORY_LIMIT.0) as usize)
+}
+
 /// Each shard has its own I/O buffers, so the default count also depends on `memory_limit`.
 fn resolve_shard_options(config: &ServerConfig) -> Result<ShardOptions> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
-    let affordable_count = validate_memory_limit(memory_limit)?.0 / MIN_MEMORY_LIMIT.0;
-    let default_count =
-        (core_count / CORES_PER_DEFAULT_SHARD).min(affordable_count as usize).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+    let affordable_count = count_affordable_shards(config)?;
+    let default_count = (core_count / CORES_PER_DEFAULT_SHARD).min(affordable_count).clamp(1, MAX_DEFAULT_SHARD_COUNT);
     let count = validate_shard_count(config.shard_count.unwrap_or(default_count))?;
     let required_memory = ByteSize(count as u64 * MIN_MEMORY_PER_SHARD.0);
     ensure!(

@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use tervol_harness::faults::{FaultCluster, FaultOptions};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::size_limits::read_memory_mib;
 use tervol_harness::{Load, LoadOptions};
 
@@ -30,14 +29,11 @@ fn keep_four_busy_shards_within_the_minimum_memory_limit() -> Result<()> {
     let load = Load::start(&volumes, options)?;
     std::thread::sleep(std::time::Duration::from_secs(6));
     load.stop().check_no_errors()?;
-    expect_known_failure("exceeds memory_limit", || {
-        for server in cluster.list_node_names("server")? {
-            let peak_mib = read_memory_mib(&cluster, &server, "VmHWM")?;
-            println!("server={server} peak_mib={peak_mib:.0}");
-            ensure!(peak_mib <= MEMORY_LIMIT_MIB, "peak_mib={peak_mib:.0} of server={server} exceeds memory_limit");
-        }
-        Ok(())
-    })?;
+    for server in cluster.list_node_names("server")? {
+        let peak_mib = read_memory_mib(&cluster, &server, "VmHWM")?;
+        println!("server={server} peak_mib={peak_mib:.0}");
+        ensure!(peak_mib <= MEMORY_LIMIT_MIB, "peak_mib={peak_mib:.0} of server={server} exceeds memory_limit");
+    }
     cluster.close()
 }
 
