@@ -15,8 +15,8 @@ pub mod web;
 pub use controller::{ControllerCore, ControllerOptions};
 pub use leader::{AdminReply, AdminRequest, StatusReader};
 pub use state::{
-    Applied, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind, ImportCommand, ImportStep,
-    MoveCause, PurgeCause, RecoveryCommand, ServerLoad, ServerRecord, SlowDelay, SnapshotCommand, SnapshotCommandKind,
-    SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
+    Applied, AttachCommand, BalanceScope, CloneCommand, ClusterState, Command, ElectionCause, ElectionKind,
+    ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, ServerLoad, ServerRecord, SlowDelay,
+    SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
 pub(crate) use timeouts::Timeouts;

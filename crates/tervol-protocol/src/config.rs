@@ -71,6 +71,9 @@ pub struct VolumeConfig {
     /// The timeline that has allocated `revision`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub timeline_id: crate::TimelineId,
+    /// Replicas only store it, for a controller recovery.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub has_unfinished_import: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -170,6 +173,7 @@ impl VolumeConfig {
             writer: None,
             standby_writer: None,
             timeline_id: crate::TimelineId::default(),
+            has_unfinished_import: false,
         }
     }
 

@@ -90,6 +90,9 @@ pub struct InventoryEntry {
     /// The volume had `volume_name` at this revision. Zero if the replica was last written in server format 2 or older.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub config_revision: Revision,
+    /// As of `config_revision`.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub has_unfinished_import: bool,
 }
 
 impl InventoryEntry {
@@ -114,6 +117,7 @@ impl InventoryEntry {
             has_image: state.catalog.find_image().is_some(),
             config: None,
             config_revision: header.config_position.revision,
+            has_unfinished_import: header.has_unfinished_import,
         }
     }
 }

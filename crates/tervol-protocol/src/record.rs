@@ -129,6 +129,9 @@ pub struct ReplicaHeader {
     /// That of the last config that the replica has applied.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub config_position: crate::TimelinePosition,
+    /// As of `config_position`.
+    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    pub has_unfinished_import: bool,
 }
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the

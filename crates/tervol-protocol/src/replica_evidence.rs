@@ -24,6 +24,10 @@ impl RemovedReplicas {
         Self { volume_ids: BTreeMap::new(), max_unlisted_id }
     }
 
+    pub fn iter_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.volume_ids.values().copied()
+    }
+
     pub fn insert_replica(&mut self, replica_id: ReplicaId, volume_id: VolumeId) {
         self.volume_ids.insert(replica_id, volume_id);
         if self.volume_ids.len() > MAX_REMOVED_REPLICA_COUNT

@@ -114,6 +114,7 @@ impl Replica {
         let LocalState { header, config, log, .. } = &mut self.local;
         if header.config_position != config.get_timeline_position() {
             header.config_position = config.get_timeline_position();
+            header.has_unfinished_import = config.has_unfinished_import;
             // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.
             header.volume_name.clone_from(&config.name);
             // The seal of a new epoch writes the header too.

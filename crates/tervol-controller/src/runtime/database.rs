@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::RuntimeError;
 
-const FILE_NAME: &str = "controller.redb";
+pub(super) const FILE_NAME: &str = "controller.redb";
 /// Covers the tables, the JSON of log entries and the postcard encoding of snapshots.
 pub(super) const FORMAT_VERSION: u32 = 4;
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
@@ -58,12 +58,6 @@ impl Database {
     pub fn open(directory: &Path) -> Result<Self, RuntimeError> {
         let path = directory.join(FILE_NAME);
         Self::open_file(directory, path.clone()).map_err(|error| RuntimeError::Storage { path, error })
-    }
-
-    pub fn open_existing(directory: &Path) -> Result<Self, RuntimeError> {
-        let path = directory.join(FILE_NAME);
-        fs::metadata(&path).map_err(|error| RuntimeError::Storage { path, error })?;
-        Self::open(directory)
     }
 
     fn open_file(directory: &Path, path: PathBuf) -> io::Result<Self> {

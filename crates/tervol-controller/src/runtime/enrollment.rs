@@ -78,6 +78,10 @@ impl Enrollment {
         Ok(recorded)
     }
 
+    pub fn read_group_id(database: &Database) -> std::io::Result<Option<u64>> {
+        Ok(database.read_json::<Self>(ENROLLMENT_KEY)?.and_then(|enrollment| enrollment.find_group_id()))
+    }
+
     pub fn find_group_id(&self) -> Option<u64> {
         (self.phase != Phase::Empty).then_some(self.group_id)
     }

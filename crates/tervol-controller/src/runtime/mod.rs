@@ -176,6 +176,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
     let stored = stored_state::read_stored_state(&config.data_directory, &database).await?;
     let enrollment = Enrollment::load(&database, &name, &config.members, stored.get_cluster_id()).await?;
+    stored_state::bind_snapshot(&config.data_directory, &database, enrollment.find_group_id()).await?;
     // Raft applies the log only once it has a quorum, which a revoked member must not complete.
     config.credentials.restore_revocations(stored.iter_revocations());
     drop(stored);
@@ -241,11 +242,12 @@ async fn run_raft(
         never = driver::answer_scrapes(context, &mut metrics) => match never {},
     };
     let log_reader = &log_store.clone();
-    let state_machine = StateMachine::load(&config.data_directory, context.shared.clone())
+    let group_id = context.get_enrollment().find_group_id();
+    let state_machine = StateMachine::load(&config.data_directory, group_id, context.shared.clone())
         .map_err(|error| RuntimeError::Storage { path: config.data_directory.clone(), error })?;
     let raft_config = Arc::new(build_raft_config(&context.timeouts));
     // A pooled HTTP connection runs on the runtime that opened it, so Raft has a client of its own.
-    let peers = Arc::new(Peers::new(config, context.get_enrollment().find_group_id())?);
+    let peers = Arc::new(Peers::new(config, group_id)?);
     let raft = Raft::new(compute_member_id(&context.name), raft_config, peers, log_store, state_machine);
     let raft = raft_pool.run_task(raft).await.map_err(RuntimeError::from_raft)?;
     let raft = context.raft.get_or_init(|| raft);

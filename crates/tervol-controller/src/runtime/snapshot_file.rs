@@ -6,16 +6,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use openraft::type_config::alias::SnapshotOf;
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
 use tervol_protocol::compute_checksum;
 
 use super::TypeConfig;
+use super::database::build_damage_error;
 
-const FILE_NAME: &str = "controller.snapshot";
+pub(super) const FILE_NAME: &str = "controller.snapshot";
 const TEMPORARY_FILE_NAME: &str = "controller.partial";
 
 pub(super) type Snapshot = SnapshotOf<TypeConfig, Vec<u8>>;
+
+/// The first line of the file. Serde cannot decode the integer keys of a flattened `meta`, so that is decoded separately.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    #[serde(flatten, skip_deserializing)]
+    meta: SnapshotMetaOf<TypeConfig>,
+    /// `None` in format 3 and older.
+    group_id: Option<u64>,
+}
 
 /// `read` and `save` block.
 pub(super) struct SnapshotFile {
@@ -26,6 +37,8 @@ pub(super) struct SnapshotFile {
     write_lock: Mutex<()>,
     /// The index of the first log entry that the stored snapshot does not include.
     next_index: AtomicU64,
+    /// The Raft group of every snapshot that is read or saved. Initially that of the stored one.
+    pub group_id: Option<u64>,
 }
 
 pub(super) fn get_next_index(snapshot: &Snapshot) -> u64 {
@@ -34,15 +47,17 @@ pub(super) fn get_next_index(snapshot: &Snapshot) -> u64 {
 
 impl SnapshotFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Option<Snapshot>)> {
-        let file = Self {
+        let mut file = Self {
             directory: directory.into(),
             directory_handle: File::open(directory)?,
             write_lock: Mutex::default(),
             next_index: AtomicU64::new(0),
+            group_id: None,
         };
         // The last process may have been killed between its rename and its flush, and the log is purged up to the snapshot.
         file.directory_handle.sync_all()?;
-        let snapshot = file.read()?;
+        let (snapshot, group_id) = file.read_with_group_id()?.unzip();
+        file.group_id = group_id.flatten();
         file.next_index.store(snapshot.as_ref().map_or(0, get_next_index), Ordering::Release);
         Ok((file, snapshot))
     }
@@ -56,6 +71,11 @@ impl SnapshotFile {
     }
 
     pub fn read(&self) -> io::Result<Option<Snapshot>> {
+        let Some((snapshot, group_id)) = self.read_with_group_id()? else { return Ok(None) };
+        validate_group_id(group_id, self.group_id).map(|()| Some(snapshot))
+    }
+
+    fn read_with_group_id(&self) -> io::Result<Option<(Snapshot, Option<u64>)>> {
         let path = self.directory.join(FILE_NAME);
         let is_expected = self.get_next_index() > 0;
         let mut bytes = Vec::new();
@@ -65,7 +85,8 @@ impl SnapshotFile {
         };
         match bytes.split_first_chunk() {
             Some((checksum, content)) if compute_checksum(content).to_le_bytes() == *checksum => {
-                decode_with_header(content).map(|(meta, snapshot)| Some(Snapshot { meta, snapshot }))
+                let (Header { group_id, .. }, _) = decode_with_header(content)?;
+                decode_with_header(content).map(|(meta, snapshot)| Some((Snapshot { meta, snapshot }, group_id)))
             }
             _ => Err(io::Error::other(format!("path={path:?} fails its checksum"))),
         }
@@ -77,7 +98,8 @@ impl SnapshotFile {
         if get_next_index(snapshot) < self.get_next_index() {
             return Ok(());
         }
-        let content = encode_with_header(&snapshot.meta, &snapshot.snapshot)?;
+        let header = Header { meta: snapshot.meta.clone(), group_id: self.group_id };
+        let content = encode_with_header(&header, &snapshot.snapshot)?;
         let mut file = self.open_file(TEMPORARY_FILE_NAME, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
         file.write_all(&compute_checksum(&content).to_le_bytes())?;
         file.write_all(&content)?;
@@ -87,6 +109,15 @@ impl SnapshotFile {
         self.next_index.store(get_next_index(snapshot), Ordering::Release);
         Ok(())
     }
+}
+
+pub(super) fn validate_group_id(group_id: Option<u64>, expected_group_id: Option<u64>) -> io::Result<()> {
+    if group_id == expected_group_id {
+        return Ok(());
+    }
+    Err(build_damage_error(format!(
+        "{FILE_NAME} belongs to other controllers: group_id={group_id:?}, expected_group_id={expected_group_id:?}"
+    )))
 }
 
 /// Returns one line of JSON, followed by `data`.
@@ -114,6 +145,18 @@ mod tests {
         let result = file.save(&Snapshot { meta: Default::default(), snapshot: vec![1] });
         assert_eq!(result.unwrap_err().kind(), ErrorKind::NotFound);
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn refuse_snapshot_that_another_group_has_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let [file, other_file] = [1, 2].map(|group_id| {
+            let (file, _) = SnapshotFile::open(directory.path()).unwrap();
+            SnapshotFile { group_id: Some(group_id), ..file }
+        });
+        other_file.save(&Snapshot { meta: Default::default(), snapshot: vec![1] }).unwrap();
+        assert_eq!(SnapshotFile::open(directory.path()).unwrap().0.group_id, Some(2));
+        assert!(file.read().unwrap_err().to_string().contains("belongs to other controllers"));
     }
 
     /// procfs fails every flush.

@@ -54,10 +54,11 @@ impl SnapshotBuilder {
 }
 
 impl StateMachine {
-    pub fn load(directory: &Path, shared: Arc<SharedCore>) -> io::Result<Self> {
+    pub fn load(directory: &Path, group_id: Option<u64>, shared: Arc<SharedCore>) -> io::Result<Self> {
         let mut applied = SnapshotMetaOf::<TypeConfig>::default();
-        let (file, snapshot) = SnapshotFile::open(directory)?;
-        if let Some(snapshot) = snapshot {
+        let (mut file, _) = SnapshotFile::open(directory)?;
+        file.group_id = group_id;
+        if let Some(snapshot) = file.read()? {
             shared.lock().0.core.replace_state(decode_state(&snapshot.snapshot)?);
             applied = snapshot.meta;
         }
@@ -173,7 +174,7 @@ mod tests {
             let directory = TempDir::new().unwrap();
             let database = Database::open(directory.path()).unwrap();
             let shared = Arc::new(SharedCore::new(ControllerOptions::default()));
-            let state_machine = StateMachine::load(directory.path(), shared).unwrap();
+            let state_machine = StateMachine::load(directory.path(), Some(1), shared).unwrap();
             Ok((directory, LogStore::load(database).unwrap(), state_machine))
         }
     }

@@ -1,14 +1,38 @@
 //! Reads the state of a stopped controller, for the recovery of a cluster whose other controllers are lost.
 
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 
-use super::RuntimeError;
+use tempfile::TempDir;
+
 use super::database::Database;
 use super::state_machine::encode_state;
 use super::stored_state::read_stored_state;
+use super::{RuntimeError, database, snapshot_file};
 
 /// Returns the encoded state after the directory's last log entry, which need not have been committed.
 pub async fn read_surviving_state(directory: &Path) -> Result<Vec<u8>, RuntimeError> {
-    let database = Database::open_existing(directory)?;
-    encode_state(&read_stored_state(directory, &database).await?).map_err(|error| database.wrap_error(error))
+    let wrap_error = |error| RuntimeError::Storage { path: directory.join(database::FILE_NAME), error };
+    let copy = copy_directory(directory).map_err(wrap_error)?;
+    match async { read_stored_state(copy.path(), &Database::open(copy.path())?).await }.await {
+        Err(RuntimeError::Storage { error, .. }) => Err(wrap_error(error)),
+        result => encode_state(&result?).map_err(wrap_error),
+    }
+}
+
+/// redb writes to a file that it opens, and `directory` may be a read-only backup.
+fn copy_directory(directory: &Path) -> io::Result<TempDir> {
+    let database_path = directory.join(database::FILE_NAME);
+    if let Err(error @ redb::DatabaseError::DatabaseAlreadyOpen) = redb::ReadOnlyDatabase::open(&database_path) {
+        return Err(io::Error::other(error));
+    }
+    let copy = TempDir::new()?;
+    // `fs::copy` would also copy read-only permissions.
+    let copy_file = |name| io::copy(&mut File::open(directory.join(name))?, &mut File::create(copy.path().join(name))?);
+    copy_file(database::FILE_NAME)?;
+    if fs::exists(directory.join(snapshot_file::FILE_NAME))? {
+        copy_file(snapshot_file::FILE_NAME)?;
+    }
+    Ok(copy)
 }

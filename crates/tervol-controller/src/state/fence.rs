@@ -27,6 +27,10 @@ impl NameFences {
         }
     }
 
+    pub fn iter_names(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().map(|(name, _)| name)
+    }
+
     pub fn transfer_fences(&mut self, record: &mut VolumeRecord) {
         let index = self.0.iter().position(|(name, _)| *name == record.config.name);
         if let Some((_, gateway_ids)) = index.and_then(|index| self.0.remove(index)) {
@@ -84,6 +88,11 @@ impl Fences {
 
     pub(super) fn fence_all_gateways(&mut self, holder_id: Option<GatewayId>) {
         self.cleared_gateways = Some(holder_id.into_iter().collect());
+    }
+
+    /// Like [`Self::fence_all_gateways`], but a cleared gateway stays cleared.
+    pub(super) fn mark_lost(&mut self) {
+        self.cleared_gateways.get_or_insert_default();
     }
 
     pub(super) fn may_have_lost_fence(&self, gateway_id: GatewayId) -> bool {

@@ -4,6 +4,7 @@
 //! only supplies names and settings. A reported replica that no config names is *unclaimed*: its server keeps it until
 //! the operator discards it.
 
+mod names;
 mod resolution;
 mod survivor;
 
@@ -49,6 +50,7 @@ pub enum RecoveryCommand {
     AdmitGateway {
         gateway: String,
     },
+    ImportPurgedVolumes(Vec<VolumeId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +68,15 @@ pub(super) struct Reconstruction {
     surviving_modes: BTreeMap<String, ServerMode>,
     /// The gateways that may attach volumes whose fences are lost.
     admitted_gateways: BTreeSet<GatewayId>,
+    /// From a surviving controller. Only the operator may revive these volumes.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    purged_volume_ids: BTreeSet<VolumeId>,
+    /// A later volume with one of these names would have inherited fences that are lost.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    fenced_names: BTreeSet<String>,
+    /// The unresolved volume to which the grants of each name belong.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    granted_volume_ids: BTreeMap<String, VolumeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +202,7 @@ impl Transaction<'_> {
         match command {
             RecoveryCommand::ImportSettings(settings) => self.import_settings(settings),
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
+            RecoveryCommand::ImportPurgedVolumes(volume_ids) => self.import_purged_volumes(volume_ids),
             RecoveryCommand::Start { cluster_id, generation, server_count } => {
                 self.start_reconstruction(*cluster_id, *generation, *server_count)
             }
@@ -198,7 +210,8 @@ impl Transaction<'_> {
             RecoveryCommand::RecordInventory { server_id, inventory } => self.record_inventory(*server_id, inventory),
             RecoveryCommand::AcceptVolume { volume_id } => {
                 let volume = self.state.describe_unclaimed_volume(*volume_id).ok()?;
-                (volume.state == UnclaimedState::Unconfirmed).then(|| self.reconstruct_volume(*volume_id))?
+                (volume.state == UnclaimedState::Unconfirmed).then_some(())?;
+                self.reconstruct_volume(*volume_id, &self.state.collect_name_owners())
             }
             RecoveryCommand::DiscardReplicas { volume_id, replica_ids } => {
                 self.discard_replicas(*volume_id, replica_ids)
@@ -268,7 +281,12 @@ impl Transaction<'_> {
         self.reconstruct_confirmed_volumes(self.state.list_unclaimed_volume_ids());
         // A later volume must not inherit the grants of its name.
         for (name, volume_id) in surviving_names {
-            if self.state.volume_ids_by_name.get(&name) != Some(&volume_id) {
+            if self.state.has_timeline()
+                && self.state.is_volume_unresolved(volume_id)
+                && !self.state.volume_ids_by_name.contains_key(&name)
+            {
+                self.state.reconstruction.granted_volume_ids.insert(name, volume_id);
+            } else if self.state.volume_ids_by_name.get(&name) != Some(&volume_id) {
                 self.remove_volume_grants(&name);
             }
         }

@@ -16,6 +16,11 @@ pub(super) struct Timelines {
 }
 
 impl ClusterState {
+    /// False while log entries of format 3 or older are replayed, which must keep their effect.
+    pub(super) fn has_timeline(&self) -> bool {
+        !self.timelines.ids_by_first_revision.is_empty()
+    }
+
     /// Returns `None` if `revision` precedes the oldest recorded timeline.
     pub(super) fn find_timeline_id(&self, revision: Revision) -> Option<TimelineId> {
         self.timelines.ids_by_first_revision.range(..=revision).next_back().map(|(_, timeline_id)| *timeline_id)

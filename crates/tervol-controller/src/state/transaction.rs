@@ -155,6 +155,8 @@ impl Transaction<'_> {
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
+        record.config.has_unfinished_import = record.import_token.is_some() && self.state.has_timeline();
+        self.inherit_recovered_name(&mut record);
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
         self.update_loads(&record, true);

@@ -1,5 +1,7 @@
 //! The reconstruction of a volume from inventories.
 
+mod names;
+
 use tervol_controller::api::{RetentionSettings, UnclaimedState};
 use tervol_controller::{AdminRequest, Command, RecoveryCommand};
 use tervol_protocol::*;

@@ -62,6 +62,20 @@ async fn refuse_log_with_flipped_bit() {
 }
 
 #[tokio::test]
+async fn read_surviving_state_without_writing_to_the_directory() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.build_admin_client().get_status().await.unwrap().leader;
+    let error = runtime::read_surviving_state(cluster.get_directory(&leader)).await.unwrap_err();
+    assert!(error.to_string().contains("already open"), "error={error}");
+    cluster.stop_controller(&leader);
+    let (copy, expected) = (tempfile::tempdir().unwrap(), cluster.read_database(&leader));
+    let path = copy.path().join("controller.redb");
+    std::fs::write(&path, &expected).unwrap();
+    runtime::read_surviving_state(copy.path()).await.unwrap();
+    assert!(std::fs::read(&path).unwrap() == expected, "path={path:?} was modified");
+}
+
+#[tokio::test]
 async fn refuse_log_with_missing_entry() {
     let (cluster, leader) = build_stopped_cluster().await;
     let database = open_database(cluster.get_directory(&leader));

@@ -180,10 +180,8 @@ fn refuse_controller_snapshot_of_another_cluster() -> Result<()> {
     command.args(["--extract", "--strip-components=2", "--file", archive_path, "--directory"]).arg(copy_directory);
     run_command(command.arg("data/controller-1/controller.snapshot"))?;
     let runtime = tokio::runtime::Runtime::new()?;
-    expect_known_failure("the foreign snapshot is accepted", || {
-        let result = runtime.block_on(tervol_controller::runtime::read_surviving_state(copy_directory));
-        result.err().map(drop).context("the foreign snapshot is accepted")
-    })?;
+    let result = runtime.block_on(tervol_controller::runtime::read_surviving_state(copy_directory));
+    assert_error(result.map(drop).map_err(Into::into), "controller.snapshot belongs to other controllers");
     cluster.close();
     Ok(())
 }

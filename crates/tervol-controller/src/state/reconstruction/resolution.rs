@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use tervol_protocol::{Epoch, Learner, Member, Revision, Sharing, VolumeConfig, VolumeId};
 
 use super::ReportedReplica;
+use super::names::NameOwners;
 use crate::api::EventKind;
 use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name, validate_name};
 
@@ -37,6 +38,23 @@ impl<'a> Evidence<'a> {
         let config_name = self.find_current_config().map(|config| (config.revision, &config.name));
         let newest_name = revised_names.filter(|(revision, _)| revision.0 > 0).chain(config_name).max();
         newest_name.map(|(_, name)| name).or(header_name).or(surviving_name).map(String::as_str)
+    }
+
+    /// Returns the highest revision at which the volume is known to have had `name`.
+    pub fn find_name_revision(&self, name: &str) -> Revision {
+        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| entry.volume_name == name);
+        let config_revision = self.find_newest_config().filter(|config| config.name == name).map(|last| last.revision);
+        entries.map(|entry| entry.config_revision).chain(config_revision).max().unwrap_or_default()
+    }
+
+    /// The surviving record decides only if all headers are of an older format.
+    fn has_unfinished_import(&self) -> bool {
+        let mut entries = self.replicas.iter().map(|replica| &replica.entry);
+        let header_mark = entries.clone().map(|entry| (entry.config_revision, entry.has_unfinished_import)).max();
+        let read_mark = |record: &VolumeRecord| (record.config.revision, record.import_token.is_some());
+        let mark = header_mark.filter(|(revision, _)| revision.0 > 0).or(self.surviving_record.map(read_mark));
+        // A later attachment may be that of a guest, whose writes the rollback of an import would discard.
+        matches!(mark, Some((revision, true)) if entries.all(|entry| entry.attachment_generation.0 <= revision.0))
     }
 
     fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
@@ -73,7 +91,7 @@ impl<'a> Evidence<'a> {
         related
     }
 
-    /// Returns false if anything suggests that the best replica lacks a saved write.
+    /// Returns false if anything suggests that the best replica lacks a saved write, or that the volume was purged.
     fn is_confirmed(&self, state: &ClusterState) -> bool {
         let Some(best) = self.replicas.first() else { return false };
         let voter_count = self.list_related_replicas().iter().filter(|replica| replica.entry.can_vote).count();
@@ -83,6 +101,7 @@ impl<'a> Evidence<'a> {
             members.filter(|member| state.is_inventory_required(member.location.server_id)).count();
         voter_count >= 2
             && absent_member_count < 2
+            && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
     }
 
@@ -144,29 +163,33 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
-    /// Of two volumes with one name, the later one keeps it.
     pub(super) fn reconstruct_confirmed_volumes(&mut self, volume_ids: BTreeSet<VolumeId>) {
         let mut source_ids = BTreeSet::new();
+        let name_owners = self.state.collect_name_owners();
         let mut volume_ids = Vec::from_iter(volume_ids);
         volume_ids.sort_by_key(|volume_id| Reverse(volume_id.get_revision()));
         for volume_id in volume_ids {
             if self.state.is_volume_unresolved(volume_id)
                 && self.state.collect_evidence(volume_id).is_confirmed(self.state)
             {
-                self.reconstruct_volume(volume_id);
+                self.reconstruct_volume(volume_id, &name_owners);
                 source_ids.extend(self.state.volumes[&volume_id].config.origin.map(|origin| origin.volume_id));
             }
         }
         source_ids.into_iter().for_each(|source_id| self.release_orphaned_images(source_id));
     }
 
-    pub(super) fn reconstruct_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+    pub(super) fn reconstruct_volume(&mut self, volume_id: VolumeId, name_owners: &NameOwners) -> Option<()> {
         let evidence = self.state.collect_evidence(volume_id);
         let position = evidence.replicas.first()?.entry.last_position;
         let was_attached = evidence.replicas.iter().any(|replica| replica.entry.attachment_generation.0 > 0);
         let is_confirmed = evidence.is_confirmed(self.state);
         let config = evidence.build_config(self.state)?;
+        let has_unfinished_import = evidence.has_unfinished_import();
         let mut record = VolumeRecord::new(config, 0, Revision(self.allocate_id()));
+        // No import has this token, so the volume stays incomplete until it is rolled back or imported again.
+        let timeline_id = self.state.find_timeline_id(self.state.revision).filter(|_| has_unfinished_import);
+        record.import_token = timeline_id.map(|timeline_id| timeline_id.0);
         let replica_ids: Vec<_> = record.config.iter_locations().map(|location| location.replica_id).collect();
 
         let reconstruction = &mut self.state.reconstruction;
@@ -181,11 +204,15 @@ impl Transaction<'_> {
         for retention in record.registry.snapshots.iter_mut().filter_map(|snapshot| snapshot.retention.as_mut()) {
             *retention = self.start_retention();
         }
-        if was_attached {
+        // A volume that was never attached may have inherited the fences of its name.
+        if was_attached || self.state.has_timeline() {
             record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
         }
         self.start_synchronization(&mut record);
-        let name = self.assign_recovered_name(&mut record);
+        let name = self.assign_recovered_name(&mut record, name_owners);
+        if self.state.has_timeline() {
+            self.state.reconstruction.fenced_names.insert(name.clone());
+        }
         let detail = format!(
             "volume_id={volume_id} continues after epoch={} lsn={} is_confirmed={is_confirmed}",
             position.epoch, position.lsn
@@ -195,7 +222,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the name that users know.
-    fn assign_recovered_name(&mut self, record: &mut VolumeRecord) -> String {
+    fn assign_recovered_name(&mut self, record: &mut VolumeRecord, name_owners: &NameOwners) -> String {
         let volume_id = record.config.volume_id;
         let mut name = record.config.name.clone();
         let gateways = record.deletion.take().map(|deletion| deletion.gateways).unwrap_or_default();
@@ -203,7 +230,8 @@ impl Transaction<'_> {
             record.mark_deleted(former_name, self.recover_retention(&name), gateways);
             return former_name.to_owned();
         }
-        while validate_name(&name).is_err() || self.state.volume_ids_by_name.contains_key(&name) {
+        let is_reserved = |name: &String| name_owners.get(name).is_some_and(|owner_id| *owner_id != volume_id);
+        while validate_name(&name).is_err() || is_reserved(&name) || self.state.volume_ids_by_name.contains_key(&name) {
             name = format!("recovered-{}", self.allocate_id());
         }
         self.state.volume_ids_by_name.insert(name.clone(), volume_id);

@@ -1,0 +1,42 @@
+//! Which volume gets a name after a recovery, and which fences and grants come with it.
+
+use std::collections::BTreeMap;
+
+use tervol_protocol::VolumeId;
+
+use crate::state::{ClusterState, Transaction, VolumeRecord};
+
+pub(super) type NameOwners = BTreeMap<String, VolumeId>;
+
+impl ClusterState {
+    /// Returns the unresolved volume that was the last to have each name. After a restoration, that is not the newest one.
+    pub(super) fn collect_name_owners(&self) -> NameOwners {
+        let find_claim = |volume_id: VolumeId| {
+            let evidence = self.collect_evidence(volume_id);
+            let name = evidence.find_name()?;
+            Some((evidence.find_name_revision(name).max(volume_id.get_revision()), name, volume_id))
+        };
+        let is_candidate = |volume_id: &VolumeId| {
+            self.has_timeline()
+                && self.is_volume_unresolved(*volume_id)
+                && !self.reconstruction.purged_volume_ids.contains(volume_id)
+        };
+        let volume_ids = self.list_unclaimed_volume_ids().into_iter();
+        let mut claims: Vec<_> = volume_ids.filter(is_candidate).filter_map(find_claim).collect();
+        claims.sort_unstable();
+        claims.into_iter().map(|(_, name, volume_id)| (name.to_owned(), volume_id)).collect()
+    }
+}
+
+impl Transaction<'_> {
+    /// A volume takes the lost fences of an earlier one with its name, but not its grants.
+    pub(in crate::state) fn inherit_recovered_name(&mut self, record: &mut VolumeRecord) {
+        let name = &record.config.name;
+        if self.state.reconstruction.fenced_names.contains(name) {
+            record.fences.mark_lost();
+        }
+        if self.state.reconstruction.granted_volume_ids.remove(name).is_some_and(|id| id != record.config.volume_id) {
+            self.remove_volume_grants(name);
+        }
+    }
+}

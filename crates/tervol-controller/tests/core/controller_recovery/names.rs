@@ -1,0 +1,143 @@
+//! The names, fences, grants and import marks that a recovery must keep.
+
+use tervol_controller::{AttachCommand, ClusterState};
+
+use super::*;
+
+const TENANT: &str = "tenant";
+
+/// Returns a recovery that ends once `server_count` of three servers have reported.
+fn start_recovery(survivor: Option<&ClusterState>, server_count: usize) -> ClusterState {
+    let mut state = Fixture::new(3).core.get_state().clone();
+    state.apply(&Command::StartTimeline { timeline_id: TimelineId(1) });
+    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    for command in survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start]) {
+        state.apply(&Command::Recover(command));
+    }
+    state
+}
+
+fn report_entries(state: &mut ClusterState, server_indexes: std::ops::Range<usize>, entries: &[InventoryEntry]) {
+    for server_index in server_indexes {
+        let (&server_id, server) = state.get_servers().iter().nth(server_index).unwrap();
+        let assign_id = |(entry, id)| InventoryEntry { replica_id: ReplicaId(id), ..entry };
+        let replicas = entries.iter().cloned().zip(100 + 10 * server_index as u64..).map(assign_id).collect();
+        let inventory = Inventory { boot_id: server.registration.boot_id, generation: GENERATION, replicas };
+        state.apply(&Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+    }
+}
+
+fn recover_state(survivor: Option<&ClusterState>, entries: &[InventoryEntry]) -> ClusterState {
+    let mut state = start_recovery(survivor, 3);
+    report_entries(&mut state, 0..3, entries);
+    state
+}
+
+fn add_grant(state: &mut ClusterState, pattern: &str) {
+    let gateway_id = GatewayId::from_name(TENANT);
+    state.apply(&Command::AddGrant { gateway_id, gateway: TENANT.into(), pattern: pattern.into() });
+}
+
+fn create_volume(state: &mut ClusterState) -> VolumeId {
+    let (servers, revision) = (state.get_servers().keys().copied().collect(), state.get_revision());
+    let (name, size_bytes) = ("db".into(), VOLUME_BYTES);
+    state.apply(&Command::CreateVolume { name, size_bytes, token: revision.0, servers, revision, import_token: None });
+    state.find_volume("db").unwrap().config.volume_id
+}
+
+fn attach_volume(state: &mut ClusterState) -> Result<VolumeConfig, AttachError> {
+    add_grant(state, "*");
+    let command = AttachCommand {
+        gateway_id: GatewayId::from_name(TENANT),
+        boot_id: BootId(1),
+        request_id: state.get_revision().0,
+        name: "db".into(),
+        is_forced: false,
+        instance: None,
+        lock_token: None,
+    };
+    state.apply(&Command::Attach(command)).attach_result.unwrap()
+}
+
+fn build_survivor() -> (ClusterState, VolumeId) {
+    let mut state = Fixture::new(3).core.get_state().clone();
+    state.apply(&Command::EnableFences);
+    let volume_id = create_volume(&mut state);
+    (state, volume_id)
+}
+
+#[test]
+fn give_name_to_restored_volume() {
+    let entries = [(1, 50), (20, 30)].map(|(id, revision)| InventoryEntry {
+        volume_id: VolumeId(id),
+        config_revision: Revision(revision),
+        ..build_entry(1, 5)
+    });
+    for server_count in [3, 2] {
+        let mut state = start_recovery(None, server_count);
+        report_entries(&mut state, 0..1, &entries[1..]);
+        report_entries(&mut state, 1..3, &entries);
+        assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(1), "server_count={server_count}");
+        assert_eq!(state.get_volumes().len(), 2);
+    }
+}
+
+#[test]
+fn revive_purged_volume_only_on_acceptance() {
+    let (mut survivor, volume_id) = build_survivor();
+    survivor.apply(&Command::DeleteVolume { volume_id, with_snapshots: false });
+    let mut state = recover_state(Some(&survivor), &[InventoryEntry { volume_id, ..build_entry(1, 5) }]);
+    assert!(state.get_volumes().is_empty());
+    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+    assert!(state.find_volume("db").is_some());
+}
+
+#[test]
+fn fence_unattached_volume_until_admission() {
+    let mut state = recover_state(None, &[build_entry(1, 5)]);
+    assert_eq!(attach_volume(&mut state.clone()), Err(AttachError::Fenced { name: "db".into() }));
+    state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
+    attach_volume(&mut state).unwrap();
+}
+
+#[test]
+fn fence_later_volume_with_recovered_name() {
+    let (mut survivor, volume_id) = build_survivor();
+    attach_volume(&mut survivor).unwrap();
+    survivor.apply(&Command::RemoveGrant { gateway_id: GatewayId::from_name(TENANT), pattern: "*".into() });
+    survivor.apply(&Command::DeleteVolume { volume_id, with_snapshots: false });
+    let deleted_entry = InventoryEntry { volume_name: "db~9".into(), ..build_entry(1, 5) };
+    for mut state in [recover_state(Some(&survivor), &[]), recover_state(None, &[deleted_entry])] {
+        create_volume(&mut state);
+        assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));
+    }
+}
+
+#[test]
+fn keep_mark_of_unfinished_import_unless_a_later_attachment_wrote() {
+    for (generation, expected) in [(29, Some(AttachError::Incomplete { name: "db".into() })), (31, None)] {
+        let entry = InventoryEntry {
+            config_revision: Revision(30),
+            has_unfinished_import: true,
+            attachment_generation: AttachmentGeneration(generation),
+            ..build_entry(1, 5)
+        };
+        let mut state = recover_state(None, &[entry]);
+        state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
+        assert_eq!(attach_volume(&mut state).err(), expected);
+    }
+}
+
+#[test]
+fn keep_grant_of_late_volume_unless_its_name_is_reused() {
+    let (mut survivor, volume_id) = build_survivor();
+    add_grant(&mut survivor, "db");
+    let entries = [InventoryEntry { volume_id, ..build_entry(1, 5) }];
+    let mut state = start_recovery(Some(&survivor), 1);
+    report_entries(&mut state, 0..1, &entries);
+    let mut reused_state = state.clone();
+    create_volume(&mut reused_state);
+    assert!(!reused_state.is_granted(GatewayId::from_name(TENANT), "db"));
+    report_entries(&mut state, 1..3, &entries);
+    assert!(state.find_volume("db").is_some() && state.is_granted(GatewayId::from_name(TENANT), "db"));
+}
