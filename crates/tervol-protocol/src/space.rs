@@ -51,7 +51,7 @@ pub struct ReplicaSpace {
     pub volume_id: VolumeId,
     /// The space of the replica's own files.
     pub usage: SpaceUsage,
-    /// An upper bound on what a clone reads from the files of its ancestors.
+    /// An estimate of what a clone reads from the files of its ancestors.
     pub inherited_bytes: u64,
     /// The nonzero parts of `usage.snapshot_bytes`.
     pub snapshot_bytes: Vec<(SnapshotId, u64)>,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tervol_protocol::{SpaceUsage, Timestamp};
+use tervol_protocol::{SpaceUsage, StampSet, Timestamp};
 
 use crate::context::StoreContext;
 use crate::error::StoreError;
@@ -21,6 +21,13 @@ const CENSUS_PAUSE_FACTOR: u32 = 20;
 impl ReplicaState {
     fn has_several_readers(&self) -> bool {
         !self.clones.is_empty() || self.metadata.volume_state.catalog.iter_snapshots().next().is_some()
+    }
+
+    /// A retired replica takes no further census, and keeps only what its clones read.
+    fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
+        let referenced_bytes = self.get_referenced_bytes();
+        let cloned_bytes = self.last_census.census.find_cloned_bytes(stamps, referenced_bytes);
+        cloned_bytes.filter(|_| !self.metadata.is_retired).unwrap_or(referenced_bytes)
     }
 
     /// No space of a quarantined replica is reclaimable.
@@ -109,15 +116,15 @@ impl SpaceMeter {
         })
     }
 
-    /// Returns an upper bound on what a clone reads from the files of its ancestors.
+    /// Estimates what a clone reads from the files of its ancestors. An ancestor without a census counts in full.
     pub fn get_inherited_bytes(&self, replica: &DiskReplica) -> u64 {
         if replica.is_flattened() {
             return 0;
         }
-        let ancestors = self.replicas.iter_sources(replica);
-        let referenced_bytes: u64 =
-            ancestors.map(|ancestor| ancestor.read_state(|state| state.get_referenced_bytes())).sum();
-        referenced_bytes.min(replica.read_state(|state| state.metadata.volume_state.size_bytes))
+        let links = self.replicas.iter_source_links(replica);
+        let cloned_bytes: u64 =
+            links.map(|(ancestor, stamps)| ancestor.read_state(|state| state.estimate_cloned_bytes(&stamps))).sum();
+        cloned_bytes.min(replica.read_state(|state| state.metadata.volume_state.size_bytes))
     }
 
     /// Includes deleted replicas, and as metadata the part of the WAL that holds no referenced block.

@@ -52,9 +52,15 @@ impl ReplicaRegistry {
     }
 
     /// Yields the source of `replica`, the source of that, and so on. Until recovery has rejected a cycle, it may not end.
+    pub fn iter_source_links(
+        &self,
+        replica: &DiskReplica,
+    ) -> impl Iterator<Item = (Rc<DiskReplica>, Arc<StampSet>)> + use<'_> {
+        std::iter::successors(self.find_source(replica), |(source, _)| self.find_source(source))
+    }
+
     pub fn iter_sources(&self, replica: &DiskReplica) -> impl Iterator<Item = Rc<DiskReplica>> + use<'_> {
-        let chain = std::iter::successors(self.find_source(replica), |(source, _)| self.find_source(source));
-        chain.map(|(source, _)| source)
+        self.iter_source_links(replica).map(|(source, _)| source)
     }
 
     /// Returns the clones with their stamps, or `None` while one is being deleted or linked to another source.

@@ -36,6 +36,12 @@ enum Owner {
     Snapshot(SnapshotId),
 }
 
+/// `stamps` are those of all versions of one block, ascending. Returns the position of the version that a reader gets.
+fn find_visible_position(stamps: &[Lsn], visible_stamps: &StampSet) -> Option<usize> {
+    let end_position = stamps.partition_point(|stamp| *stamp <= visible_stamps.get_last_stamp());
+    stamps[..end_position].iter().rposition(|stamp| visible_stamps.contains(*stamp))
+}
+
 /// Everything that reads a replica's files. A version belongs to the first that reads it: a clone, the head, or the newest
 /// snapshot.
 pub(crate) struct Readers(Vec<(Owner, Arc<StampSet>)>);
@@ -62,17 +68,20 @@ impl Readers {
         owners.clear();
         owners.resize(stamps.len(), None);
         for (owner, visible_stamps) in &self.0 {
-            let end_position = stamps.partition_point(|stamp| *stamp <= visible_stamps.get_last_stamp());
-            if let Some(position) = stamps[..end_position].iter().rposition(|stamp| visible_stamps.contains(*stamp)) {
+            if let Some(position) = find_visible_position(stamps, visible_stamps) {
                 owners[position].get_or_insert(*owner);
             }
         }
     }
 }
 
-/// The number of sampled versions of each owner. Without any, everything counts as the head's.
 #[derive(Clone, Default)]
-pub(crate) struct Census(BTreeMap<Owner, u64>);
+pub(crate) struct Census {
+    /// The number of sampled versions of each owner. Without any, everything counts as the head's.
+    owner_counts: BTreeMap<Owner, u64>,
+    /// The number of sampled versions that each cloned snapshot reads, by its last stamp.
+    cloned_counts: BTreeMap<Lsn, u64>,
+}
 
 impl Census {
     /// `page` holds the retained versions of a region.
@@ -88,15 +97,31 @@ impl Census {
             readers.find_owners(&stamps, &mut owners);
             let owners = owners.iter().copied().zip(block_versions);
             for owner in owners.filter(|(_, version)| version.has_data()).filter_map(|(owner, _)| owner) {
-                *self.0.entry(owner).or_default() += 1;
+                *self.owner_counts.entry(owner).or_default() += 1;
+            }
+            for (_, visible_stamps) in readers.0.iter().filter(|(owner, _)| *owner == Owner::Clones) {
+                let position = find_visible_position(&stamps, visible_stamps);
+                let has_data = position.is_some_and(|position| block_versions[position].has_data());
+                *self.cloned_counts.entry(visible_stamps.get_last_stamp()).or_default() += u64::from(has_data);
             }
         }
     }
 
+    /// Returns `None` if the sample has no version with data.
+    fn convert_count_to_bytes(&self, count: u64, referenced_bytes: u64) -> Option<u64> {
+        let total_count: u64 = self.owner_counts.values().sum();
+        let share_bytes = (u128::from(referenced_bytes) * u128::from(count)).checked_div(total_count.into())?;
+        Some(referenced_bytes.min(share_bytes as u64))
+    }
+
     fn get_share_bytes(&self, owner: Owner, referenced_bytes: u64) -> u64 {
-        let Some(&count) = self.0.get(&owner) else { return 0 };
-        let total_count: u64 = self.0.values().sum();
-        (u128::from(referenced_bytes) * u128::from(count) / u128::from(total_count)) as u64
+        let count = self.owner_counts.get(&owner);
+        count.and_then(|count| self.convert_count_to_bytes(*count, referenced_bytes)).unwrap_or(0)
+    }
+
+    /// Returns what the clones of the snapshot with `stamps` read, or `None` if the census precedes them.
+    pub fn find_cloned_bytes(&self, stamps: &StampSet, referenced_bytes: u64) -> Option<u64> {
+        self.convert_count_to_bytes(*self.cloned_counts.get(&stamps.get_last_stamp())?, referenced_bytes)
     }
 
     pub fn get_shared_bytes(&self, referenced_bytes: u64) -> u64 {

@@ -46,7 +46,7 @@ impl Store {
         self.find_replica(id).map(|replica| self.engine.space_meter.get_replica_usage(&replica)).unwrap_or_default()
     }
 
-    /// Returns an upper bound on what a clone reads from the files of its ancestors.
+    /// Estimates what a clone reads from the files of its ancestors.
     pub fn get_inherited_bytes(&self, id: ReplicaId) -> u64 {
         self.find_replica(id).map_or(0, |replica| self.engine.space_meter.get_inherited_bytes(&replica))
     }

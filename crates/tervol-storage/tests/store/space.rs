@@ -351,6 +351,16 @@ fn attribute_every_byte_to_the_head_a_snapshot_or_the_clones() {
     check_usage(&mut fixture, [0, 0, 2048], &[]);
 }
 
+#[test]
+fn charge_a_clone_only_for_the_blocks_of_its_snapshot() {
+    let mut fixture = Fixture::with_filled_regions(1);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    fixture.create_clone(SNAPSHOT);
+    (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
+    fixture.driver.run_for(12 * SECOND);
+    assert_eq!(fixture.driver.store.get_inherited_bytes(CLONE), 256 * BLOCK_BYTES);
+}
+
 /// Long writes, which later ones fragment under snapshots, so that regions are compacted and their chunks reused.
 fn generate_fragmenting_record(rng: &mut SmallRng, lsn: u64, _: &[Arc<Record>]) -> Arc<Record> {
     let range = TESTED_RANGES[[0, 4][rng.random_range(0..2)]].clone();
