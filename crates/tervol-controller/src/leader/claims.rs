@@ -42,9 +42,11 @@ pub(super) fn compute_demand(view: &VolumeView, server_id: ServerId) -> Demand {
     } else {
         view.find_space().map_or(0, ReplicaSpace::get_copy_bytes)
     };
+    let is_catch_up = replica.is_some_and(|replica| replica.joined_revision.is_some());
     Demand {
         copy_bytes,
-        is_urgent: replica.is_some_and(|replica| replica.joined_revision.is_some()) || view.count_survivors() < 2,
+        is_urgent: is_catch_up || view.count_survivors() < 2,
+        can_use_reserve: is_catch_up && view.is_out_of_space(),
     }
 }
 

@@ -21,6 +21,8 @@ pub(super) struct Demand {
     pub copy_bytes: u64,
     /// For a catch-up, or while guest I/O waits for the copy. At any level, it may take half of the remaining room.
     pub is_urgent: bool,
+    /// For the catch-up of a volume whose writes fail for lack of space. It may take half of a full server's reserve.
+    pub can_use_reserve: bool,
 }
 
 /// A volume's effect on a server's space, beyond what the server has reported.
@@ -176,8 +178,10 @@ impl SpaceAccount {
         let remainder = Demand { copy_bytes: demand.copy_bytes.saturating_sub(held_bytes), ..demand };
         let is_granted = if self.report.is_full {
             // Only a catch-up delivers the trims that an evicted replica has missed.
-            held_bytes > demand.copy_bytes
-                && self.get_available_bytes() + self.surplus_bytes >= self.report.min_free_bytes
+            let is_freeing_space = held_bytes > demand.copy_bytes
+                && self.get_available_bytes() + self.surplus_bytes >= self.report.min_free_bytes;
+            let required_bytes = self.report.min_free_bytes / 2 + self.reserved_bytes + remainder.copy_bytes;
+            is_freeing_space || demand.can_use_reserve && self.get_available_bytes() >= required_bytes
         } else {
             !self.is_measured || self.is_below_level(remainder, SpaceLevel::Critical)
         };

@@ -191,7 +191,7 @@ pub(super) fn validate_flattening(cluster: ClusterView, record: &VolumeRecord) -
         let copies =
             replicas.filter(|replica| replica.volume_id == config.volume_id || is_flattening(replica.volume_id));
         let copy_bytes = copies.map(|replica| replica.inherited_bytes).sum();
-        if !space.has_free_space(Demand { copy_bytes, is_urgent: false }) {
+        if !space.has_free_space(Demand { copy_bytes, ..Demand::default() }) {
             let server = cluster.state.get_server_name(location.server_id);
             let reason =
                 format!("flattening needs copy_bytes={copy_bytes} on server={server}, which has too little free space");

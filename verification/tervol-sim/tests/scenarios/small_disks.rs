@@ -7,7 +7,7 @@ use tervol_controller::SnapshotCommandKind;
 use tervol_controller::api::ServerMode;
 use tervol_gateway::IoError;
 use tervol_protocol::BLOCK_BYTES;
-use tervol_sim::{Client, Simulation, SimulationConfig, Violation};
+use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
 
@@ -16,6 +16,7 @@ define_tests!(
     wait_for_room_to_rebuild,
     wait_for_room_to_drain,
     deliver_trims_to_evicted_full_replica,
+    readmit_returning_backup_on_full_disks,
     keep_reserve_despite_partial_trims,
     limit_partial_trims_under_snapshot,
     limit_partial_trims_of_blocks_shared_with_clone,
@@ -97,6 +98,23 @@ fn deliver_trims_to_evicted_full_replica(seed: u64) -> Outcome {
     simulation.run_for(OBSERVATION_DURATION)?;
     write_range(&mut simulation, client, 0..WRITE_BYTES)?;
     assert_eq!(simulation.get_count("controller.eviction"), 1);
+    simulation.finish().map(drop)
+}
+
+fn readmit_returning_backup_on_full_disks(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [_, b, c]) = start_small_cluster(seed, 3)?;
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    simulation.run_for(OBSERVATION_DURATION)?;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64) / 8));
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.isolate_node(Address::Server(b));
+    simulation.run_for(OBSERVATION_DURATION)?;
+    assert_eq!(simulation.list_learners(0), [b]);
+    simulation.heal_network();
+    simulation.wait_for_promotion(b)?;
+    simulation.crash_server(c, CrashKind::Process);
+    let trim = simulation.submit_trim(client, 0..DATA_BYTES);
+    simulation.wait_for_success(TIMEOUT, trim)?;
     simulation.finish().map(drop)
 }
 

@@ -195,7 +195,7 @@ fn build_move(
     let retained_servers: Vec<_> = occupied_servers.iter().copied().filter(|id| *id != source.server_id).collect();
     let request = PlacementRequest {
         size_bytes: target.added_size_bytes + view.config.size_bytes,
-        compute_demand: &|_| Demand { copy_bytes: target.added_bytes + copy_bytes, is_urgent: false },
+        compute_demand: &|_| Demand { copy_bytes: target.added_bytes + copy_bytes, ..Demand::default() },
         image: Image::find_inheritable(view.state, view.record),
         is_replacement: false,
         occupied_servers: &occupied_servers,
