@@ -376,7 +376,7 @@ pub enum SessionEndReason {
     LearnerDiskFull,
     /// The primary found a bad block of its own and repairs it first.
     SourceDamaged,
-    /// The learner differs in regions that it has just copied, or from two members that agree.
+    /// The learner differs in regions that it has just copied, or is shown to be wrong by two members that agree.
     DigestMismatch {
         regions: Range<u64>,
     },
@@ -394,11 +394,21 @@ pub enum SessionEndReason {
     CommittedRecordLost {
         position: Position,
     },
+    /// The learner's earlier data differs from the members', and may be the only right copy.
+    DisputedMismatch {
+        regions: Range<u64>,
+    },
 }
 
 impl SessionEndReason {
     pub fn is_failed_proof(&self) -> bool {
-        matches!(self, Self::DigestMismatch { .. } | Self::LearnerDamaged { .. } | Self::UnconfirmedMismatch { .. })
+        matches!(
+            self,
+            Self::DigestMismatch { .. }
+                | Self::LearnerDamaged { .. }
+                | Self::UnconfirmedMismatch { .. }
+                | Self::DisputedMismatch { .. }
+        )
     }
 }
 

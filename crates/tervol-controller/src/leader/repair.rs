@@ -122,8 +122,7 @@ impl Repair {
     ) {
         let is_disk_full = *reason == SessionEndReason::LearnerDiskFull;
         // These never remove a former member, so they can repeat forever, each time after some copying.
-        let is_repeatable =
-            matches!(reason, SessionEndReason::LearnerDamaged { .. } | SessionEndReason::UnconfirmedMismatch { .. });
+        let is_repeatable = reason.is_failed_proof() && !matches!(reason, SessionEndReason::DigestMismatch { .. });
         if has_progressed && !is_disk_full && !is_repeatable {
             self.failures.remove(&replica_id);
         }
@@ -200,7 +199,10 @@ impl Repair {
             return build_admission(view, self.choose_learner(view, &expired_learners)?, survivor_count);
         };
         if config.learners.len() >= MAX_LEARNER_COUNT {
-            return expired_learners.last().map(|learner| build_removal(view, learner));
+            return expired_learners
+                .iter()
+                .rfind(|learner| !is_kept_for_dispute(view, learner))
+                .map(|learner| build_removal(view, learner));
         }
         let command =
             Command::PlaceLearner { volume_id: config.volume_id, config_version: config.config_version, server_id };
@@ -374,8 +376,13 @@ fn abandon_oversized_copy(view: &VolumeView) -> Option<RepairStep> {
 }
 
 fn was_member(view: &VolumeView, learner: &Learner) -> bool {
-    let replica = &view.record.replicas[&learner.location.replica_id];
-    replica.joined_revision.is_some() && !replica.is_disk_replaced
+    view.record.replicas[&learner.location.replica_id].was_member()
+}
+
+/// Only the operator discards a learner that may have the only right copy, by draining or removing its server.
+fn is_kept_for_dispute(view: &VolumeView, learner: &Learner) -> bool {
+    view.record.replicas[&learner.location.replica_id].is_disputing()
+        && view.get_mode(&learner.location).allows_replicas()
 }
 
 fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {

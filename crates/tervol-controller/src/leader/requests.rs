@@ -245,6 +245,7 @@ impl Leader {
                         state.get_servers().len(),
                     );
                 }
+                let reason = record.classify_session_end(replica_id, reason);
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {

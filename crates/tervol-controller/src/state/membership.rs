@@ -1,5 +1,7 @@
 //! Changes of the in-sync set, of the learners and of their sessions.
 
+mod disputes;
+
 use std::collections::BTreeSet;
 
 use tervol_protocol::mutation::{self, Mutation};
@@ -13,7 +15,7 @@ use crate::api::{EventKind, ProofRecord};
 
 /// A learner with this many digest mismatches is removed, so that a new replica starts from nothing. Those of a former
 /// member count only if two members contradict it.
-const MAX_MISMATCH_COUNT: u32 = 3;
+pub(super) const MAX_MISMATCH_COUNT: u32 = 3;
 /// Each session finds only the first damage of a learner, so the next one copies this many times more regions.
 const RECOPY_GROWTH_FACTOR: u64 = 16;
 
@@ -248,10 +250,12 @@ impl Transaction<'_> {
                 record.config.origin = None;
             }
             let replica = record.replicas.get_mut(&replica_id)?;
-            let was_member = replica.joined_revision.is_some() && !replica.is_disk_replaced;
-            let is_counted = !was_member || matches!(reason, SessionEndReason::DigestMismatch { .. });
+            if let SessionEndReason::DisputedMismatch { .. } = reason {
+                replica.mismatch_count = MAX_MISMATCH_COUNT;
+            }
+            let is_counted = !replica.was_member() || matches!(reason, SessionEndReason::DigestMismatch { .. });
             replica.mismatch_count += u32::from(is_counted);
-            if replica.mismatch_count >= MAX_MISMATCH_COUNT {
+            if is_counted && replica.mismatch_count >= MAX_MISMATCH_COUNT {
                 return self.remove_learner(record, replica_id, &format!("mismatch_count={MAX_MISMATCH_COUNT}"));
             }
         }

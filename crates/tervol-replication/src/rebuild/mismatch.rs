@@ -69,7 +69,7 @@ impl Mismatch {
     /// Decides for a session whose digests the backups answer too, and also returns a member that is wrong.
     ///
     /// The primary sends the base lane of such a session. So the learner's vote counts against it, but never for it.
-    pub fn judge_witnessed_proof(&self) -> (SessionEndReason, Option<ReplicaId>) {
+    pub fn judge_witnessed_proof(&self, is_new_copy: bool) -> (SessionEndReason, Option<ReplicaId>) {
         let regions = self.get_regions();
         let [(primary_id, Some(primary)), (_, learner), ref backups @ ..] = self.answers[..] else {
             return (SessionEndReason::SourceDamaged, None);
@@ -81,7 +81,18 @@ impl Mismatch {
             (Some((id, backup)), _) if self.is_behind(backup, primary) || is_primary_confirmed => Some(id),
             (Some((_, backup)), _) => (self.count_votes(backup) >= 2).then_some(primary_id),
             (None, Some(learner)) if self.is_behind(primary, learner) => (!is_primary_confirmed).then_some(primary_id),
-            (None, Some(_)) if is_primary_confirmed => return (SessionEndReason::DigestMismatch { regions }, None),
+            // Only the controller knows whether the majority has two sources. Before a barrier, all content has matched.
+            (None, Some(learner))
+                if is_primary_confirmed
+                    && !is_new_copy
+                    && self.regions.is_some()
+                    && !self.is_behind(learner, primary) =>
+            {
+                return (SessionEndReason::DisputedMismatch { regions }, None);
+            }
+            (None, Some(_)) if is_primary_confirmed || is_new_copy && self.regions.is_some() => {
+                return (SessionEndReason::DigestMismatch { regions }, None);
+            }
             (None, Some(learner)) if !self.is_behind(learner, primary) => None,
             (None, _) => return (SessionEndReason::LearnerDamaged { regions }, None),
         };
@@ -125,8 +136,9 @@ mod tests {
     #[test]
     fn blame_learner_only_with_second_source() {
         let unconfirmed = || SessionEndReason::UnconfirmedMismatch { regions: 0..1 };
-        let cases: [(&[Answer], _, _); 10] = [
-            (&[INTACT, ALTERED, INTACT], SessionEndReason::DigestMismatch { regions: 0..1 }, None),
+        let cases: [(&[Answer], _, _); 11] = [
+            (&[INTACT, STALE, INTACT], SessionEndReason::DigestMismatch { regions: 0..1 }, None),
+            (&[INTACT, ALTERED, INTACT], SessionEndReason::DisputedMismatch { regions: 0..1 }, None),
             (&[INTACT, None, INTACT], SessionEndReason::LearnerDamaged { regions: 0..1 }, None),
             (&[INTACT, STALE], SessionEndReason::LearnerDamaged { regions: 0..1 }, None),
             (&[ALTERED, INTACT], unconfirmed(), None),
@@ -139,7 +151,7 @@ mod tests {
         ];
         for (answers, reason, wrong_id) in cases {
             let expected = (reason, wrong_id.map(ReplicaId));
-            assert_eq!(create_mismatch(answers).judge_witnessed_proof(), expected, "{answers:?}");
+            assert_eq!(create_mismatch(answers).judge_witnessed_proof(false), expected, "{answers:?}");
         }
     }
 }

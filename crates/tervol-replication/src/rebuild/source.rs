@@ -417,7 +417,7 @@ impl Rebuild {
             return self.prover.rewind_to(mismatch);
         }
         let (reason, wrong_member) = match self.is_witnessed {
-            true => mismatch.judge_witnessed_proof(),
+            true => mismatch.judge_witnessed_proof(is_new_copy),
             false => (mismatch.judge_first_proof(is_new_copy), None),
         };
         self.wrong_member = wrong_member;

@@ -3,7 +3,8 @@
 use tervol_protocol::{Learner, REPLICA_COUNT, ReplicaLocation, ServerId};
 
 use super::{
-    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_learner_usable,
+    MAX_FAILURE_COUNT, MAX_LEARNER_COUNT, Repair, RepairStep, build_admission, build_removal, is_kept_for_dispute,
+    is_learner_usable,
 };
 use crate::api::{ServerMode, SpaceLevel};
 use crate::leader::claims::compute_demand;
@@ -21,7 +22,16 @@ impl Repair {
         let is_copying = config.retiring_member.is_some() && config.members.len() == REPLICA_COUNT;
         match config.learners.iter().max_by_key(|learner| learner.session_id) {
             Some(learner) if is_copying => self.advance_move(view, learner),
-            Some(learner) => Some(build_removal(view, learner)),
+            Some(_) if config.learners.iter().all(|learner| is_kept_for_dispute(view, learner)) => {
+                let server = view.state.get_server_name(config.learners[0].location.server_id);
+                self.placement_error = Some(format!(
+                    "its former member on {server} has other content, which may be right; see TervolProofFailed in docs/runbook.md"
+                ));
+                None
+            }
+            Some(_) => (config.learners.iter().filter(|learner| !is_kept_for_dispute(view, learner)))
+                .max_by_key(|learner| learner.session_id)
+                .map(|learner| build_removal(view, learner)),
             None => match find_member_to_move(view).filter(|_| view.record.is_settled()) {
                 Some((member, cause)) => self.start_move(view, member, cause),
                 None => {
