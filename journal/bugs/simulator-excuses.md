@@ -18,9 +18,11 @@ continues after a gap which a peer fills, or the position of the last write in t
 The checker accepted damage to metadata of any age, and damage to data since the learner's first session. It now accepts only what was injected after the
 start of the learner's process, and for data also after its first session of the epoch. That was 60 promotions in the 3,000 seeds.
 
-No proof can exclude damage that follows its read, so some excuse must stay. Two parts of it could still go, at the price of more reads: a resumed session could
-read all data again, and a learner could read back its WAL, index log and manifest. Neither was attempted. In all these cases a checksum detects the damage,
-as on any member. Undetected differences are always violations.
+**Failed attempt.** Every session read all data again, the learner read back its index and manifest before its promotion, and the checker excused no flipped
+bit. Still 13 of 1,500 seeds failed, each with a bit flipped during the promoting session. No proof can exclude damage that follows its read.
+
+Neither change was kept. The first repeats the reads after every interruption. The second reports no progress, so a large index might exceed the session's
+timeout; that was not measured. A checksum detects all excused damage, as on any member. Undetected differences are always violations.
 
 ## The removal of a lost server for which an election waits
 
