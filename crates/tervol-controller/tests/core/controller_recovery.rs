@@ -1,5 +1,6 @@
 //! The reconstruction of a volume from inventories.
 
+mod absent_members;
 mod names;
 
 use tervol_controller::api::{RetentionSettings, UnclaimedState};
@@ -25,7 +26,10 @@ fn recover_from_entries(entries: &[InventoryEntry]) -> Fixture {
 }
 
 fn recover_with_imports(entries: &[InventoryEntry], imports: Vec<RecoveryCommand>) -> Fixture {
-    let mut fixture = Fixture::new(entries.len());
+    recover_fixture(Fixture::new(entries.len()), entries, imports)
+}
+
+fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Vec<RecoveryCommand>) -> Fixture {
     fixture.is_seal_automatic = false;
     fixture.sent.clear();
     let start =

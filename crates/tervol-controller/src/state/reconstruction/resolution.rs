@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tervol_protocol::{Epoch, Learner, Member, Revision, Sharing, VolumeConfig, VolumeId};
+use tervol_protocol::{Epoch, Learner, Member, REPLICA_COUNT, Revision, Sharing, VolumeConfig, VolumeId};
 
 use super::ReportedReplica;
 use super::names::NameOwners;
@@ -91,14 +91,30 @@ impl<'a> Evidence<'a> {
         related
     }
 
+    /// Counts the members of `config` that may have saved writes which no inventory shows. A server also reports if it has
+    /// started without its disk, so a member that it lacks counts, unless a full set of replicas shows its replacement.
+    fn count_absent_members(&self, state: &ClusterState, config: &VolumeConfig) -> usize {
+        let is_member_or_later = |replica: &&ReportedReplica| {
+            let replica_id = replica.entry.replica_id;
+            let is_member = config.members.iter().any(|member| member.location.replica_id == replica_id);
+            replica.entry.can_vote && (is_member || replica_id.0 > config.revision.0)
+        };
+        let has_full_set = self.list_related_replicas().into_iter().filter(is_member_or_later).count() >= REPLICA_COUNT;
+        let is_absent = |member: &&Member| {
+            let mut entries = self.replicas.iter().map(|replica| &replica.entry);
+            let is_reported = entries.any(|entry| entry.replica_id == member.location.replica_id && entry.can_vote);
+            state.is_inventory_required(member.location.server_id)
+                || state.has_timeline() && !is_reported && !has_full_set
+        };
+        config.members.iter().filter(is_absent).count()
+    }
+
     /// Returns false if anything suggests that the best replica lacks a saved write, or that the volume was purged.
     fn is_confirmed(&self, state: &ClusterState) -> bool {
         let Some(best) = self.replicas.first() else { return false };
         let voter_count = self.list_related_replicas().iter().filter(|replica| replica.entry.can_vote).count();
         let config = self.find_newest_config().filter(|config| config.epoch >= best.entry.last_position.epoch);
-        let members = config.into_iter().flat_map(|config| &config.members);
-        let absent_member_count =
-            members.filter(|member| state.is_inventory_required(member.location.server_id)).count();
+        let absent_member_count = config.map_or(0, |config| self.count_absent_members(state, config));
         voter_count >= 2
             && absent_member_count < 2
             && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)

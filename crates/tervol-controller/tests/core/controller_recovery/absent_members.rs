@@ -1,0 +1,56 @@
+//! A member of the newest known config whose server has reported without it.
+
+use super::*;
+
+/// The surviving config has `member_ids`, and the highest of them as its revision. Reported replicas have IDs from 10 on.
+fn build_imports(member_ids: [u64; 3]) -> Vec<RecoveryCommand> {
+    let (lost, _) = Fixture::with_volume(3);
+    let mut record = lost.core.get_state().find_volume("db").unwrap().clone();
+    record.config.volume_id = VolumeId(1);
+    for (member, id) in record.config.members.iter_mut().zip(member_ids) {
+        member.location.replica_id = ReplicaId(id);
+    }
+    record.config.revision = Revision(member_ids.into_iter().max().unwrap());
+    vec![RecoveryCommand::ImportVolumes(vec![record])]
+}
+
+fn recover_with_members(member_ids: [u64; 3], entries: &[InventoryEntry]) -> Fixture {
+    let mut fixture = Fixture::new(entries.len());
+    fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
+    recover_fixture(fixture, entries, build_imports(member_ids))
+}
+
+fn find_unclaimed_state(fixture: &Fixture) -> Option<UnclaimedState> {
+    let volumes = fixture.core.get_state().list_unclaimed_volumes();
+    volumes.iter().find(|volume| volume.name == "db").map(|volume| volume.state)
+}
+
+fn build_other_entry() -> InventoryEntry {
+    InventoryEntry { volume_id: VolumeId(2), volume_name: "other".into(), ..build_entry(1, 5) }
+}
+
+#[test]
+fn wait_if_servers_report_without_two_members() {
+    let entries = [build_entry(1, 5), build_entry(1, 5), build_other_entry()];
+    assert_eq!(find_unclaimed_state(&recover_with_members([8, 9, 11], &entries)), Some(UnclaimedState::Unconfirmed));
+    assert_eq!(find_unclaimed_state(&recover_with_members([9, 10, 11], &entries)), None);
+}
+
+#[test]
+fn count_member_without_vote_as_absent() {
+    let entries = [build_entry(1, 5), build_entry(1, 5), InventoryEntry { can_vote: false, ..build_entry(1, 5) }];
+    assert_eq!(find_unclaimed_state(&recover_with_members([9, 11, 12], &entries)), Some(UnclaimedState::Unconfirmed));
+}
+
+#[test]
+fn accept_only_later_replicas_as_replacements_of_members() {
+    let entries = [5, 5, 5].map(|lsn| build_entry(1, lsn));
+    assert_eq!(find_unclaimed_state(&recover_with_members([8, 9, 10], &entries)), None);
+    assert_eq!(find_unclaimed_state(&recover_with_members([12, 13, 14], &entries)), Some(UnclaimedState::Unconfirmed));
+}
+
+#[test]
+fn replay_confirmation_of_format_3() {
+    let entries = [build_entry(1, 5), build_entry(1, 5), build_other_entry()];
+    assert_eq!(find_unclaimed_state(&recover_with_imports(&entries, build_imports([8, 9, 11]))), None);
+}
