@@ -2,6 +2,7 @@
 
 mod audit;
 mod connections;
+mod enforcement;
 mod false_success;
 mod leftovers;
 mod misread_input;

@@ -3,14 +3,15 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
-use tervol_protocol::GatewayId;
+use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
-use super::{ApiResult, Context, Routes, SharedContext, check_volume_id, read_state};
+use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
+use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
 use crate::api::{ApiError, GatewayGrants, VolumeIdQuery};
 use crate::runtime::driver::commit_commands;
 use crate::state::validate_grant;
-use crate::{ClusterState, Command};
+use crate::{ClusterState, Command, VolumeRecord};
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -64,44 +65,32 @@ async fn remove_grant(
 ) -> ApiResult {
     validate_grant(&gateway, &pattern)?;
     let is_match = |(name, patterns): (&str, Vec<String>)| name == gateway && patterns.contains(&pattern);
-    if !read_state(&context, |state| state.iter_grants().any(is_match)).await? {
-        // An attempt whose response was lost may have removed the grant, and the client takes this error for success.
-        if query.is_forced {
-            wait_for_primaries(&context, read_state(&context, |state| list_fenced_volumes(state, &gateway)).await?)
-                .await?;
-        }
-        return Err(ApiError::UnknownGrant { gateway, pattern });
-    }
     let gateway_id = GatewayId::from_name(&gateway);
-    let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
-    if !query.is_forced {
-        ApiError::check_affected_guests(volumes.clone())?;
-    }
-    commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern }]).await?;
-    Ok(Json(wait_for_primaries(&context, volumes).await?).into_response())
-}
-
-fn list_fenced_volumes(state: &ClusterState, gateway: &str) -> Vec<String> {
-    let gateway_id = GatewayId::from_name(gateway);
-    let records =
-        state.get_volumes().values().filter(|record| record.fences.iter_gateways().any(|id| id == gateway_id));
-    records.map(|record| record.config.name.clone()).collect()
-}
-
-async fn wait_for_primaries(context: &Context, mut volumes: Vec<String>) -> Result<(), ApiError> {
-    let commit_time = context.shared.lock().1;
-    loop {
-        {
-            let (locked, now) = context.shared.lock();
-            if let Ok(reader) = locked.core.read_status(now) {
-                volumes.retain(|name| !reader.is_config_delivered(name, commit_time));
-            }
-            let Some(name) = volumes.first() else { return Ok(()) };
-            if now - commit_time >= context.timeouts.admin_operation / 2 {
-                let condition = format!("the primary of volume={name} to enforce the removal, which is stored");
-                return Err(ApiError::Timeout { condition });
-            }
+    let is_reader = |record: &VolumeRecord| record.config.readers.contains(&gateway_id);
+    let (has_grant, read_volumes) =
+        read_state(&context, |state| (state.iter_grants().any(is_match), list_volume_names(state, is_reader))).await?;
+    if has_grant {
+        if !query.is_forced {
+            let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
+            ApiError::check_affected_guests(volumes)?;
         }
-        tokio::time::sleep(context.timeouts.report_poll_interval).await;
+        commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern: pattern.clone() }]).await?;
     }
+    // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
+    // The client then takes `UnknownGrant` for success.
+    let may_be_reader = |record: &VolumeRecord| match has_grant {
+        true => read_volumes.binary_search(&record.config.name).is_ok(),
+        false => !record.registry.snapshots.is_empty(),
+    };
+    let list_affected_volumes = |state: &ClusterState| {
+        let has_lost_grant = |record: &VolumeRecord| {
+            matches_volume_pattern(&pattern, &record.config.name) && !state.is_granted(gateway_id, &record.config.name)
+        };
+        AffectedVolumes {
+            attached: list_volume_names(state, |record| has_lost_grant(record) && may_be_attached(record, gateway_id)),
+            with_snapshot_reader: list_volume_names(state, |record| has_lost_grant(record) && may_be_reader(record)),
+        }
+    };
+    read_state(&context, list_affected_volumes).await?.wait_for_enforcement(&context, "removal").await?;
+    if has_grant { Ok(Json(()).into_response()) } else { Err(ApiError::UnknownGrant { gateway, pattern }) }
 }

@@ -5,6 +5,7 @@ mod activity;
 mod authorization;
 mod cluster;
 mod controller_recovery;
+mod enforcement;
 mod events;
 mod grants;
 mod idempotency;

@@ -7,6 +7,7 @@ use tervol_protocol::IoLimits;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::enforcement::AffectedVolumes;
 use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
@@ -14,7 +15,7 @@ use crate::api::{
     ApiError, AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest,
     RecoverRequest, RecoveryStatus, ResizeRequest, TokenQuery, VolumeStatus, WritersRequest,
 };
-use crate::{AdminRequest, VolumeUpdate};
+use crate::{AdminRequest, VolumeRecord, VolumeUpdate};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -59,8 +60,19 @@ async fn update_volume(
     query: TokenQuery,
 ) -> ApiResult {
     let token = bind_token(query.idempotency_token, &update);
+    let is_forced =
+        matches!(update, VolumeUpdate::Attach { is_forced: true, .. } | VolumeUpdate::Detach { is_forced: true });
     let request = build_update_request(&name, update, token);
-    execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
+    let response =
+        execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await?;
+    // An import loses its attachment without a fence.
+    let has_former_holder =
+        |record: &VolumeRecord| record.fences.iter_gateways().next().is_some() || record.import_token.is_some();
+    if is_forced && context.shared.lock().0.core.get_state().find_volume(&name).is_some_and(has_former_holder) {
+        let volumes = AffectedVolumes { attached: vec![name], ..AffectedVolumes::default() };
+        volumes.wait_for_enforcement(&context, "fence").await?;
+    }
+    Ok(response)
 }
 
 /// Grows a volume, and returns once the new size is saved. After a timeout, the resize stays pending.

@@ -1,0 +1,56 @@
+//! A request that takes access from a gateway succeeds only once the servers refuse that gateway.
+
+use tervol_protocol::GatewayId;
+
+use super::Context;
+use crate::api::ApiError;
+use crate::{ClusterState, VolumeRecord};
+
+/// The volumes, by name, whose servers must confirm a committed change.
+#[derive(Default)]
+pub(super) struct AffectedVolumes {
+    /// The primary enforces the end of an attachment.
+    pub attached: Vec<String>,
+    /// Every replica serves snapshots.
+    pub with_snapshot_reader: Vec<String>,
+}
+
+impl AffectedVolumes {
+    /// `change` names it in the error.
+    pub async fn wait_for_enforcement(mut self, context: &Context, change: &str) -> Result<(), ApiError> {
+        let commit_time = context.shared.lock().1;
+        loop {
+            {
+                let (locked, now) = context.shared.lock();
+                if let Ok(reader) = locked.core.read_status(now) {
+                    self.attached.retain(|name| !reader.is_config_delivered(name, commit_time));
+                    self.with_snapshot_reader.retain(|name| !reader.list_stale_servers(name, commit_time).is_empty());
+                }
+                let (servers, name) = match (self.attached.first(), self.with_snapshot_reader.first()) {
+                    (Some(name), _) => ("the primary", name),
+                    (None, Some(name)) => ("all replicas", name),
+                    (None, None) => return Ok(()),
+                };
+                if !locked.core.is_leading() {
+                    // The retry waits at the next leader.
+                    return Err(ApiError::NotLeader);
+                }
+                if now - commit_time >= context.timeouts.admin_operation / 2 {
+                    let condition = format!("{servers} of volume={name} to enforce the {change}, which is stored");
+                    return Err(ApiError::Timeout { condition });
+                }
+            }
+            tokio::time::sleep(context.timeouts.report_poll_interval).await;
+        }
+    }
+}
+
+pub(super) fn list_volume_names(state: &ClusterState, is_match: impl Fn(&VolumeRecord) -> bool) -> Vec<String> {
+    state.iter_volumes_after("").filter(|record| is_match(record)).map(|record| record.config.name.clone()).collect()
+}
+
+/// A fence counts too, because the request that set it may have ended before the primary had it.
+pub(super) fn may_be_attached(record: &VolumeRecord, gateway_id: GatewayId) -> bool {
+    let holder_ids = record.config.iter_attachments().map(|attachment| attachment.gateway_id);
+    holder_ids.chain(record.fences.iter_gateways()).any(|id| id == gateway_id)
+}
