@@ -4,7 +4,9 @@ use reqwest::{Method, RequestBuilder};
 use tervol_protocol::VolumeId;
 
 use super::{ApiClient, ClientError};
-use crate::api::{ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedVolume};
+use crate::api::{
+    ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState, UnclaimedVolume,
+};
 use crate::state::validate_grant;
 
 impl ApiClient {
@@ -25,13 +27,34 @@ impl ApiClient {
     }
 
     pub async fn accept_unconfirmed_volume(&self, volume_id: VolumeId) -> Result<(), ClientError> {
-        self.send_request(Method::POST, &format!("unclaimed-volumes/{volume_id}/acceptance"), |request| request).await
+        let path = format!("unclaimed-volumes/{volume_id}/acceptance");
+        match self.send_request(Method::POST, &path, |request| request).await {
+            // An attempt whose response was lost may have accepted it.
+            Err(ClientError::Api(
+                ApiError::UnknownUnclaimedVolume { .. } | ApiError::ControllerRecoveryRefused { .. },
+            )) if self.has_volume(volume_id).await? => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn has_volume(&self, volume_id: VolumeId) -> Result<bool, ClientError> {
+        Ok(self.list_volumes().await?.iter().any(|volume| volume.volume_id == volume_id)
+            || self.list_retained_items(None).await?.iter().any(|item| item.volume_id == volume_id))
     }
 
     pub async fn discard_unclaimed_replicas(&self, volume: &UnclaimedVolume) -> Result<(), ClientError> {
         let path = format!("unclaimed-volumes/{}/discards", volume.volume_id);
         let body = DiscardRequest { replica_ids: volume.replica_ids.clone() };
-        self.send_request(Method::POST, &path, |request| request.json(&body)).await
+        let was_resolved = matches!(volume.state, UnclaimedState::Diverged | UnclaimedState::Obsolete);
+        match self.send_request(Method::POST, &path, |request| request.json(&body)).await {
+            // An attempt whose response was lost has discarded them, unless their volume was reconstructed meanwhile.
+            Err(ClientError::Api(ApiError::UnknownUnclaimedVolume { .. }))
+                if was_resolved || !self.has_volume(volume.volume_id).await? =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub async fn admit_gateway(&self, gateway: &str) -> Result<(), ClientError> {

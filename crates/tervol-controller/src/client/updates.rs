@@ -88,8 +88,7 @@ impl ApiClient {
     }
 
     pub async fn recover_volume(&self, name: &str, plan_id: u64) -> UpdateResult {
-        let path = format_volume_path(name, "/recovery")?;
         let body = RecoverRequest { plan_id };
-        self.send_request(Method::POST, &path, |request| request.json(&body)).await
+        self.update_volume(Method::POST, name, "/recovery", |request| request.json(&body)).await
     }
 }

@@ -45,6 +45,21 @@ fn recover_from_backup(fixture: &mut Fixture) {
 }
 
 #[test]
+fn confirm_retried_recovery_at_next_leader() {
+    let (mut fixture, _) = Fixture::with_volume(3);
+    let [.., survivor] = kill_two_servers(&mut fixture);
+    let (plan_id, _) = plan_recovery(&mut fixture, survivor);
+    let build_request = |idempotency_token| AdminRequest::RecoverOnce { name: "db".into(), plan_id, idempotency_token };
+    fixture.execute(build_request(7)).unwrap();
+    fixture.execute(build_request(7)).unwrap();
+    assert!(fixture.execute(build_request(8)).is_err());
+    fixture.replace_leader();
+    fixture.run_for(TIMEOUT * 3);
+    fixture.execute(build_request(7)).unwrap();
+    assert_eq!(fixture.count_events(EventKind::ForcedRecovery), 1);
+}
+
+#[test]
 fn refuse_plan_after_temporary_return_of_server() {
     let (mut fixture, _) = Fixture::with_volume(3);
     fixture.is_seal_automatic = false;

@@ -8,10 +8,10 @@ use crate::api::{
     ApiError, CloneRequest, CreateVolumeRequest, DeleteVolumeQuery, RebalanceStatus, RebuildLimits, RecoveryStatus,
     RetentionSettings, ServerMode, SnapshotRequest, SnapshotStatus, SpaceLimits, VerifyStatus, VolumeStatus,
 };
-use crate::leader::Leader;
 use crate::leader::balancer::Balancer;
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal};
 use crate::leader::view::ClusterView;
+use crate::leader::{Leader, StatusReader};
 use crate::state::{SnapshotCommand, SnapshotCommandKind, validate_name, validate_volume};
 use crate::{ClusterState, VolumeUpdate};
 
@@ -43,6 +43,8 @@ pub enum AdminRequest {
     PlanRecovery { name: String, server: Option<String> },
     /// Answered like `UpdateVolume`.
     Recover { name: String, plan_id: u64 },
+    /// Like `Recover`, but a repetition has no effect and succeeds.
+    RecoverOnce { name: String, plan_id: u64, idempotency_token: u64 },
     /// Answered by `Verify` at once; [`StatusReader::get_verification`] returns the progress.
     StartVerify { name: String },
     /// Answered by `Done`.
@@ -89,6 +91,10 @@ impl Leader {
                 update,
                 is_applied: false,
             })
+        };
+        let build_recovery_goal = |name: &str, plan_id, token| {
+            let order = self.recoveries.find_recovery_order(cluster, find_volume(name)?, plan_id)?;
+            build_update_goal(name, VolumeUpdate::Recover(order), token)
         };
         let (goal, name) = match request {
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
@@ -153,13 +159,15 @@ impl Leader {
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Recovery(Box::new(status)))));
                 return Ok(request_id);
             }
-            AdminRequest::Recover { name, plan_id } => {
-                let record = find_volume(&name)?;
-                let update = VolumeUpdate::Recover(self.recoveries.find_recovery_order(cluster, record, plan_id)?);
-                (
-                    Goal::Update { volume_id: record.config.volume_id, token: request_id, update, is_applied: false },
-                    name,
-                )
+            AdminRequest::Recover { name, plan_id } => (build_recovery_goal(&name, plan_id, request_id)?, name),
+            AdminRequest::RecoverOnce { name, plan_id, idempotency_token } => {
+                // An executed plan is outdated, and a new leader does not know it.
+                if find_volume(&name)?.recent_update_tokens.contains(&idempotency_token) {
+                    let status = StatusReader::new(now, state, self).get_volume(&name)?;
+                    self.admin_replies.push_back((request_id, Ok(AdminReply::Volume(Box::new(status)))));
+                    return Ok(request_id);
+                }
+                (build_recovery_goal(&name, plan_id, idempotency_token)?, name)
             }
             AdminRequest::SetRebuildLimits(limits) => {
                 validate_limits(&limits)?;

@@ -222,11 +222,18 @@ async fn get_recovery_plan(State(context): SharedContext, Path(plan_id): Path<u6
 }
 
 /// Executes a recovery plan, and accepts the losses that it states.
-#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", responses((status = OK, body = VolumeStatus)))]
+#[utoipa::path(
+    post, path = "/v1/volumes/{name}/recovery", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
 async fn recover_volume(
     State(context): SharedContext,
     Path(name): Path<String>,
-    Json(request): Json<RecoverRequest>,
+    Query(query): Query<TokenQuery>,
+    Json(RecoverRequest { plan_id }): Json<RecoverRequest>,
 ) -> ApiResult {
-    execute_request(&context, AdminRequest::Recover { name, plan_id: request.plan_id }).await
+    let request = match bind_token(query.idempotency_token, ("recover", plan_id)) {
+        Some(idempotency_token) => AdminRequest::RecoverOnce { name: name.clone(), plan_id, idempotency_token },
+        None => AdminRequest::Recover { name: name.clone(), plan_id },
+    };
+    execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
 }
