@@ -40,6 +40,11 @@ pub enum ClientError {
     NoAddress,
     #[error("TLS failed with every controller; check the credentials: {}", causes.join("; "))]
     Tls { causes: Vec<String> },
+    #[error(
+        "the controller at {address} sent a response of another version: {cause}. Use a \
+         client of the controllers' version, or finish their upgrade"
+    )]
+    IncompatibleResponse { address: String, cause: String },
     #[error("cannot create the HTTP client: {0}")]
     Setup(#[from] reqwest::Error),
 }
@@ -124,7 +129,11 @@ impl ApiClient {
                         }
                         return Ok(result?);
                     }
-                    Err(error) => {
+                    Err(RequestError::IncompatibleResponse(error)) => {
+                        let cause = describe_root_cause(&error);
+                        return Err(ClientError::IncompatibleResponse { address: address.clone(), cause });
+                    }
+                    Err(RequestError::Transport(error)) => {
                         tls_error_count += usize::from(is_tls_error(&error));
                         causes.push(format!("{address}: {}", describe_root_cause(&error)));
                     }
@@ -141,15 +150,29 @@ impl ApiClient {
     }
 }
 
+enum RequestError {
+    /// The status is a success, so a retry would only repeat the effect.
+    IncompatibleResponse(reqwest::Error),
+    Transport(reqwest::Error),
+}
+
 /// Also returns the version of the controller's revocations.
 async fn execute_request<T, Body: Future<Output = reqwest::Result<T>>>(
     request: RequestBuilder,
     read_body: fn(Response) -> Body,
-) -> reqwest::Result<(Result<T, ApiError>, u64)> {
-    let response = request.send().await?;
+) -> Result<(Result<T, ApiError>, u64), RequestError> {
+    let response = request.send().await.map_err(RequestError::Transport)?;
     let version = response.headers().get(REVOCATION_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    let result =
-        if response.status().is_success() { Ok(read_body(response).await?) } else { Err(response.json().await?) };
+    // `is_decode` is also true for a truncated body.
+    let classify_error = |error: reqwest::Error| match error.source() {
+        Some(source) if source.is::<serde_json::Error>() => RequestError::IncompatibleResponse(error),
+        _ => RequestError::Transport(error),
+    };
+    let result = if response.status().is_success() {
+        Ok(read_body(response).await.map_err(classify_error)?)
+    } else {
+        Err(response.json().await.map_err(RequestError::Transport)?)
+    };
     Ok((result, version.unwrap_or(0)))
 }
 

@@ -10,14 +10,32 @@ use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::json;
 use tervol_controller::api::RevocationEntry;
-use tervol_controller::client::ApiClient;
-use tervol_transport::{Role, get_current_serial};
+use tervol_controller::client::{ApiClient, ClientError};
+use tervol_transport::{CertificateAuthority, Identity, Role, get_current_serial};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 use crate::cluster::*;
 
 type RecordedRequest = (Method, Uri, Bytes);
+
+/// Returns a client for which `router` is the only controller.
+async fn serve_router(authority: &CertificateAuthority, router: axum::Router) -> ApiClient {
+    let credentials = authority.issue_credentials(&Identity::new("admin", Role::Admin), &[]).unwrap();
+    let server_config =
+        authority.issue_credentials(&Identity::new("proxy", Role::Controller), &[]).unwrap().build_server_config();
+    let acceptor = TlsAcceptor::from(Arc::new(server_config));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = ApiClient::new(&credentials, vec![listener.local_addr().unwrap().to_string()]).unwrap();
+    tokio::spawn(async move {
+        loop {
+            let Ok(stream) = acceptor.accept(listener.accept().await.unwrap().0).await else { continue };
+            let service = TowerToHyperService::new(router.clone());
+            tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        }
+    });
+    client.with_leader_timeout(TEST_TIMEOUT)
+}
 
 /// Forwards a client's requests to the leader, and records the last one.
 struct RecordingProxy {
@@ -42,20 +60,7 @@ impl RecordingProxy {
             *recorder.last_request.lock() = Some(request.clone());
             recorder.send_request(&request).await
         });
-        let server_config = cluster.issue_credentials("proxy", Role::Controller).build_server_config();
-        let acceptor = TlsAcceptor::from(Arc::new(server_config));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = ApiClient::new(&credentials, vec![listener.local_addr().unwrap().to_string()]).unwrap();
-        tokio::spawn(async move {
-            loop {
-                let Ok(stream) = acceptor.accept(listener.accept().await.unwrap().0).await else { continue };
-                let service = TowerToHyperService::new(router.clone());
-                tokio::spawn(
-                    hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service),
-                );
-            }
-        });
-        (proxy, client.with_leader_timeout(TEST_TIMEOUT))
+        (proxy, serve_router(&cluster.authority, router).await)
     }
 
     fn take_request(&self) -> RecordedRequest {
@@ -139,4 +144,24 @@ async fn keep_later_credentials_after_retried_revocation() {
     cluster.build_client(&cluster.issue_credentials("alice", Role::Admin)).get_status().await.unwrap();
     assert_eq!(proxy.send_request(&request).await.0, StatusCode::OK);
     assert_eq!(client.list_revocations().await.unwrap(), [entry]);
+}
+
+#[tokio::test]
+async fn send_no_retry_and_no_limits_to_controller_of_another_version() {
+    static METHODS: Mutex<Vec<Method>> = Mutex::new(Vec::new());
+    let router = axum::Router::new().fallback(async |method: Method| {
+        METHODS.lock().push(method);
+        "{}"
+    });
+    let client = serve_router(&CertificateAuthority::generate().unwrap(), router).await;
+    let results = [
+        client.create_volume("db", 1 << 20).await.map(drop),
+        client.set_volume_limits("db", json!({"max_iops": 10})).await.map(drop),
+        client.set_rebuild_limits(json!({"source_slots": 1})).await,
+    ];
+    for result in results {
+        assert!(matches!(result, Err(ClientError::IncompatibleResponse { .. })), "result={result:?}");
+    }
+    let changes = Vec::from_iter(METHODS.lock().drain(..).filter(|method| *method != Method::GET));
+    assert_eq!(changes, [Method::POST]);
 }

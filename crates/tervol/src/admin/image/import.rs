@@ -83,7 +83,7 @@ impl<'a> Import<'a> {
 pub fn is_refusal(error: &ClientError) -> bool {
     match error {
         ClientError::Api(error) => !matches!(error, ApiError::Timeout { .. } | ApiError::ImportSuperseded { .. }),
-        ClientError::NoLeader { .. } => false,
+        ClientError::NoLeader { .. } | ClientError::IncompatibleResponse { .. } => false,
         _ => true,
     }
 }
