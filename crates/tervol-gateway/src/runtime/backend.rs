@@ -207,7 +207,8 @@ impl Backend for VolumeBackend {
             return Ok(export);
         }
         let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
-        let may_force = self.is_attach_forced && is_writer;
+        // The IDs are known only after the attach, which must not fence a guest for a client that is then refused.
+        let may_force = self.is_attach_forced && is_writer && name == pinned_name;
         let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
         let locked_name = self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token));
         let mut export = loop {

@@ -1,8 +1,8 @@
-//! A command that takes access from a gateway succeeds only once the servers refuse that gateway.
+//! A gateway loses its access exactly when a command says so.
 
 use anyhow::Result;
-use tervol_harness::LocalCluster;
 use tervol_harness::process::map_in_parallel;
+use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 
 use crate::support::*;
@@ -39,6 +39,28 @@ fn fail_grant_removal_while_a_replica_serves_snapshots() -> Result<()> {
     reader.read_at(0, 4096)?;
     partition_from_controllers(&cluster, 1)?;
     assert_error(run_line(&cluster, "grant remove gateway-1 * --force"), "all replicas of volume=db");
+    cluster.close();
+    Ok(())
+}
+
+/// Returns a writer of `db` on `gateway-1`, and the volume's URI on `gateway-2`, which has `force_attach`.
+fn connect_beside_forcing_gateway(cluster: &LocalCluster) -> Result<(NbdClient, String)> {
+    cluster.set_config_value("gateway-2", "force_attach", true)?;
+    cluster.restart_node("gateway-2")?;
+    cluster.create_volume("probe", MIB)?;
+    let probe_uri = run_line(cluster, "volume uri probe --gateway gateway-2")?;
+    wait_until(TIMEOUT, || Ok(NbdClient::connect(&probe_uri)?))?;
+    let writer = cluster.create_volume("db", MIB)?.connect()?;
+    Ok((writer, run_line(cluster, "volume uri db --gateway gateway-2")?))
+}
+
+#[test]
+fn keep_holder_when_pinned_export_is_refused() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let (mut writer, uri) = connect_beside_forcing_gateway(&cluster)?;
+    assert!(NbdClient::connect(&uri.replace("/db?", "/db:1.1?")).is_err());
+    assert_eq!(show_volume(&cluster, "db")?["attachment"]["gateway"], "gateway-1");
+    writer.write_at(0, &[1; 4096])?;
     cluster.close();
     Ok(())
 }
