@@ -44,7 +44,7 @@ struct Arrival {
 #[derive(Default)]
 pub(super) struct SpaceAccount {
     report: SpaceReport,
-    /// False until the first heartbeat. A registration does not say what the replicas hold.
+    /// Whether `report` lists what the replicas hold, which a server knows only with its assignments.
     is_measured: bool,
     arrivals: BTreeMap<VolumeId, Arrival>,
     /// The sum over `arrivals`, plus `arrived_bytes`.
@@ -121,9 +121,17 @@ impl SpaceAccount {
     }
 
     /// `demands` has the current demand of each arriving volume. Returns those that gained or lost their reservation.
-    pub fn record_report(&mut self, report: SpaceReport, demands: &[(VolumeId, Demand)]) -> Vec<VolumeId> {
-        self.report = report;
-        self.is_measured = true;
+    pub fn record_report(
+        &mut self,
+        report: SpaceReport,
+        has_assignments: bool,
+        demands: &[(VolumeId, Demand)],
+    ) -> Vec<VolumeId> {
+        let previous_report = std::mem::replace(&mut self.report, report);
+        if !has_assignments {
+            self.report.replicas = previous_report.replicas;
+        }
+        self.is_measured = has_assignments;
         self.surplus_bytes = 0;
         self.reserved_bytes -= std::mem::take(&mut self.arrived_bytes);
         let departed_volumes = self.departed_volumes.iter().copied();

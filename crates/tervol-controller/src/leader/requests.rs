@@ -2,7 +2,7 @@
 
 use tervol_protocol::{
     Attachment, ControlCommand, ControlRequest, GatewayId, Heartbeat, NodeId, RebuildPhase, RebuildSettings, ServerId,
-    SessionEndReason, SpaceReport, Timestamp, VolumeId, VolumeReport, VolumeSummary,
+    SessionEndReason, Timestamp, VolumeId, VolumeReport, VolumeSummary,
 };
 
 use super::Leader;
@@ -93,7 +93,7 @@ impl Leader {
                 }
             }
         }
-        self.record_space(now, state, server_id, std::mem::take(&mut heartbeat.space));
+        self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
         let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat);
         if has_changed {
@@ -120,7 +120,8 @@ impl Leader {
         }
     }
 
-    fn record_space(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, report: SpaceReport) {
+    fn record_space(&mut self, now: Timestamp, state: &ClusterState, server_id: ServerId, heartbeat: &mut Heartbeat) {
+        let report = std::mem::take(&mut heartbeat.space);
         if report.is_full != self.servers.get_observation(server_id).space.is_full() {
             self.mark_server_dirty(state, server_id);
         }
@@ -130,7 +131,8 @@ impl Leader {
         };
         let volume_ids = self.servers.get_observation(server_id).space.iter_arriving_volumes();
         let demands: Vec<_> = volume_ids.filter_map(find_demand).collect();
-        let changed_volumes = self.servers.get_account_mut(server_id).record_report(report, &demands);
+        let changed_volumes =
+            self.servers.get_account_mut(server_id).record_report(report, heartbeat.has_assignments, &demands);
         self.volumes.mark_volumes_dirty(changed_volumes);
         if let Some(command) = self.servers.poll_space_event(now, state, server_id) {
             self.outbox.propose(command);

@@ -195,6 +195,7 @@ fn find_blocking_items<'a>(view: &VolumeView<'a>) -> Option<Vec<RetainedItem<'a>
     let list_items = |&server_id: &ServerId| {
         check_server(view.state, view.servers, &request, server_id).ok()?;
         let space = &view.servers.get_observation(server_id).space;
+        space.is_measured().then_some(())?;
         let copy_bytes = compute_demand(view, server_id).copy_bytes;
         let is_sufficient = |freed_bytes| space.project_level(copy_bytes, freed_bytes) < SpaceLevel::Low;
         let mut items = list_server_items(view.state, server_id);

@@ -105,6 +105,24 @@ fn purge_only_the_oldest_items_of_a_filling_server() {
 }
 
 #[test]
+fn purge_nothing_for_a_restarted_server_without_assignments() {
+    let (mut fixture, [restarted, ..]) = fill_three_servers(&[1, 45]);
+    delete_volume(&mut fixture, "volume-0");
+    let mut heartbeat = fixture.build_heartbeat(restarted);
+    evict_dead_server(&mut fixture, restarted);
+    fixture.restart_server(restarted, |_| ());
+    fixture.get_server(restarted).is_running = false;
+    heartbeat.boot_id = fixture.get_server(restarted).registration.boot_id;
+    heartbeat.has_assignments = false;
+    heartbeat.space.replicas.clear();
+    for _ in 0..10 {
+        fixture.send(restarted, ControlRequest::Heartbeat(heartbeat.clone()));
+        fixture.run_for(TIMEOUT / 2);
+    }
+    assert_eq!(list_retained_names(&fixture), ["volume-0"]);
+}
+
+#[test]
 fn delay_creation_until_purge_has_freed_space() {
     for (usable_percent, is_success_expected) in [(62, true), (60, false)] {
         let (mut fixture, server_ids) = fill_three_servers(&[5, 55]);
