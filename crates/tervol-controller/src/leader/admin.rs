@@ -144,6 +144,12 @@ impl Operation {
             _ if context.now >= self.deadline => {
                 return Err(ApiError::Timeout { condition: self.goal.describe_condition(&self.name) });
             }
+            // The check of `max_provisioned_percent` lacks the sizes in uncommitted commands.
+            Step::Propose(_, reservations)
+                if context.state.get_space_limits().max_provisioned_percent.is_some()
+                    && reservations.iter().any(|&(server_id, resource)| {
+                        context.servers.get_observation(server_id).get_reserved_count(resource) > 0
+                    }) => {}
             Step::Propose(command, reservations) => {
                 let first_index = context.outbox.count_commands();
                 self.pending = Some(volumes.propose_pending(context, command, reservations));

@@ -220,7 +220,7 @@ pub(super) fn count_rack_peers(state: &ClusterState, peer_ids: &[ServerId], serv
     peer_ids.iter().filter(|peer_id| state.get_servers()[peer_id].registration.rack == *rack).count()
 }
 
-/// Returns whether provisioning `added_bytes` more on the server would exceed `max_provisioned_percent`.
+/// Returns whether provisioning `added_bytes` beyond the pending resizes would exceed `max_provisioned_percent`.
 pub(super) fn is_overcommitted(
     state: &ClusterState,
     servers: &ServerTable,
@@ -228,7 +228,11 @@ pub(super) fn is_overcommitted(
     added_bytes: u64,
 ) -> bool {
     state.get_space_limits().max_provisioned_percent.is_some_and(|max_percent| {
-        let provisioned_bytes = state.get_servers()[&server_id].load.provisioned_bytes + added_bytes;
+        let load = &state.get_servers()[&server_id].load;
+        let records = load.volumes.iter().filter_map(|volume_id| state.find_live_volume(*volume_id));
+        let growth_bytes: u64 =
+            records.map(|record| record.config.get_target_size_bytes() - record.config.size_bytes).sum();
+        let provisioned_bytes = load.provisioned_bytes + growth_bytes + added_bytes;
         let capacity_bytes = servers.get_observation(server_id).space.get_report().capacity_bytes;
         u128::from(provisioned_bytes) * 100 > u128::from(capacity_bytes) * u128::from(max_percent)
     })

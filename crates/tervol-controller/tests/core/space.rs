@@ -174,6 +174,20 @@ fn limit_overcommit_of_creation_and_resize_but_not_of_repair() {
 }
 
 #[test]
+fn limit_overcommit_of_concurrent_resizes() {
+    let (mut fixture, _) = fill_three_servers(&[1, 1]);
+    fixture.execute(AdminRequest::SetSpaceLimits(SpaceLimits { max_provisioned_percent: Some(250) })).unwrap();
+    for name in ["volume-0", "volume-1"] {
+        let update = VolumeUpdate::Resize { size_bytes: 140 * PERCENT_BYTES };
+        let request = AdminRequest::UpdateVolume { name: name.into(), update };
+        fixture.core.submit_admin_request(fixture.now, request).unwrap();
+    }
+    fixture.run_for(TIMEOUT);
+    let records = fixture.core.get_state().get_volumes().values();
+    assert_eq!(records.map(|record| record.config.get_target_size_bytes()).sum::<u64>(), 240 * PERCENT_BYTES);
+}
+
+#[test]
 fn rebalance_faster_than_servers_report_their_space() {
     let (mut fixture, _) = fill_three_servers(&[9; 8]);
     for _ in 0..20 {

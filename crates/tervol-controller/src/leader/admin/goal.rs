@@ -6,7 +6,7 @@ use super::{AdminReply, Step};
 use crate::api::{ApiError, RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
 use crate::leader::placement::{PlacementRequest, choose_server, is_overcommitted};
 use crate::leader::retention::{choose_purge_step, is_purge_pending};
-use crate::leader::servers::Resource;
+use crate::leader::servers::{Reservation, Resource};
 use crate::leader::snapshots::{CloneGoal, SnapshotGoal, place_clone, validate_flattening};
 use crate::leader::view::ClusterView;
 use crate::state::SnapshotCommand;
@@ -148,15 +148,16 @@ impl Goal {
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
                         record.validate_update(update)?;
-                        if let VolumeUpdate::Resize { size_bytes } = *update {
-                            validate_growth(cluster, record, size_bytes)?;
-                        }
+                        let reservations = match *update {
+                            VolumeUpdate::Resize { size_bytes } => validate_growth(cluster, record, size_bytes)?,
+                            _ => Vec::new(),
+                        };
                         if *update == VolumeUpdate::Flatten {
                             validate_flattening(cluster, record)?;
                         }
                         let previous_token = record.update_token;
                         let update = update.clone();
-                        Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new())
+                        Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, reservations)
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
                     VolumeUpdate::SetProtection(true) if record.has_pending_rollback() => Step::Wait,
@@ -186,13 +187,18 @@ impl Goal {
     }
 }
 
-pub(super) fn validate_growth(cluster: ClusterView, record: &VolumeRecord, size_bytes: u64) -> Result<(), ApiError> {
-    let added_bytes = size_bytes.saturating_sub(record.config.size_bytes);
+/// Returns the reservations of the command that grows the volume.
+pub(super) fn validate_growth(
+    cluster: ClusterView,
+    record: &VolumeRecord,
+    size_bytes: u64,
+) -> Result<Vec<Reservation>, ApiError> {
+    let added_bytes = size_bytes.saturating_sub(record.config.get_target_size_bytes());
     let mut server_ids = record.config.iter_locations().map(|location| location.server_id);
     let Some(server_id) =
         server_ids.find(|id| added_bytes > 0 && is_overcommitted(cluster.state, cluster.servers, *id, added_bytes))
     else {
-        return Ok(());
+        return Ok(record.config.iter_locations().map(|location| (location.server_id, Resource::Replica)).collect());
     };
     let server = cluster.state.get_server_name(server_id);
     let reason = format!("with size_bytes={size_bytes}, server {server:?} would exceed max_provisioned_percent");

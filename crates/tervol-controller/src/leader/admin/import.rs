@@ -26,12 +26,13 @@ pub(super) fn choose_import_step(
     };
     match state.check_import_command(record, command) {
         Ok(ImportProgress::Ready) => {
-            if let ImportStep::Start(request) = &command.step {
-                validate_growth(cluster, record, request.size_bytes)?;
-            }
+            let reservations = match &command.step {
+                ImportStep::Start(request) => validate_growth(cluster, record, request.size_bytes)?,
+                _ => Vec::new(),
+            };
             let update = VolumeUpdate::Import(command.clone());
             let previous_token = record.update_token;
-            Ok(Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, Vec::new()))
+            Ok(Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, reservations))
         }
         Ok(ImportProgress::Waiting) => Ok(Step::Wait),
         Ok(ImportProgress::Done) => Ok(Step::Finish(AdminReply::Done)),
