@@ -12,6 +12,12 @@ pub(crate) fn authorize_stream(
     let is_holder = config.has_attachment(Attachment { gateway_id, generation: stream_id.generation });
     if is_holder || mutation::is_enabled(Mutation::SkipAttachmentFencing) {
         Ok(())
+    } else if config.takeover.is_some_and(|takeover| {
+        takeover.standby_generation == stream_id.generation
+            && config.has_attachment(Attachment { gateway_id, generation: takeover.generation })
+    }) {
+        // A standby that cannot reach the controllers has no other way to learn that it has become the holder.
+        Err(GuestReplyBody::Redirect(Box::new(config.clone())))
     } else if stream_id.generation.0 > config.revision.0 {
         // Generations are drawn from the revision counter, so the config with this one may still be on its way.
         Err(GuestReplyBody::NotPrimary)

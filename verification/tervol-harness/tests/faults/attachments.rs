@@ -117,3 +117,26 @@ fn protect_migrated_guest_that_has_only_read() -> Result<()> {
     drop(destination_client);
     scenario.finish()
 }
+
+#[test]
+fn read_from_promoted_standby_without_controllers() -> Result<()> {
+    let (mut scenario, second_volume) = start_scenario()?;
+    scenario.run_tervol(&["volume", "handoff", VOLUME, "--to", SECOND_GATEWAY])?;
+    let mut client = second_volume.connect()?;
+    client.read_at(0, 4096)?;
+    scenario.partition_nodes(&[SECOND_GATEWAY], &scenario.list_node_names("controller")?)?;
+    scenario.stop_load()?.check_no_errors()?;
+    wait_for_condition("the controllers have promoted the standby", || {
+        Ok(scenario.show_volume(VOLUME)?["attachment"]["gateway"] == SECOND_GATEWAY)
+    })?;
+    // The primary serves the standby until the new config has reached it.
+    wait_for_condition("the destination has taken over", || {
+        client.read_at(0, 4096)?;
+        Ok(scenario.get_counter(SECOND_GATEWAY, "takeovers")? == 1)
+    })?;
+    scenario.heal_partitions()?;
+    scenario.volume = second_volume;
+    scenario.start_load()?;
+    drop(client);
+    scenario.finish()
+}
