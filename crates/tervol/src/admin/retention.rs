@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tervol_controller::api::{ApiError, RetainedStatus, RetentionSettings, format_seconds};
+use tervol_controller::client::ClientError;
 
 use super::Client;
 use crate::output::{Format, format_bytes, format_table, print_line};
@@ -110,7 +111,13 @@ pub async fn undo_rollback(client: &Client, volume: &str) -> Result<()> {
         "{snapshot}, the newest retained content of volume {volume:?}, is not known to precede the last rollback \
          directly: to restore it, run `tervol snapshot rollback {volume} {snapshot}`"
     );
-    client.api.roll_back_volume(volume, &snapshot, false).await?;
+    match client.api.roll_back_volume(volume, &snapshot, false).await {
+        Err(ClientError::Api(ApiError::RollbackNotReversible { reason })) => anyhow::bail!(
+            "the current content cannot be retained: {reason}. To discard it, run \
+             `tervol snapshot rollback {volume} {snapshot} --purge`"
+        ),
+        result => result?,
+    }
     print_line(format_args!("Undid the last rollback of {volume}"))
 }
 

@@ -141,3 +141,30 @@ fn name_the_guests_that_a_command_would_break() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn keep_retained_rollback_at_the_snapshot_limit() -> Result<()> {
+    let cluster = start_cluster()?;
+    let run = |arguments: &str| run_line(&cluster, arguments);
+    let volume = cluster.create_volume("db", MIB)?;
+    let stream_path = cluster.get_scratch_directory().join("changes.stream");
+    run("snapshot create db empty")?;
+    volume.connect()?.write_at(0, &[1; 4096])?;
+    run("snapshot create db base")?;
+    run("snapshot create db next")?;
+    run(&format!("snapshot export db next {} --base base", stream_path.display()))?;
+    run("snapshot delete db next")?;
+    for index in 3..tervol_protocol::MAX_SNAPSHOT_COUNT {
+        run(&format!("snapshot create db filler-{index}"))?;
+    }
+    wait_until_detached(&cluster, "db")?;
+    run("snapshot rollback db empty")?;
+    assert_error(run(&format!("snapshot import db {}", stream_path.display())), "retained_count=1");
+    let error = run("snapshot undo-rollback db").unwrap_err().to_string();
+    let (_, command) = error.split_once("`tervol ").expect("the error names a command");
+    wait_until_detached(&cluster, "db")?;
+    run(command.split('`').next().unwrap())?;
+    assert_eq!(volume.connect()?.read_at(0, 4096)?, [1; 4096]);
+    cluster.close();
+    Ok(())
+}
