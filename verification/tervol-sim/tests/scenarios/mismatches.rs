@@ -10,6 +10,7 @@ define_tests!(
     keep_returning_backup_that_differs_from_wrong_primary,
     keep_former_member_with_read_errors,
     promote_no_copy_of_wrong_primary,
+    promote_no_unwitnessed_copy_of_wrong_primary,
     keep_backup_that_an_unwitnessed_copy_outvotes,
 );
 
@@ -87,14 +88,26 @@ fn promote_no_copy_of_wrong_primary(seed: u64) -> Outcome {
 }
 
 /// As above, but B is down during the copy, so C gets A's wrong block.
-fn keep_backup_that_an_unwitnessed_copy_outvotes(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, c]) = start_three_servers(seed)?;
-    let replica_id = simulation.find_replica_id(b, 0);
+fn copy_wrong_primary_without_witness(simulation: &mut Simulation, [a, b, c]: [usize; 3]) -> Outcome {
     assert!(simulation.corrupt_block_undetectably(a, 0, 0));
     simulation.pause_node(tervol_sim::Address::Server(b));
     simulation.wipe_disk(c);
     simulation.start_server(c);
-    let outcome = simulation.run_for(TIMEOUT / 2);
+    simulation.run_for(TIMEOUT / 2)
+}
+
+fn promote_no_unwitnessed_copy_of_wrong_primary(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_three_servers(seed)?;
+    let outcome = copy_wrong_primary_without_witness(&mut simulation, members);
+    let test = || outcome.map_err(|violation| anyhow::anyhow!("{violation:?}"));
+    tervol_harness::known_issue::expect_known_failure("occasion: \"at its promotion\"", test).unwrap();
+    Ok(())
+}
+
+fn keep_backup_that_an_unwitnessed_copy_outvotes(seed: u64) -> Outcome {
+    let (mut simulation, _, [a, b, c]) = start_three_servers(seed)?;
+    let replica_id = simulation.find_replica_id(b, 0);
+    let outcome = copy_wrong_primary_without_witness(&mut simulation, [a, b, c]);
     assert!(matches!(outcome, Err(Violation::ReplicaDiffers { occasion: "at its promotion", .. })), "{outcome:?}");
     simulation.clear_violation();
     simulation.tolerate_corruption(a);
