@@ -21,6 +21,7 @@ define_tests!(
     limit_partial_trims_under_snapshot,
     limit_partial_trims_of_blocks_shared_with_clone,
     limit_partial_trims_of_all_volumes_together,
+    move_shared_data_off_full_servers,
     leave_filling_server
 );
 
@@ -202,6 +203,18 @@ fn limit_partial_trims_of_all_volumes_together(seed: u64) -> Outcome {
         }
     }
     panic!("all partial trims were admitted");
+}
+
+fn move_shared_data_off_full_servers(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 6)?;
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "image")?;
+    simulation.clone_volume(0, "image")?;
+    simulation.run_for(OBSERVATION_DURATION)?;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64) / 8));
+    simulation.run_for(OBSERVATION_DURATION)?;
+    write_range(&mut simulation, client, 0..WRITE_BYTES)?;
+    simulation.finish().map(drop)
 }
 
 fn leave_filling_server(seed: u64) -> Outcome {

@@ -205,7 +205,11 @@ fn build_move(
     };
     let penalties = check_server(view.state, view.servers, &request, target.server_id).ok()?;
     let is_useful = if cause == MoveCause::Filling {
-        source.get_exclusive_bytes(volume_id) > 0 && penalties.space_level < source.get_level()
+        // Shared blocks are freed only when their last reader has left, which is worth the copies once writes fail.
+        let space = &source.server.space;
+        let has_data = space.find_replica(volume_id).is_some_and(|replica| replica.get_copy_bytes() > 0);
+        (source.get_exclusive_bytes(volume_id) > 0 || has_data && space.is_full())
+            && penalties.space_level < source.get_level()
     } else {
         let target_weight = target.weight + copy_bytes + view.servers.get_free_bytes_per_replica();
         // Evenness is not worth a second copy of blocks that are shared with clones.
