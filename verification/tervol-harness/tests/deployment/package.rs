@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
-use tervol_harness::process::{locate_binary, run_command};
+use tervol_harness::process::{ChildGuard, locate_binary, run_command};
 
 const NOBODY_ID: u32 = 65_534;
 /// The same on every architecture.
@@ -71,5 +71,38 @@ fn run_demo_from_package_as_restricted_user() -> Result<()> {
     demo.current_dir("/").env_clear().env("PATH", "/usr/bin").env("TMPDIR", directory.path());
     forbid_io_uring(&mut demo)?;
     assert!(run_command(&mut demo)?.contains("The demo passed"));
+    Ok(())
+}
+
+/// Runs `postinst` for an upgrade, with a mock service whose first `failed_reload_count` reloads keep the old program.
+fn run_postinst(failed_reload_count: usize) -> Result<String> {
+    let directory = tempfile::tempdir()?;
+    let old_program = directory.path().join("sleep");
+    // A file that this process writes can be open in another test's child, and then cannot be executed.
+    run_command(Command::new("cp").arg("/bin/sleep").arg(&old_program))?;
+    let old_process = ChildGuard::spawn(Command::new(&old_program).arg("infinity"))?;
+    let new_process = ChildGuard::spawn(Command::new("sleep").arg("infinity"))?;
+    fs::remove_file(old_program)?;
+    let (old_pid, new_pid) = (old_process.id(), new_process.id());
+    let mocks = format!(
+        "getent() {{ :; }}
+        sleep() {{ :; }}
+        reload_count=0
+        systemctl() {{
+          case $1 in
+            reload) reload_count=$((reload_count + 1)) ;;
+            show) [ $reload_count -gt {failed_reload_count} ] && echo {new_pid} || echo {old_pid} ;;
+          esac
+        }}\n"
+    );
+    let script = include_str!("../../../../packaging/debian/postinst").replace("/run/systemd/system", "/");
+    run_command(Command::new("sh").args(["-c", &(mocks + &script), "postinst", "configure", "0.1.0"]))
+}
+
+#[test]
+fn fail_installation_unless_gateway_reloads() -> Result<()> {
+    run_postinst(0)?;
+    run_postinst(3)?;
+    crate::support::assert_error(run_postinst(1000), "still runs the old program.\nDo not restart");
     Ok(())
 }
