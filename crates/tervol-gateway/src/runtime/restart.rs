@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, BufWriter, Read, Seek, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
@@ -161,23 +161,26 @@ impl Restarter {
     }
 
     async fn restart_process(&self, servers: &mut Servers, shards: &Shards) -> Result<Infallible, RestartError> {
-        let state_file = self.save_state(servers, &shards.lock_states(), &mut Vec::new())?;
-        let checked_tls_count = self.tls_connections.get_count();
-        tokio::select! {
-            never = servers.serve_connections() => match never {},
-            result = self.check_program(state_file) => result?,
-        }
-        let suspension = servers.nbd.suspend_connections(PAUSE_DURATION);
-        timeout(DRAIN_TIMEOUT, suspension).await.map_err(|_| RestartError::DrainTimeout)?;
-        // The check has permitted closing connections over TLS only if it saw one.
-        if let (0, connection_count @ 1..) = (checked_tls_count, self.tls_connections.get_count()) {
-            return Err(RestartError::TlsConnections { connection_count });
-        }
+        let mut checked_tls_count = self.tls_connections.get_count();
+        let tls_count = loop {
+            let state_file = self.save_state(servers, &shards.lock_states(), checked_tls_count, &mut Vec::new())?;
+            tokio::select! {
+                never = servers.serve_connections() => match never {},
+                result = self.check_program(state_file) => result?,
+            }
+            let suspension = servers.nbd.suspend_connections(PAUSE_DURATION);
+            timeout(DRAIN_TIMEOUT, suspension).await.map_err(|_| RestartError::DrainTimeout)?;
+            match self.tls_connections.get_count() {
+                // The check has permitted closing connections over TLS only if it saw one, so it runs once more.
+                tls_count @ 1.. if checked_tls_count == 0 => checked_tls_count = tls_count,
+                tls_count => break tls_count,
+            }
+        };
 
         // The shards stay locked, so that they send nothing after their state is saved.
         let locked_shards = shards.lock_states();
         let mut descriptors = Vec::new();
-        let state_file = self.save_state(servers, &locked_shards, &mut descriptors)?;
+        let state_file = self.save_state(servers, &locked_shards, tls_count, &mut descriptors)?;
         descriptors.push(state_file.as_fd());
         // Until the successor has a handler, another request would terminate it.
         set_signal_mask(libc::SIG_BLOCK);
@@ -220,6 +223,7 @@ impl Restarter {
         &self,
         servers: &'a Servers,
         shards: &[MutexGuard<State>],
+        tls_connection_count: usize,
         descriptors: &mut Vec<BorrowedFd<'a>>,
     ) -> Result<File, RestartError> {
         let cores: Vec<_> = shards.iter().map(|shard| &shard.core).collect();
@@ -227,12 +231,12 @@ impl Restarter {
             identity: self.identity.clone(),
             core: GatewayCore::save_state(&cores, &servers.list_client_ids()),
             revocations: self.credentials.list_revocations(),
-            tls_connection_count: self.tls_connections.get_count(),
+            tls_connection_count,
             servers: servers.save_state(descriptors),
             listen_addresses: Some(self.listen_addresses.clone()),
         };
         let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
-        file.write_all(&postcard::to_stdvec(&(FORMAT_VERSION, state))?)?;
+        postcard::to_io(&(FORMAT_VERSION, state), BufWriter::new(&file))?.flush()?;
         file.rewind()?;
         Ok(file)
     }
@@ -266,6 +270,8 @@ fn check_addresses(addresses: &[SocketAddr], mut released_addresses: Vec<SocketA
 fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<InheritedState, RestartError> {
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes)?;
+    // The file is in memory, and decoding makes another copy.
+    drop(source);
     let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
         (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
         // Their volume configs are those of versions 2 and 3 of the controller's directory.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
@@ -286,6 +287,22 @@ fn refuse_writer_over_tls_until_controllers_have_recorded_it() -> Result<()> {
     assert_error(open_writer(), "no controller answered");
     cluster.start_all_nodes()?;
     wait_until(TIMEOUT, open_writer)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn apply_reload_closes_tls_to_client_that_connects_during_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+    // The reload waits for a connection that is in its handshake.
+    let mut socket = UnixStream::connect(uri.split_once("?socket=").context("the URI has no socket")?.1)?;
+    socket.read_exact(&mut [0])?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    drop(socket);
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
     cluster.close();
     Ok(())
 }
