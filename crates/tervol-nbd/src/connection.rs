@@ -214,7 +214,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     fn new(stream: S, export: E, negotiated: Negotiated, input: BytesMut) -> Self {
         Self {
             stream,
-            admission: Admission::new(export.get_memory()),
+            admission: Admission::new(export.get_memory(), negotiated.is_read_only),
             reservation: None,
             payload_timer: PayloadTimer::default(),
             export,

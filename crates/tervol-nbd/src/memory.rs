@@ -25,6 +25,9 @@ pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
     /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
     rate_limited_share: Arc<Budget>,
+    /// In addition to the tiers. A read-only connection without an unanswered request may use it for one request, so it
+    /// progresses while stopped clients hold the tiers with their unsent replies.
+    reader_reserve: Arc<Budget>,
     exports: Mutex<HashMap<u64, Weak<ExportMemory>>>,
     wait_count: Arc<AtomicU64>,
 }
@@ -41,6 +44,7 @@ impl MemoryPool {
         Self {
             tiers: tier_bytes.map(Budget::new),
             rate_limited_share,
+            reader_reserve: Budget::new((limit_bytes / 3).clamp(max_payload_bytes, Semaphore::MAX_PERMITS)),
             exports: Mutex::default(),
             wait_count: Arc::default(),
         }
@@ -59,6 +63,7 @@ impl MemoryPool {
         };
         let memory = Arc::new(ExportMemory {
             tiers: std::array::from_fn(create_tier),
+            reader_reserve: self.reader_reserve.clone(),
             is_rate_limited: AtomicBool::new(false),
             waiting_writes: Arc::default(),
             wait_count: self.wait_count.clone(),
@@ -76,6 +81,7 @@ impl MemoryPool {
 
 pub struct ExportMemory {
     tiers: [Tier; 3],
+    reader_reserve: Arc<Budget>,
     is_rate_limited: AtomicBool,
     /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
     waiting_writes: Arc<RwLock<()>>,
@@ -88,12 +94,12 @@ pub struct Reservation {
     waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
 }
 
-struct ReservedData {
+struct ReservedData<R> {
     data: Bytes,
-    _reservation: Reservation,
+    _reservation: R,
 }
 
-impl AsRef<[u8]> for ReservedData {
+impl<R> AsRef<[u8]> for ReservedData<R> {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }
@@ -138,7 +144,14 @@ impl ExportMemory {
         reservation
     }
 
-    pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool) -> Reservation {
+    /// Accounts for `data`, which is already in memory, as far as the tiers have free memory.
+    pub(crate) fn reserve_existing_data(&self, data: Bytes) -> Bytes {
+        let reserve_chunk = |chunk: &[u8]| self.try_reserve_bytes(chunk.len() as u32);
+        let reservations: Vec<_> = data.chunks(EXPORT_TIER_BYTES[0]).map_while(reserve_chunk).collect();
+        Bytes::from_owner(ReservedData { data, _reservation: reservations })
+    }
+
+    pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool, is_read_only: bool) -> Reservation {
         let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
         let is_rate_limited = self.is_rate_limited.load(Ordering::Relaxed);
         let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
@@ -147,6 +160,9 @@ impl ExportMemory {
             reservation = self.tiers[0].reserve_bytes(byte_count, is_rate_limited), if fits_tier(0) => reservation,
             reservation = self.tiers[1].reserve_bytes(byte_count, is_rate_limited), if fits_tier(1) => reservation,
             reservation = self.tiers[2].reserve_bytes(byte_count, is_rate_limited) => reservation,
+            permit = self.reader_reserve.acquire_bytes(byte_count), if is_read_only => {
+                Reservation { permits: [Some(permit), None, None], waiting_write_guard: None }
+            }
         };
         Reservation { waiting_write_guard, ..reservation }
     }

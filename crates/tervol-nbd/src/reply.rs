@@ -113,10 +113,9 @@ impl ReplyQueue {
         }
     }
 
-    /// Returns all unsent bytes.
-    pub fn copy_output(&self) -> Bytes {
-        let segments = self.segments.iter().map(|segment| &segment[..]);
-        segments.chain([&self.tail[..]]).collect::<Vec<_>>().concat().into()
+    /// Returns all unsent bytes. Read data is referenced, not copied.
+    pub fn copy_output(&self) -> Vec<Bytes> {
+        self.segments.iter().cloned().chain([self.tail.clone().freeze()]).collect()
     }
 
     /// Points `slices` at the next bytes to send, and returns how many it filled.

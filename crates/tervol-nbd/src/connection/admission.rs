@@ -13,6 +13,7 @@ use crate::request::Header;
 
 pub(super) struct Admission {
     memory: Arc<ExportMemory>,
+    is_read_only: bool,
     state: State,
 }
 
@@ -23,8 +24,8 @@ enum State {
 }
 
 impl Admission {
-    pub fn new(memory: Arc<ExportMemory>) -> Self {
-        Self { memory, state: State::Open }
+    pub fn new(memory: Arc<ExportMemory>, is_read_only: bool) -> Self {
+        Self { memory, is_read_only, state: State::Open }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -54,7 +55,8 @@ impl Admission {
             }
             self.state = match is_idle {
                 true => {
-                    State::AwaitingMemory(Box::pin(self.memory.clone().reserve_bytes(byte_count, header.is_write())))
+                    let future = self.memory.clone().reserve_bytes(byte_count, header.is_write(), self.is_read_only);
+                    State::AwaitingMemory(Box::pin(future))
                 }
                 false => State::AwaitingSend,
             };

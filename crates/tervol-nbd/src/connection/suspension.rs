@@ -37,7 +37,27 @@ pub struct ConnectionState {
     /// Received, but not started.
     input: Bytes,
     /// Replies, or the remainder of one, that the socket has not taken.
-    output: Bytes,
+    output: SavedOutput,
+}
+
+/// Encoded as one byte string. The segments are joined only then, so one connection's copy exists at a time.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Bytes", into = "Bytes")]
+struct SavedOutput(Vec<Bytes>);
+
+impl From<Bytes> for SavedOutput {
+    fn from(output: Bytes) -> Self {
+        Self(vec![output])
+    }
+}
+
+impl From<SavedOutput> for Bytes {
+    fn from(output: SavedOutput) -> Self {
+        match output.0.as_slice() {
+            [segment] => segment.clone(),
+            segments => segments.concat().into(),
+        }
+    }
 }
 
 impl ConnectionState {
@@ -54,9 +74,10 @@ pub struct IdleConnection<E> {
 
 impl<E: Export> IdleConnection<E> {
     pub fn restore(socket: OwnedFd, export: E, state: ConnectionState) -> io::Result<Self> {
+        let output = export.get_memory().reserve_existing_data(state.output.into());
         let export = OpenExport { export, negotiated: state.negotiated, input: state.input.into() };
         let mut connection = Self::new(socket, export)?;
-        connection.transmission.replies.push_encoded_replies(state.output);
+        connection.transmission.replies.push_encoded_replies(output);
         Ok(connection)
     }
 
@@ -90,7 +111,7 @@ impl<E: Export> IdleConnection<E> {
         ConnectionState {
             negotiated: parser.get_negotiated().clone(),
             input: parser.copy_input(),
-            output: replies.copy_output(),
+            output: SavedOutput(replies.copy_output()),
         }
     }
 

@@ -20,6 +20,7 @@ pub struct Disk {
     pub command_count: usize,
     /// While set, completions are withheld.
     pub is_stalled: bool,
+    pub is_read_only: bool,
     stalled_wakers: Vec<Waker>,
     memory_pool: Option<MemoryPool>,
 }
@@ -135,6 +136,10 @@ pub struct MemoryExport {
 impl Export for MemoryExport {
     fn get_size_bytes(&self) -> u64 {
         self.disk.lock().unwrap().size_bytes
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.disk.lock().unwrap().is_read_only
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {

@@ -148,3 +148,19 @@ fn waiting_writes_of_a_closed_connection_never_overwrite_later_writes() {
     let disk = server.lock_disk();
     assert_eq!((disk.read_bytes(0, 1), disk.command_count), (vec![0], ADMITTED_READ_COUNT));
 }
+
+#[test]
+fn serve_read_only_client_while_stopped_clients_hold_export_memory() {
+    let server = TestServer::start(SIZE_BYTES);
+    server.lock_disk().is_read_only = true;
+    let mut stopped_clients = [(); 4].map(|()| RawClient::open_export(&server, false));
+    for client in &mut stopped_clients {
+        client.send_bytes(&encode_request(CMD_READ, 0, 0, READ_BYTES).repeat(ADMITTED_READ_COUNT));
+    }
+    server.wait_until(|disk| disk.command_count >= ADMITTED_READ_COUNT);
+    let mut client = RawClient::open_export(&server, false);
+    for length in [READ_BYTES, 32 << 20, READ_BYTES] {
+        assert_eq!(client.execute_command(CMD_READ, 0, 0, length).unwrap().len(), length as usize);
+    }
+    assert!(server.lock_disk().command_count <= ADMITTED_READ_COUNT + stopped_clients.len() + 3);
+}

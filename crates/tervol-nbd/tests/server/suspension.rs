@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rustix::event::{PollFd, PollFlags, poll};
 use tervol_nbd::client::{Command, NbdClient};
-use tervol_nbd::{Backend, IdleConnection, Listener, MAX_CONNECTION_REQUESTS, Server, format_export_uri};
+use tervol_nbd::{Backend, Export, IdleConnection, Listener, MAX_CONNECTION_REQUESTS, Server, format_export_uri};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -132,4 +132,31 @@ fn close_export_of_client_that_exits_while_waiting_for_memory() {
     server.wait_until(|disk| disk.get_memory_wait_count() == 1);
     drop(waiting_client);
     server.wait_until(|disk| disk.open_count == 2);
+}
+
+#[tokio::test]
+async fn reserve_memory_for_restored_replies() {
+    const READ_BYTES: u32 = 32 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(READ_BYTES.into())));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    let client = spawn_blocking(move || {
+        let (mut sender, receiver) = NbdClient::connect(&format_export_uri(&path, "db")).unwrap().split();
+        sender.send_request(1, Command::Read { offset: 0, length: READ_BYTES }).unwrap();
+        (sender, receiver)
+    });
+    while backend.lock_disk().command_count == 0 {
+        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
+    }
+    let _client = client.await.unwrap();
+    server.suspend_connections(PAUSE_DURATION).await;
+    let connection = &server.get_idle_connections()[0];
+    let export = MemoryBackend::new(READ_BYTES.into()).open_export("db").await.unwrap();
+    let memory = export.get_memory();
+    let count_admitted_reads = || std::iter::from_fn(|| memory.try_reserve_bytes(READ_BYTES)).collect::<Vec<_>>().len();
+    let socket = connection.get_socket().try_clone_to_owned().unwrap();
+    let restored_connection = IdleConnection::restore(socket, export, connection.save_state()).unwrap();
+    assert_eq!(count_admitted_reads(), 1);
+    drop(restored_connection);
+    assert_eq!(count_admitted_reads(), 2);
 }
