@@ -154,6 +154,7 @@ impl ClusterState {
         if self.volume_ids_by_name.contains_key(name) {
             return Err(ApiError::VolumeExists { name: name.to_owned() });
         }
+        self.validate_unreserved_name(name)?;
         Ok(item.record)
     }
 }

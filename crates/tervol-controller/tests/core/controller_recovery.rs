@@ -2,6 +2,7 @@
 
 mod absent_members;
 mod names;
+mod unresolved_volumes;
 
 use tervol_controller::api::{RetentionSettings, UnclaimedState};
 use tervol_controller::{AdminRequest, Command, RecoveryCommand};

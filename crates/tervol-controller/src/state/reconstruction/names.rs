@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tervol_protocol::VolumeId;
 
+use crate::api::ApiError;
 use crate::state::{ClusterState, Transaction, VolumeRecord};
 
 pub(super) type NameOwners = BTreeMap<String, VolumeId>;
@@ -25,6 +26,16 @@ impl ClusterState {
         let mut claims: Vec<_> = volume_ids.filter(is_candidate).filter_map(find_claim).collect();
         claims.sort_unstable();
         claims.into_iter().map(|(_, name, volume_id)| (name.to_owned(), volume_id)).collect()
+    }
+
+    /// Fails if an unresolved volume owns `name`, because its guest would connect to the wrong volume.
+    pub(crate) fn validate_unreserved_name(&self, name: &str) -> Result<(), ApiError> {
+        let Some(volume_id) = self.collect_name_owners().remove(name) else { return Ok(()) };
+        let reason = format!(
+            "the name {name:?} belongs to volume_id={volume_id}, which is not reconstructed yet: resolve it first, see \
+             `tervol recovery status`"
+        );
+        Err(ApiError::ControllerRecoveryRefused { reason })
     }
 }
 

@@ -1,0 +1,46 @@
+//! Admin requests while a volume awaits its servers or the operator's decision.
+
+use tervol_controller::api::ApiError;
+
+use super::*;
+
+/// `db` has one replica, on the first server. An earlier, deleted `db` is on the next two. Three servers are empty.
+fn recover_with_unconfirmed_volume() -> Fixture {
+    let mut fixture = Fixture::new(6);
+    fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
+    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 6 };
+    fixture.commit(Command::Recover(start));
+    fixture.is_seal_automatic = false;
+    let mut entries = [(20, "db", 21), (1, "db~9", 2), (1, "db~9", 3)].into_iter().map(|(volume_id, name, id)| {
+        let (volume_id, replica_id) = (VolumeId(volume_id), ReplicaId(id));
+        InventoryEntry { volume_id, replica_id, volume_name: name.into(), ..build_entry(1, 5) }
+    });
+    for server_id in Vec::from_iter(fixture.servers.keys().copied()) {
+        let replicas = Vec::from_iter(entries.next());
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+    }
+    fixture.run_for(TIMEOUT);
+    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);
+    fixture
+}
+
+fn discard_volume(fixture: &mut Fixture) {
+    let command = RecoveryCommand::DiscardReplicas { volume_id: VolumeId(20), replica_ids: vec![ReplicaId(21)] };
+    fixture.commit(Command::Recover(command));
+}
+
+#[test]
+fn reserve_name_of_unconfirmed_volume_until_its_discard() {
+    for is_restoration in [false, true] {
+        let mut fixture = recover_with_unconfirmed_volume();
+        fixture.is_seal_automatic = true;
+        let items = fixture.core.read_status(fixture.now).unwrap().list_retained_items(&Default::default());
+        let restoration = AdminRequest::RestoreVolume { retention_id: items[0].retention_id, name: "db".into() };
+        let request = if is_restoration { restoration } else { build_creation("db", VOLUME_BYTES) };
+        let error = fixture.execute(request.clone()).err();
+        assert!(matches!(error, Some(ApiError::ControllerRecoveryRefused { .. })), "{request:?}: error={error:?}");
+        discard_volume(&mut fixture);
+        fixture.execute(request).unwrap();
+    }
+}
