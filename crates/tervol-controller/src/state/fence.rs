@@ -79,6 +79,10 @@ impl Fences {
         Ok(())
     }
 
+    pub(super) fn add_fence(&mut self, gateway_id: GatewayId) {
+        self.fenced_gateways.insert(gateway_id);
+    }
+
     pub(super) fn lift_fence(&mut self, gateway_id: GatewayId) {
         self.fenced_gateways.remove(&gateway_id);
         if let Some(cleared_gateways) = &mut self.cleared_gateways {

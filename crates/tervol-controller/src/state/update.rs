@@ -38,12 +38,18 @@ pub enum VolumeUpdate {
     Flatten,
     /// Whether the volume refuses deletion and rollback.
     SetProtection(bool),
+    /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
+    CancelHandoff,
 }
 
 impl VolumeRecord {
     /// Whether a gateway is connected, or the operator has reserved the volume for one.
     pub(crate) fn is_attached(&self) -> bool {
         self.config.attachment.is_some() || self.reserved_gateway.is_some() || self.handoff_gateway.is_some()
+    }
+
+    pub(super) fn is_reserved_for(&self, gateway_id: GatewayId) -> bool {
+        self.reserved_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
     }
 
     /// Whether a gateway other than `gateway_id` holds the volume or its reservation.
@@ -95,7 +101,7 @@ impl VolumeRecord {
                 }
             }
             // Success tells the operator that the source may resume, which is false after a takeover.
-            VolumeUpdate::SetHandoff { gateway: None } => {
+            VolumeUpdate::SetHandoff { gateway: None } | VolumeUpdate::CancelHandoff => {
                 if self.handoff_gateway.is_none() && self.cancelled_destination_id.is_none() {
                     return Err(ApiError::NoHandoff { name });
                 }
@@ -182,6 +188,15 @@ impl Transaction<'_> {
             }
             VolumeUpdate::SetHandoff { gateway: None } => {
                 let Some(gateway) = record.cancel_handoff() else { return self.publish_volume(record) };
+                (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
+            }
+            VolumeUpdate::CancelHandoff => {
+                let gateway = record.cancel_handoff();
+                // The handoff may have ended by itself, and `volume attach` may have named its destination since.
+                if let Some(id) = record.cancelled_destination_id.filter(|id| !record.is_reserved_for(*id)) {
+                    record.fences.add_fence(id);
+                }
+                let Some(gateway) = gateway else { return self.publish_volume(record) };
                 (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
             }
             VolumeUpdate::SetRebuildPriority(is_enabled) => {

@@ -64,3 +64,15 @@ fn keep_holder_when_pinned_export_is_refused() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_late_destination_of_cancelled_handoff() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let (mut writer, uri) = connect_beside_forcing_gateway(&cluster)?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    run_line(&cluster, "volume handoff db --cancel")?;
+    assert!(NbdClient::connect(&uri).is_err(), "the destination has taken the volume");
+    writer.write_at(0, &[1; 4096])?;
+    cluster.close();
+    Ok(())
+}

@@ -201,7 +201,7 @@ async fn start_handoff(
     delete, path = "/v1/volumes/{name}/handoff", params(TokenQuery), responses((status = OK, body = VolumeStatus))
 )]
 async fn cancel_handoff(context: SharedContext, name: Path<String>, Query(query): Query<TokenQuery>) -> ApiResult {
-    let update = VolumeUpdate::SetHandoff { gateway: None };
+    let update = VolumeUpdate::CancelHandoff;
     update_volume(context, name, update, query).await
 }
 

@@ -197,3 +197,18 @@ fn complete_handoff_of_format_2_only_after_its_log() {
     fixture.commit(Command::EnableFences);
     assert_destination_is_holder(&mut fixture);
 }
+
+#[test]
+fn fence_destination_of_cancelled_handoff() {
+    let preceding_steps: [fn(&mut Fixture); 3] =
+        [|_| (), |fixture| assert!(attach_gateway(fixture, 2).is_ok()), detach_holder];
+    for run_step in preceding_steps {
+        let mut fixture = create_pending_handoff();
+        run_step(&mut fixture);
+        update_volume(&mut fixture, VolumeUpdate::CancelHandoff).unwrap();
+        assert_eq!(attach_gateway(&mut fixture, 2), Err(AttachError::Fenced { name: "db".into() }));
+        attach_gateway(&mut fixture, 1).unwrap();
+        set_handoff(&mut fixture, Some(2)).unwrap();
+        attach_gateway(&mut fixture, 2).unwrap();
+    }
+}
