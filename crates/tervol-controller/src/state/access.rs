@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
 
-use super::{ClusterState, Transaction, validate_name};
+use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate, validate_name};
 use crate::api::{ApiError, EventKind};
 
 /// A gateway's name is as long as a certificate permits.
@@ -61,6 +61,22 @@ impl GatewayGrants {
     }
 }
 
+impl VolumeRecord {
+    /// Ends the gateway's attachment and reservation, and a handoff to it.
+    fn release_gateway(&mut self, gateway_id: GatewayId) {
+        if self.config.attachment.take_if(|attachment| attachment.gateway_id == gateway_id).is_some() {
+            self.config.writer = None;
+        }
+        self.config.standby.take_if(|standby| standby.gateway_id == gateway_id);
+        if self.is_reserved_for(gateway_id) {
+            self.reserved_gateway = None;
+        }
+        if self.is_handoff_destination(gateway_id) {
+            self.cancel_handoff();
+        }
+    }
+}
+
 impl ClusterState {
     pub fn is_granted(&self, gateway_id: GatewayId, volume_name: &str) -> bool {
         self.access.grants.get(&gateway_id).is_some_and(|grants| grants.covers_volume(volume_name))
@@ -109,6 +125,35 @@ impl ClusterState {
         min_serial.max(used_serial.saturating_add(1))
     }
 
+    /// Returns whether all credentials that `holder` has shown to a leader are revoked.
+    pub(crate) fn is_holder_revoked(&self, holder: &str) -> bool {
+        self.access
+            .revocations
+            .get(holder)
+            .is_some_and(|revocation| revocation.min_serial > self.get_used_serial(holder))
+    }
+
+    /// A revoked gateway keeps a reservation without an attachment, because its name keeps the grant.
+    fn is_held_without_access(&self, record: &VolumeRecord, gateway: &str) -> bool {
+        let gateway_id = GatewayId::from_name(gateway);
+        let is_attached = record.config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id);
+        let is_reserved = record.is_reserved_for(gateway_id) || record.is_handoff_destination(gateway_id);
+        is_attached && self.is_holder_revoked(&format!("{gateway}.gateway"))
+            || is_reserved && !self.is_granted(gateway_id, &record.config.name)
+    }
+
+    /// Returns the commands that release the volumes which `gateway` holds without credentials or grant.
+    pub fn list_release_commands(&self, gateway: &str, token: u64) -> Vec<Command> {
+        let records = self.iter_volumes_after("").filter(|record| self.is_held_without_access(record, gateway));
+        let build_command = |record: &VolumeRecord| Command::UpdateVolume {
+            volume_id: record.config.volume_id,
+            previous_token: record.update_token,
+            token,
+            update: VolumeUpdate::ReleaseGateway { gateway: gateway.into() },
+        };
+        records.map(build_command).collect()
+    }
+
     pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
         self.access.revocations.values()
     }
@@ -153,6 +198,14 @@ impl Transaction<'_> {
         self.state.access.grants.retain(|_, grants| !grants.is_empty());
         self.remove_ungranted_reader(gateway_id);
         Some(())
+    }
+
+    pub(super) fn release_gateway(&mut self, mut record: VolumeRecord, gateway: &str) -> Option<()> {
+        self.state.is_held_without_access(&record, gateway).then_some(())?;
+        record.release_gateway(GatewayId::from_name(gateway));
+        let detail = format!("gateway={gateway} has lost its grant or its credentials");
+        self.log_event(EventKind::Detached, Some(&record.config.name), None, detail);
+        self.publish_with_fences(record)
     }
 
     /// Returns the gateways that had such a grant.

@@ -34,7 +34,7 @@ pub struct AttachCommand {
 }
 
 impl VolumeRecord {
-    fn is_handoff_destination(&self, gateway_id: GatewayId) -> bool {
+    pub(super) fn is_handoff_destination(&self, gateway_id: GatewayId) -> bool {
         self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
     }
 

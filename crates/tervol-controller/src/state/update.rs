@@ -40,6 +40,10 @@ pub enum VolumeUpdate {
     SetProtection(bool),
     /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
     CancelHandoff,
+    /// Has no effect unless `gateway` holds the volume without credentials or grant.
+    ReleaseGateway {
+        gateway: String,
+    },
 }
 
 impl VolumeRecord {
@@ -106,7 +110,10 @@ impl VolumeRecord {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
-            VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
+            VolumeUpdate::SetRebuildPriority(_)
+            | VolumeUpdate::SetProtection(_)
+            | VolumeUpdate::Import(_)
+            | VolumeUpdate::ReleaseGateway { .. } => {}
             VolumeUpdate::Flatten => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
@@ -208,6 +215,7 @@ impl Transaction<'_> {
                 (EventKind::LimitsChanged, format!("is_protected={is_enabled}"))
             }
             VolumeUpdate::Flatten => return self.drop_image(record, tervol_protocol::Sharing::Flattened),
+            VolumeUpdate::ReleaseGateway { gateway } => return self.release_gateway(record, gateway),
             VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
             VolumeUpdate::Import(command) => return self.execute_import_command(record, command),
             VolumeUpdate::SetMultiWriter(is_enabled) => {

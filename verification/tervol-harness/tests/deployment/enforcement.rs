@@ -76,3 +76,21 @@ fn refuse_late_destination_of_cancelled_handoff() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn end_reservation_and_handoff_with_last_grant() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    for line in ["grant add h1 db d*", "grant add h2 db", "volume attach db --gateway h1", "volume handoff db --to h2"]
+    {
+        run_line(&cluster, line)?;
+    }
+    run_line(&cluster, "grant remove h2 db")?;
+    run_line(&cluster, "grant remove h1 db")?;
+    let status = show_volume(&cluster, "db")?;
+    assert_eq!([&status["reserved_gateway"], &status["handoff_gateway"]].map(|name| name.as_str()), [Some("h1"), None]);
+    run_line(&cluster, "grant remove h1 d*")?;
+    volume.connect()?.write_at(0, &[1; 4096])?;
+    cluster.close();
+    Ok(())
+}

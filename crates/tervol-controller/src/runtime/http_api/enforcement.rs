@@ -2,8 +2,9 @@
 
 use tervol_protocol::GatewayId;
 
-use super::Context;
+use super::{Context, read_state};
 use crate::api::ApiError;
+use crate::runtime::driver::commit_commands;
 use crate::{ClusterState, VolumeRecord};
 
 /// The volumes, by name, whose servers must confirm a committed change.
@@ -42,6 +43,18 @@ impl AffectedVolumes {
             }
             tokio::time::sleep(context.timeouts.report_poll_interval).await;
         }
+    }
+}
+
+/// Releases the volumes that `gateway` holds without credentials or grant.
+pub(super) async fn release_volumes(context: &Context, gateway: &str) -> Result<(), ApiError> {
+    // A command has no effect if another update of its volume precedes it.
+    loop {
+        let commands = read_state(context, |state| state.list_release_commands(gateway, rand::random())).await?;
+        if commands.is_empty() {
+            return Ok(());
+        }
+        commit_commands(context, commands).await?;
     }
 }
 

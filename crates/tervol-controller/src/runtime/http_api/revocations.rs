@@ -10,6 +10,7 @@ use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached, release_volumes};
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry};
 use crate::runtime::actor::find_actor_certificate;
@@ -133,8 +134,8 @@ async fn revoke_credentials(
     if !query.is_forced {
         ApiError::check_affected_guests(list_affected_volumes(&context, &identity, min_serial)?)?;
     }
+    record_certificates(&context).await?;
     let min_serial = if query.includes_used {
-        record_certificates(&context).await?;
         read_state(&context, |state| state.include_used_serials(&identity.get_holder(), min_serial)).await?
     } else {
         min_serial
@@ -146,5 +147,15 @@ async fn revoke_credentials(
     commit_commands(&context, vec![command]).await?;
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
+    if identity.role == Role::Gateway {
+        release_volumes(&context, &identity.name).await?;
+        let gateway_id = GatewayId::from_name(&identity.name);
+        let list_volumes = |state: &ClusterState| match state.is_holder_revoked(&identity.get_holder()) {
+            true => list_volume_names(state, |record| may_be_attached(record, gateway_id)),
+            false => Vec::new(),
+        };
+        let attached = read_state(&context, list_volumes).await?;
+        AffectedVolumes { attached, ..AffectedVolumes::default() }.wait_for_enforcement(&context, "revocation").await?;
+    }
     Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }

@@ -212,3 +212,21 @@ fn fence_destination_of_cancelled_handoff() {
         attach_gateway(&mut fixture, 2).unwrap();
     }
 }
+
+#[test]
+fn detach_gateway_only_with_its_last_credentials() {
+    let mut fixture = create_fixture();
+    reserve_volume(&mut fixture, 1, false);
+    let attachment = attach_gateway(&mut fixture, 1).unwrap();
+    let holder = "hv1.gateway";
+    fixture.commit(Command::RecordSerial { holder: holder.into(), serial: 10 });
+    for (min_serial, expected) in [(10, Some(attachment)), (11, None)] {
+        fixture.commit(Command::RevokeCredentials { holder: holder.into(), min_serial });
+        for command in fixture.core.get_state().list_release_commands("hv1", min_serial) {
+            fixture.commit(command);
+        }
+        assert_eq!(fixture.get_config().attachment, expected);
+    }
+    assert_eq!(attach_gateway(&mut fixture, 1), Err(AttachError::Fenced { name: "db".into() }));
+    attach_gateway(&mut fixture, 2).unwrap();
+}
