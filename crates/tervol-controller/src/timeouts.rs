@@ -71,6 +71,10 @@ pub(crate) struct Timeouts {
     pub max_raft_election: Duration,
     /// A leader without a quorum for this long closes its node connections, so that the nodes find its successor.
     pub quorum_loss: Duration,
+    /// Until then, a node's report that it has no leader may precede this leadership.
+    pub min_leadership: Duration,
+    /// Between two transfers of the leadership to one member. It bounds the disruption by a node with unstable links.
+    pub transfer_backoff: Duration,
     pub commit: Duration,
     /// While a member waits for a peer or for Raft.
     pub member_poll_interval: Duration,
@@ -141,6 +145,8 @@ impl Timeouts {
             min_raft_election: failure_timeout.max(DEFAULT_FAILURE_TIMEOUT) * 4 / 10,
             max_raft_election: failure_timeout.max(DEFAULT_FAILURE_TIMEOUT) * 7 / 10,
             quorum_loss: failure_timeout * 2,
+            min_leadership: failure_timeout.max(DEFAULT_FAILURE_TIMEOUT) * 3,
+            transfer_backoff: failure_timeout * 60,
             commit: failure_timeout * 5,
             member_poll_interval: period / 20,
             overloaded_turn: failure_timeout / 2,

@@ -10,7 +10,7 @@ mod tls;
 pub use accept::serve_tcp_connections;
 pub use network::{
     FrameDecoder, FrameError, MAX_FRAME_BYTES, Network, NetworkError, NetworkEvent, NetworkOptions, SegmentCounts,
-    ShardAcceptor,
+    ShardAcceptor, StandbyNodes,
 };
 pub use pki::{
     CertificateAuthority, CertificateInfo, Credentials, CredentialsError, Identity, IssueRequest, MAX_VALIDITY,

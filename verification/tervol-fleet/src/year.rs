@@ -281,7 +281,8 @@ impl<'a> Model<'a> {
             self.core.advance(self.now);
             let commands = self.core.take_commands();
             commands.iter().for_each(|command| self.core.apply(self.now, command));
-            if !commands.is_empty() {
+            // A timer after a periodic command would only cause the next one.
+            if commands.iter().any(|command| !matches!(command, tervol_controller::Command::RecordOutages(_))) {
                 self.events.extend(FOLLOW_UP_STEPS.map(|count| (self.now + STEP * count, Event::Timer, ServerId(0))));
             }
             if !(self.deliver_commands() | self.run_servers()) && commands.is_empty() {

@@ -28,6 +28,11 @@ pub(super) struct GatewayTable {
 }
 
 impl GatewayTable {
+    pub fn iter_online_ids(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
+        let entries = self.observations.iter();
+        entries.filter(move |(_, gateway)| now - gateway.report_time < SILENCE_TIMEOUT).map(|(id, _)| *id)
+    }
+
     /// Returns the `AttachmentList` if it is requested, unless the attachments may be those of a second running process.
     pub fn handle_report(
         &mut self,

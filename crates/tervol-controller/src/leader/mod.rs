@@ -190,6 +190,9 @@ impl Leader {
         if let Some(command) = self.servers.collect_wal_positions(now, state) {
             self.outbox.propose(command);
         }
+        if let Some(command) = self.servers.collect_outages(now, state) {
+            self.outbox.propose(command);
+        }
         self.propose_purges(now, state);
         let Self { timeouts, servers, outbox, .. } = self;
         let context = &mut LeaderContext { now, timeouts, state, servers, outbox };

@@ -158,7 +158,7 @@ impl Repair {
         if let Some(step) = abandon_oversized_copy(view) {
             return Some(step);
         }
-        if view.count_in_sync() >= REPLICA_COUNT {
+        if view.count_in_sync() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
             return self.choose_move_step(view);
         }
         // Without the primary's reports, the controller cannot tell a dead server from its own partition.
@@ -316,6 +316,18 @@ pub(super) fn find_replacement_server(
     choose_server(view.state, view.servers, &request)
 }
 
+/// Counts the members on drained or removed servers that only the primary reaches. It never evicts them, so they need a move.
+fn count_partitioned_leaving_members(view: &VolumeView) -> usize {
+    let is_partitioned = |voter: &&ReplicaLocation| {
+        // By then, even an idle primary has reported a dead server.
+        let is_confirmed = |lost_since| view.has_passed(lost_since + view.timeouts.unconfirmed_silence);
+        view.is_primary_online()
+            && !view.is_reported_unreachable(voter)
+            && view.get_server(voter).lost_since.is_some_and(is_confirmed)
+    };
+    view.iter_voters().filter(|voter| !view.get_mode(voter).allows_replicas()).filter(is_partitioned).count()
+}
+
 /// Whether a member still counts toward the three replicas. With two survivors, the primary evicts a failed
 /// member by itself, and the delay then applies to it as a learner.
 fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize, delay: Duration) -> bool {
@@ -325,8 +337,13 @@ fn is_member_retained(view: &VolumeView, member: &Member, survivor_count: usize,
 }
 
 fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Duration) -> bool {
-    let Some(lost_since) = view.get_server(location).lost_since else { return false };
-    let extended_deadline = lost_since + delay.max(view.timeouts.extended_replacement_delay);
+    let Some((lost_since, inherited_outage)) = view.servers.find_outage(location.server_id) else { return false };
+    // The server may have returned during the change of the leader.
+    if view.get_server(location).is_unheard() && !view.has_passed(lost_since + view.timeouts.server_silence) {
+        return false;
+    }
+    let compute_deadline = |delay: Duration| lost_since + delay.saturating_sub(inherited_outage);
+    let extended_deadline = compute_deadline(delay.max(view.timeouts.extended_replacement_delay));
     let deadline = match (view.get_mode(location), view.servers.mass_outage_at) {
         (ServerMode::Removed, _) => lost_since,
         (ServerMode::Maintenance, _) if !delay.is_zero() => extended_deadline,
@@ -334,7 +351,7 @@ fn is_outage_expired(view: &VolumeView, location: &ReplicaLocation, delay: Durat
         (_, Some(outage_at)) if outage_at >= lost_since => {
             extended_deadline.min(outage_at + view.timeouts.replacement_delay.max(view.timeouts.failure))
         }
-        _ => lost_since + delay,
+        _ => compute_deadline(delay),
     };
     view.has_passed(deadline)
 }

@@ -35,6 +35,10 @@ impl ServerGate {
         self.refused_servers.len() > self.accepted_servers.len().max(1)
     }
 
+    pub(super) fn iter_connected_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.accepted_servers.iter().chain(self.refused_servers.keys()).copied()
+    }
+
     pub(super) fn validate_state(&self, state: &ClusterState) -> Result<(), ApiError> {
         if state.is_collecting_inventories() || self.is_state_outdated() {
             return Err(ApiError::ControllerRecoveryRequired {

@@ -46,6 +46,8 @@ pub(super) struct ServerObservation {
     pub is_suspected: bool,
     pub online_since: Timestamp,
     pub last_outage: Duration,
+    /// The part of the current outage that earlier leaders have recorded.
+    inherited_outage: Duration,
     pub is_disk_stalled: bool,
     pub space: SpaceAccount,
     space_logged_at: Option<Timestamp>,
@@ -85,6 +87,9 @@ impl ServerObservation {
         self.is_connected = true;
         self.is_suspected = false;
         self.is_disk_stalled = is_disk_stalled;
+        if !is_disk_stalled {
+            self.inherited_outage = Duration::ZERO;
+        }
         if is_disk_stalled {
             self.lost_since.get_or_insert(now);
         } else if let Some(lost_since) = self.lost_since.take() {
@@ -107,6 +112,7 @@ pub(super) struct ServerTable {
     grace_deadline: Timestamp,
     next_sweep_at: Timestamp,
     next_wal_batch_at: Timestamp,
+    next_outage_record_at: Timestamp,
     /// Sorted by key.
     observations: IndexMap<ServerId, ServerObservation, FxBuildHasher>,
     pub performance: PerformanceTable,
@@ -124,13 +130,19 @@ pub(super) struct ServerTable {
 
 impl ServerTable {
     pub fn new(now: Timestamp, timeouts: Timeouts, state: &ClusterState) -> Self {
+        let mut observations: IndexMap<_, _, _> =
+            state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect();
+        for &(server_id, duration) in state.get_outages() {
+            observations.entry(server_id).and_modify(|server| server.inherited_outage = duration);
+        }
         Self {
             timeouts,
             started_at: now,
             grace_deadline: now + timeouts.leader_grace,
             next_sweep_at: now,
             next_wal_batch_at: now + timeouts.failure,
-            observations: state.get_servers().keys().map(|id| (*id, ServerObservation::default())).collect(),
+            next_outage_record_at: now + timeouts.failure,
+            observations,
             performance: PerformanceTable::new(now, state),
             free_bytes_per_replica: 0,
             mass_outage_at: None,
@@ -181,6 +193,37 @@ impl ServerTable {
     /// Iterates in the order of [`ClusterState::get_servers`].
     pub fn iter_observations(&self) -> impl Iterator<Item = &ServerObservation> {
         self.observations.values()
+    }
+
+    pub fn get_start_time(&self) -> Timestamp {
+        self.started_at
+    }
+
+    /// Returns since when this leader has observed the server's outage, and how long earlier leaders had.
+    pub fn find_outage(&self, server_id: ServerId) -> Option<(Timestamp, Duration)> {
+        let server = self.get_observation(server_id);
+        let is_continued = server.is_unheard() && !server.inherited_outage.is_zero();
+        Some((server.lost_since.or(is_continued.then_some(self.started_at))?, server.inherited_outage))
+    }
+
+    /// Returns a periodic record of the outages of the servers that have replicas. The time of a mass outage does not
+    /// count, because stragglers get a full delay after it.
+    pub fn collect_outages(&mut self, now: Timestamp, state: &ClusterState) -> Option<Command> {
+        if now < self.next_outage_record_at {
+            return None;
+        }
+        let Timeouts { failure, replacement_delay, extended_replacement_delay, .. } = self.timeouts;
+        // The interval grows with the leadership, so that short ones count too.
+        self.next_outage_record_at = now + ((now - self.started_at).min(replacement_delay / 4) / 4).max(failure);
+        let find_duration = |server_id: ServerId| {
+            let (since, inherited) = self.find_outage(server_id)?;
+            let mass_outage_at = self.mass_outage_at.filter(|outage_at| *outage_at >= since);
+            let duration = mass_outage_at.map_or(inherited + (now - since), |outage_at| now - outage_at);
+            (duration >= failure).then(|| (server_id, duration.min(replacement_delay.max(extended_replacement_delay))))
+        };
+        let used_servers = state.get_servers().iter().filter(|(_, record)| !record.load.volumes.is_empty());
+        let outages: Vec<_> = used_servers.filter_map(|(server_id, _)| find_duration(*server_id)).collect();
+        (outages != state.get_outages()).then_some(Command::RecordOutages(outages))
     }
 
     pub fn get_next_sweep_time(&self) -> Timestamp {

@@ -1,6 +1,6 @@
 //! Read-only answers of the API.
 
-use tervol_protocol::{Learner, ReplicaLocation, ServerId, Session, Timestamp};
+use tervol_protocol::{Learner, NodeId, ReplicaLocation, ServerId, Session, Timestamp};
 
 use super::Leader;
 use super::conditions::RepairStage;
@@ -59,6 +59,15 @@ impl<'a> StatusReader<'a> {
                 .map(|volume_id| self.describe_volume(&self.state.get_volumes()[volume_id]))
                 .collect(),
         }
+    }
+
+    pub(crate) fn get_leadership_duration(&self) -> std::time::Duration {
+        self.now - self.leader.servers.get_start_time()
+    }
+
+    pub(crate) fn list_connected_nodes(&self) -> Vec<NodeId> {
+        let server_ids = self.leader.gate.iter_connected_servers().map(NodeId::Server);
+        server_ids.chain(self.leader.gateways.iter_online_ids(self.now).map(NodeId::Gateway)).collect()
     }
 
     pub fn get_controller_recovery(&self) -> crate::api::ControllerRecoveryStatus {

@@ -7,6 +7,7 @@ mod duplicates;
 mod enrollment;
 mod http_api;
 mod http_server;
+mod leader_transfer;
 mod leader_watch;
 mod log_store;
 mod monitoring;
@@ -145,6 +146,7 @@ struct Context {
     timeouts: crate::Timeouts,
     shared: Arc<SharedCore>,
     peers: Arc<Peers>,
+    standby_nodes: tervol_transport::StandbyNodes,
     enrollment: Mutex<Enrollment>,
     recovery: Mutex<Recovery>,
     log_store: OnceLock<LogStore>,
@@ -197,6 +199,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
             failure_timeout: timeouts.failure,
         }))
         .await?;
+    let standby_nodes = network.get_standby_nodes();
     let network = NodeNetwork::start(&network_pool, network, timeouts.seal_report_period);
     let context = Arc::new(Context {
         name,
@@ -204,6 +207,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         timeouts,
         shared: Arc::new(SharedCore::new(config.options)),
         peers: Arc::new(Peers::new(&config, enrollment.find_group_id())?),
+        standby_nodes,
         enrollment: Mutex::new(enrollment),
         recovery: Mutex::new(recovery),
         log_store: OnceLock::new(),
@@ -256,7 +260,7 @@ async fn run_raft(
         enrollment::enable_voting(context, database, raft).await?;
         recovery::wait_for_log(context, log_reader).await;
         raft.runtime_config().elect(true);
-        Ok(leader_watch::watch_peers(context, raft).await)
+        Ok(tokio::join!(leader_watch::watch_peers(context, raft), leader_transfer::watch_standby_nodes(context, raft)))
     };
     tokio::try_join!(enable_elections, driver, trigger_snapshots(context, raft)).map(|_| ())
 }

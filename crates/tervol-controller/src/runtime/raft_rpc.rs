@@ -18,16 +18,19 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::{EmptyNode, RaftNetworkFactory, Vote};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tervol_protocol::NodeId;
 use tervol_transport::{Identity, Role};
 
 use super::database::FORMAT_VERSION;
 use super::enrollment::{Barrier, Enrollment};
+use super::leader_transfer::{can_campaign, list_standby_nodes};
 use super::peer_connections::PeerConnections;
 use super::recovery::History;
 use super::snapshot_file::{Snapshot, decode_with_header, encode_with_header};
@@ -173,6 +176,14 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         }
     }
 
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        Ok(self.peers.call(self.member_id, "transfer", &request).await?)
+    }
+
     fn backoff(&self) -> Option<openraft::network::Backoff> {
         // Shorter than the election timeout, so that a restarted member hears the leader before it campaigns.
         Some(openraft::network::Backoff::new(std::iter::repeat(self.peers.retry_delay)))
@@ -186,6 +197,8 @@ pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
         .route("/pre-vote", post(handle_pre_vote))
         .route("/snapshot", post(handle_snapshot))
         .route("/history", post(handle_history))
+        .route("/standby-nodes", post(handle_standby_nodes))
+        .route("/transfer", post(handle_transfer))
         .route_layer(middleware::from_fn_with_state(context.clone(), admit_group_member))
         .route("/enrollment", post(handle_enrollment))
         .route("/watch", post(handle_watch))
@@ -297,6 +310,19 @@ async fn handle_enrollment(State(context): State<Arc<Context>>, Json(()): Json<(
 
 async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<History> {
     context.find_history().await.map(Json).ok_or(UNAVAILABLE)
+}
+
+async fn handle_standby_nodes(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Vec<(NodeId, bool)>> {
+    Json(list_standby_nodes(&context))
+}
+
+/// The target of a transfer campaigns even while its elections are disabled.
+async fn handle_transfer(
+    State(context): State<Arc<Context>>,
+    Json(request): Json<TransferLeaderRequest<TypeConfig>>,
+) -> HandlerResult<TransferLeaderResponse<TypeConfig>> {
+    let raft = context.raft.get().filter(|_| can_campaign(&context)).ok_or(UNAVAILABLE)?;
+    raft.handle_transfer_leader(request).await.map(Json).map_err(|_| UNAVAILABLE)
 }
 
 async fn handle_watch(State(context): State<Arc<Context>>) {

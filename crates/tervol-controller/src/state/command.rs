@@ -242,6 +242,8 @@ pub enum Command {
     StartTimeline {
         timeline_id: tervol_protocol::TimelineId,
     },
+    /// How long each lost server has been lost, for the next leader. The leader corrects the effect of a stale one.
+    RecordOutages(Vec<(ServerId, std::time::Duration)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

@@ -31,6 +31,7 @@ mod volume;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ClusterId, Revision, ServerId, VolumeId};
@@ -102,6 +103,8 @@ pub struct ClusterState {
     logged_repairs: BTreeMap<(ServerId, VolumeId), u64>,
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
     timelines: timeline::Timelines,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    outages: Vec<(ServerId, Duration)>,
 }
 
 impl ClusterState {
@@ -133,6 +136,10 @@ impl ClusterState {
 
     pub fn get_limits(&self) -> RebuildLimits {
         self.limits
+    }
+
+    pub(crate) fn get_outages(&self) -> &[(ServerId, Duration)] {
+        &self.outages
     }
 
     pub(crate) fn get_pending_balance(&self) -> Option<BalanceScope> {

@@ -116,6 +116,10 @@ impl Transaction<'_> {
             Command::RecordWriter { volume_id, generation, writer } => {
                 self.record_writer(*volume_id, *generation, writer.clone())
             }
+            Command::RecordOutages(outages) => {
+                self.state.outages.clone_from(outages);
+                Some(())
+            }
             Command::SetPendingBalance(scope) => {
                 self.state.pending_balance = *scope;
                 Some(())

@@ -9,6 +9,20 @@ use crate::fixture::*;
 use crate::operations::{complete_work, get_details, set_mode};
 
 #[test]
+fn continue_replacement_delay_across_leader_changes() {
+    let (mut fixture, [primary, backup, dead]) = Fixture::with_volume(4);
+    fixture.kill_server(dead);
+    fixture.propose_members(&[primary, backup]);
+    for step_index in 0..12 {
+        let placement_count = fixture.count_events(tervol_controller::api::EventKind::LearnerPlaced);
+        assert!(step_index >= 10 || placement_count == 0, "a learner was placed before step_index={step_index}");
+        fixture.run_for(REPLACEMENT_DELAY / 10);
+        fixture.replace_leader();
+    }
+    assert_eq!(fixture.count_events(tervol_controller::api::EventKind::LearnerPlaced), 1);
+}
+
+#[test]
 fn hand_over_from_maintenance_to_a_draining_server() {
     let (mut fixture, [primary, backups @ ..]) = Fixture::with_volume(6);
     backups.into_iter().for_each(|backup| drop(set_mode(&mut fixture, backup, ServerMode::Draining).unwrap()));

@@ -32,6 +32,7 @@ use tokio::task::JoinSet;
 
 use self::access::AccessMonitor;
 use self::authorization::is_authorized;
+pub use self::connect::StandbyNodes;
 use self::connect::{Connector, Established, accept_connections, bind_listener, maintain_connection};
 pub use self::frame::{FrameDecoder, FrameError, MAX_FRAME_BYTES};
 use self::links::{LinkTable, Priority};
@@ -203,6 +204,10 @@ impl Network {
             received_messages: Vec::new(),
             woken_links: Vec::new(),
         }
+    }
+
+    pub fn get_standby_nodes(&self) -> StandbyNodes {
+        self.connector.standby_nodes.clone()
     }
 
     pub fn get_local_address(&self) -> Option<SocketAddr> {

@@ -8,7 +8,6 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::wait_until;
 use tervol_nbd::client::{Command as NbdCommand, NbdClient};
@@ -119,7 +118,7 @@ fn attach_volume_while_gateway_is_partitioned_from_leader() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
     cluster.partition_nodes(&["gateway-1"], &[find_leader(&cluster)?])?;
-    expect_known_failure("no controller answered", || volume.connect().map(drop))?;
+    volume.connect()?.write_at(0, &[7; 4096])?;
     cluster.close();
     Ok(())
 }

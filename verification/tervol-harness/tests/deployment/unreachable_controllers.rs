@@ -66,9 +66,7 @@ fn replace_leader_that_no_server_reaches() -> Result<()> {
     wait_until(TIMEOUT, || check_online_count(0))?;
     cluster.partition_nodes(&servers, &[leader])?;
     servers.iter().try_for_each(|name| cluster.start_node(name))?;
-    expect_known_failure("the servers reach no leader", || {
-        wait_until(LEADER_TRANSFER_TIMEOUT, || check_online_count(servers.len())).context("the servers reach no leader")
-    })?;
+    wait_until(LEADER_TRANSFER_TIMEOUT, || check_online_count(servers.len())).context("the servers reach no leader")?;
     cluster.close();
     Ok(())
 }

@@ -45,9 +45,9 @@ fn remove_a_server_that_only_the_controllers_cannot_reach() -> Result<()> {
     scenario.partition_nodes(&[server], &scenario.list_node_names("controller")?)?;
     scenario.wait_for(|status| !status.is_in_sync_on(server))?;
     let mut command = spawn_tervol(&scenario, &["server", "remove", server])?;
-    expect_known_failure("the removal has not ended", || {
-        wait_until(Duration::from_secs(15), || command.try_wait()?.map(drop).context("the removal has not ended"))
-    })
+    let status = wait_until(Duration::from_secs(15), || command.try_wait()?.context("the removal has not ended"))?;
+    ensure!(status.success(), "the removal has ended with status={status}");
+    Ok(())
 }
 
 #[test]
@@ -61,10 +61,8 @@ fn replace_a_dead_server_across_leader_changes() -> Result<()> {
         scenario.restart_node(&wait_until(TIMEOUT, || scenario.find_controller_leader())?)?;
     }
     let placements = scenario.find_events(0, EventKind::LearnerPlaced, None)?;
-    expect_known_failure("no learner was placed", || {
-        ensure!(!placements.is_empty(), "no learner was placed within twice replacement_delay={replacement_delay:?}");
-        Ok(())
-    })
+    ensure!(!placements.is_empty(), "no learner was placed within twice replacement_delay={replacement_delay:?}");
+    Ok(())
 }
 
 #[test]

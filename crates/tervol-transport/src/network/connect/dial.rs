@@ -9,10 +9,11 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tervol_protocol::{Lane, NodeId};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
 use super::socket_options::configure_socket;
+use super::standby::{REPORT_INTERVAL, encode_report};
 use crate::network::shard::Endpoint;
 use crate::pki::Role;
 use crate::pki::get_server_name;
@@ -57,9 +58,29 @@ impl Connector {
         Hello { lane, shard_key, gateway_shard: self.gateway_shard, incarnation: self.incarnation, leader_term: 0 }
             .write_to(&mut stream)
             .await?;
+        if expected == NodeId::Controller {
+            self.wait_for_leader_hello(&mut stream).await?;
+        }
         let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await? };
 
         Ok(Established { stream, peer, certificate, hello, is_dialed: true, close_guard: None })
+    }
+
+    /// Returns when `stream` has data. Until then, it tells the controller whenever this node lacks a leader for long.
+    async fn wait_for_leader_hello(&self, stream: &mut TlsStream) -> io::Result<()> {
+        let mut leader_count = self.leader_count.subscribe();
+        let mut delay = self.timeouts.handshake;
+        loop {
+            let is_leaderless = *leader_count.borrow_and_update() == 0;
+            tokio::select! {
+                result = stream.fill_plaintext(1) => return result.map(drop),
+                _ = leader_count.changed() => delay = self.timeouts.handshake,
+                () = sleep(delay), if is_leaderless => {
+                    stream.write_bytes(&encode_report()).await?;
+                    delay = REPORT_INTERVAL;
+                }
+            }
+        }
     }
 
     pub async fn connect_host(&self, address: &str) -> io::Result<TcpStream> {

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use rustls::{ClientConfig, ServerConfig};
 use tervol_protocol::{Lane, NodeId, ShardIndex, ShardKey};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
+use super::standby::StandbyNodes;
 use crate::network::timeouts::Timeouts;
 use crate::pki::{CertificateInfo, Credentials, Identity, Role};
 use crate::tls::TlsStream;
@@ -56,6 +57,9 @@ pub(crate) struct Connector {
     pub(super) incarnation: u64,
     pub(super) gateway_shard: ShardIndex,
     pub timeouts: Timeouts,
+    /// The open connections on which a controller has sent its hello.
+    pub(super) leader_count: watch::Sender<usize>,
+    pub standby_nodes: StandbyNodes,
 }
 
 impl Connector {
@@ -69,6 +73,8 @@ impl Connector {
             incarnation: rand::random(),
             gateway_shard: ShardIndex::default(),
             timeouts,
+            leader_count: watch::Sender::new(0),
+            standby_nodes: StandbyNodes::default(),
         }
     }
 

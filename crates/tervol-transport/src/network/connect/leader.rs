@@ -32,11 +32,13 @@ pub(crate) async fn maintain_connection(
                 if connections.send(Established { close_guard: Some(close_guard), ..established }).await.is_err() {
                     return;
                 }
+                connector.leader_count.send_modify(|count| *count += 1);
                 // After a rotation during the handshake, the leader must still see the new certificate to revoke the old one.
                 tokio::select! {
                     _ = closed => {}
                     () = connector.credentials.wait_for_rotation(serial) => {}
                 }
+                connector.leader_count.send_modify(|count| *count -= 1);
             }
             Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
                 tracing::debug!(address, %error, "controller is unreachable");

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
 use super::socket_options::{configure_controller_socket, configure_socket};
+use super::standby::{REPORT_BYTES, encode_report};
 use crate::accept::serve_tcp_connections;
 use crate::pki::CertificateInfo;
 use crate::tls::TlsStream;
@@ -60,7 +61,7 @@ async fn accept_peer(
     // A controller delays its reply until it is the leader, so nodes find a new leader without polling.
     let leader_term = tokio::select! {
         biased;
-        _ = stream.fill_plaintext(1) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        () = receive_reports(&mut stream, connector, peer) => return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
         result = leader_term.wait_for(Option::is_some) => result.map_err(io::Error::other)?.unwrap_or_default(),
         // The node dials again now, and not during a change of leader.
         error = connector.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
@@ -69,6 +70,14 @@ async fn accept_peer(
     Hello { incarnation: connector.incarnation, leader_term, ..hello }.write_to(&mut stream).await?;
 
     Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
+}
+
+/// Returns when the dialer closes the connection, or sends anything but a report before it has the hello.
+async fn receive_reports(stream: &mut TlsStream, connector: &Connector, peer: NodeId) {
+    let connection = connector.standby_nodes.add_connection(peer);
+    while stream.read_bytes::<REPORT_BYTES>().await.is_ok_and(|report| report == encode_report()) {
+        connection.record_report();
+    }
 }
 
 async fn receive_hello(

@@ -5,7 +5,9 @@ mod handshake;
 mod leader;
 mod listener;
 mod socket_options;
+mod standby;
 
 pub(super) use self::handshake::{Connector, Established, HandshakeError, Hello};
 pub(super) use self::leader::maintain_connection;
 pub(super) use self::listener::{accept_connections, bind_listener};
+pub use self::standby::StandbyNodes;
