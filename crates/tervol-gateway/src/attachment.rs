@@ -124,6 +124,12 @@ impl AttachedVolume {
         !self.has_clients_or_requests() && !self.write_access.has_absent_writers() && self.size_queries.is_empty()
     }
 
+    pub fn release_client(&mut self, client_id: ClientId) {
+        self.client_count -= 1;
+        self.write_access.remove_client(client_id);
+        self.queue.release_client(client_id);
+    }
+
     pub fn take_activity(&mut self) -> tervol_protocol::GuestActivity {
         self.queue.take_activity()
     }

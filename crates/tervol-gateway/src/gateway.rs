@@ -151,8 +151,7 @@ impl GatewayCore {
         match self.clients.remove(&client_id) {
             Some(Ok(volume_id)) => {
                 let volume = self.volumes.get_mut(&volume_id).expect("a client's volume is attached");
-                volume.client_count -= 1;
-                volume.write_access.remove_client(client_id);
+                volume.release_client(client_id);
                 self.outputs.have_writers_changed = true;
                 self.deadline = Timestamp::default();
             }

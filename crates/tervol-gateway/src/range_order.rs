@@ -37,11 +37,16 @@ impl RangeOrder {
         self.segments.insert(range.start, Segment { end: range.end, owner });
     }
 
+    /// Returns the owner of each segment that overlaps `range`.
+    pub fn iter_owners(&self, range: &Range<u64>) -> impl Iterator<Item = usize> {
+        let segments = self.segments.range(..range.end).rev().map(|(_, segment)| segment);
+        segments.take_while(|segment| segment.end > range.start).map(|segment| segment.owner)
+    }
+
     /// Returns the owner if `range` overlaps exactly one segment.
     pub fn find_sole_owner(&self, range: &Range<u64>) -> Option<usize> {
-        let segments = self.segments.range(..range.end).rev().map(|(_, segment)| segment);
-        let mut overlapping = segments.take_while(|segment| segment.end > range.start);
-        overlapping.next().filter(|_| overlapping.next().is_none()).map(|segment| segment.owner)
+        let mut owners = self.iter_owners(range);
+        owners.next().filter(|_| owners.next().is_none())
     }
 
     /// Removes the segments of `range` that no later write has displaced.

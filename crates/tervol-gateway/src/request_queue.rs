@@ -5,6 +5,9 @@
 //!
 //! A blocked write that the next write covers is never sent. Both are unanswered, so it takes effect just before the
 //! covering write, and both complete together. Writes of one range thus wait for at most one round trip.
+//!
+//! Reads normally overtake unanswered writes. But nobody can wait for the answer to a released client's write, so while
+//! there is one, reads wait for the overlapping writes too.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,6 +30,9 @@ const MAX_TRANSFER_ATTEMPTS: u32 = 16;
 struct PendingRequest {
     client_id: ClientId,
     tag: u64,
+    is_mutation: bool,
+    /// It is a mutation whose client was released.
+    is_orphaned: bool,
     unfinished_part_count: usize,
     /// `None` unless it is a read or a write.
     kind: Option<LatencyKind>,
@@ -53,6 +59,7 @@ pub(crate) struct RequestQueue {
     requests: Slab<PendingRequest>,
     parts: Slab<PendingPart>,
     write_order: RangeOrder,
+    orphaned_request_count: usize,
     ready_parts: VecDeque<usize>,
     /// Part keys by operation sequence.
     in_flight_parts: FxHashMap<u64, usize>,
@@ -71,6 +78,13 @@ impl RequestQueue {
 
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    pub fn release_client(&mut self, client_id: ClientId) {
+        for (_, request) in self.requests.iter_mut().filter(|(_, request)| request.client_id == client_id) {
+            request.is_orphaned = request.is_mutation;
+            self.orphaned_request_count += usize::from(request.is_orphaned);
+        }
     }
 
     /// `range` holds the bytes of `request` and is not empty.
@@ -99,11 +113,14 @@ impl RequestQueue {
             }
             let part_key = self.parts.vacant_key();
             let mut predecessor_count = 0;
+            let add_predecessor = |predecessor: usize| {
+                self.parts[predecessor].successors.push(part_key);
+                predecessor_count += 1;
+            };
             if part.is_mutation() {
-                self.write_order.insert_range(part.range.clone(), part_key, |predecessor| {
-                    self.parts[predecessor].successors.push(part_key);
-                    predecessor_count += 1;
-                });
+                self.write_order.insert_range(part.range.clone(), part_key, add_predecessor);
+            } else if self.orphaned_request_count > 0 {
+                self.write_order.iter_owners(&part.range).for_each(add_predecessor);
             }
             if predecessor_count == 0 {
                 self.ready_parts.push_back(part_key);
@@ -133,6 +150,8 @@ impl RequestQueue {
         self.requests.insert(PendingRequest {
             client_id,
             tag,
+            is_mutation: request.is_mutation(),
+            is_orphaned: false,
             unfinished_part_count: part_count,
             kind,
             byte_count,
@@ -273,6 +292,7 @@ impl RequestQueue {
         request.unfinished_part_count -= 1;
         if request.unfinished_part_count == 0 {
             let request = self.requests.remove(request_key);
+            self.orphaned_request_count -= usize::from(request.is_orphaned);
             if let Some(kind) = request.kind {
                 self.activity.record_request(kind, request.byte_count, now - request.arrival_time);
             }

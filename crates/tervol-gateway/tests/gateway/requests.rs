@@ -239,3 +239,23 @@ fn send_unaligned_write_of_maximum_transfer_size_as_one_operation() {
     let ranges: Vec<_> = get_operations(&scenario.take_requests()).into_iter().map(Operation::get_range).collect();
     assert_eq!(ranges, [(512, MAX_TRANSFER_BYTES)]);
 }
+
+#[test]
+fn delay_overlapping_read_until_writes_of_released_client_complete() {
+    let (mut scenario, dead_client_id) = Scenario::create_attached();
+    let client_id = scenario.attach_volume("db", false).unwrap();
+    for byte in [1, 2] {
+        scenario.gateway.submit_request(dead_client_id, 0, build_write(0, 4096, byte));
+    }
+    scenario.gateway.release_client(dead_client_id);
+    for offset in [0, 4096] {
+        scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset, length: 4096 });
+    }
+    let results: Vec<_> = (0..4).map(|_| scenario.wait_for_completion().unwrap()).collect();
+    let build_data = |byte| IoOutput::Data(vec![vec![byte; 4096].into()]);
+    assert!(results == [IoOutput::Done, build_data(0), IoOutput::Done, build_data(2)]);
+
+    scenario.gateway.submit_request(client_id, 0, build_write(0, 4096, 3));
+    scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length: 4096 });
+    assert_eq!(get_operations(&scenario.take_requests()).len(), 2);
+}
