@@ -207,10 +207,12 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
     }
 
-    /// Returns whether the client's volume has a limit on its IOPS or its bandwidth.
+    /// Returns whether the client's volume has a limit on its IOPS or its bandwidth. The readers of snapshots count too, so that
+    /// stopped ones cannot fill the memory of the guests.
     pub(crate) fn is_rate_limited(&mut self, client_id: ClientId) -> bool {
         let limits = self.find_client_volume(client_id).map(|volume| volume.config.limits);
-        limits.is_some_and(|limits| limits.max_iops.or(limits.max_bytes_per_second).is_some())
+        self.readers.contains_client(client_id)
+            || limits.is_some_and(|limits| limits.max_iops.or(limits.max_bytes_per_second).is_some())
     }
 
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
@@ -218,11 +220,11 @@ impl GatewayCore {
         Some(&self.readers.find_reader(client_id)?.listing)
     }
 
-    /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.
+    /// Returns a key that the writers of one volume share. Its read-only clients share a second, and each snapshot has its own.
     pub fn find_export_key(&self, client_id: ClientId, is_read_only: bool) -> Option<u64> {
         match self.clients.get(&client_id) {
             Some(result) => result.ok().map(|volume_id| volume_id.0 ^ u64::from(is_read_only) << 63),
-            None => self.find_snapshot_listing(client_id).map(|listing| !listing.config.volume_id.0),
+            None => self.readers.find_reader(client_id).map(|reader| !reader.snapshot.id.0),
         }
     }
 

@@ -35,6 +35,8 @@ impl Header {
         u64::from(match self.command_type {
             CMD_READ | CMD_WRITE => self.length,
             CMD_WRITE_ZEROES if self.flags & FLAG_NO_HOLE != 0 => self.length.min(MAX_PAYLOAD_BYTES),
+            // Up to six queued parts, without data.
+            CMD_TRIM | CMD_WRITE_ZEROES => 2 << 10,
             // At worst, every 4 KiB is an extent of 8 bytes in each context.
             CMD_BLOCK_STATUS => (self.length / 512 * MAX_SELECTED_CONTEXT_COUNT as u32).min(MAX_PAYLOAD_BYTES),
             _ => 0,
@@ -234,5 +236,18 @@ fn build_command(header: Header, negotiated: &Negotiated) -> Command {
         CMD_TRIM | CMD_WRITE_ZEROES => Command::Trim { offset, length },
         CMD_BLOCK_STATUS => negotiated.contexts[0].build_command(offset, length),
         command_type => unreachable!("command={command_type} passed validation"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_memory_for_mutations_without_payload() {
+        for command_type in [CMD_TRIM, CMD_WRITE_ZEROES] {
+            let header = Header { command_type, flags: 0, cookie: 0, offset: 0, length: u32::MAX };
+            assert!(crate::memory::needs_reservation(header.get_memory_bytes() as u32, false));
+        }
     }
 }

@@ -78,6 +78,23 @@ fn fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica() -> Result<
 }
 
 #[test]
+fn read_snapshot_while_readers_of_another_receive_no_replies() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", 32 * MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    run_line(&cluster, "snapshot create db second")?;
+    let mut readers = Vec::new();
+    for _ in 0..2 {
+        let (mut sender, receiver) = cluster.connect_export("db@first")?.split();
+        sender.send_request(1, tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 })?;
+        readers.push((sender, receiver));
+    }
+    cluster.connect_export("db@second")?.read_at(0, 4 << 20)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn keep_client_waiting_through_long_rollback() -> Result<()> {
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
