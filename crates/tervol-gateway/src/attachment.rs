@@ -20,7 +20,7 @@ use self::flow_control::FlowControl;
 pub(crate) use self::saved_state::SavedAttachment;
 use self::size_queries::SizeQuery;
 use self::takeover::Role;
-pub(crate) use self::write_access::WriteAccess;
+pub(crate) use self::write_access::{ClientPeer, WriteAccess};
 use crate::failure_detector::FailureDetector;
 use crate::outputs::Outputs;
 use crate::request_queue::RequestQueue;

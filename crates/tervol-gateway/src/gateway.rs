@@ -181,6 +181,7 @@ impl GatewayCore {
             Ok(volume_id) => self.volumes.get_mut(volume_id).expect("a client's volume is attached"),
             Err(error) => return self.outputs.complete_request(client_id, tag, Err(*error)),
         };
+        volume.write_access.record_request(client_id);
         let Some(end) = offset.checked_add(length).filter(|end| *end <= volume.config.size_bytes) else {
             return self.outputs.complete_request(client_id, tag, Err(IoError::InvalidRange { offset, length }));
         };

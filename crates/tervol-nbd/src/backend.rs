@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tokio::net::unix::UCred;
+use tokio::net::UnixStream;
 use tokio::runtime::Handle;
 
 use crate::ExportMemory;
@@ -13,7 +13,7 @@ pub trait Backend: Send + Sync + 'static {
     type Export: Export;
 
     /// Returns the backend for one connection to the Unix socket.
-    fn bind_peer(self: Arc<Self>, _credentials: UCred) -> impl Future<Output = std::io::Result<Arc<Self>>> + Send {
+    fn bind_peer(self: Arc<Self>, _stream: &UnixStream) -> impl Future<Output = std::io::Result<Arc<Self>>> + Send {
         async { Ok(self) }
     }
 

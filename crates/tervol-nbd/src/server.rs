@@ -91,7 +91,7 @@ async fn negotiate_export<B: Backend>(
 ) -> Result<Option<IdleConnection<B::Export>>, ConnectionError> {
     // The default size is only slower.
     let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
-    let backend = backend.bind_peer(stream.peer_cred()?).await?;
+    let backend = backend.bind_peer(&stream).await?;
     IdleConnection::negotiate(stream, &*backend).await
 }
 

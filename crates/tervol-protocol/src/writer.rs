@@ -23,12 +23,22 @@ pub enum NbdPeer {
     /// A client over TLS. Its lock token is derived from the name in its credentials.
     #[display("TLS client at {_0}")]
     Host(IpAddr),
-    /// A process outside the gateway's PID namespace.
+    /// A process outside the gateway's PID namespace, if the kernel gives it no unique ID.
     #[display("unknown process")]
     Unknown,
     /// Any client of version 0.1.0, which recorded no writers.
     #[display("a client from before the upgrade")]
     Unrecorded,
+    /// A process outside the gateway's PID namespace. `pidfd_inode` is unique during one boot of the kernel.
+    #[display("a process in another PID namespace")]
+    ForeignProcess { kernel_boot_id: u64, pidfd_inode: u64 },
+}
+
+impl NbdPeer {
+    /// Whether no other process equals it.
+    pub fn is_identified(self) -> bool {
+        matches!(self, Self::Process { .. } | Self::ForeignProcess { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,7 +49,7 @@ pub struct Writer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterRecord {
-    /// Sorted, and not empty. Only a multi-writer volume or a shared lock token has several.
+    /// Sorted, and not empty. Only a multi-writer volume, a shared lock token or a process with forked workers has several.
     pub writers: Vec<Writer>,
     /// The gateway's process that reported `writers`.
     pub boot_id: BootId,

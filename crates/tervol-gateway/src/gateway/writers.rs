@@ -3,40 +3,53 @@
 use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, Writer};
 
 use super::GatewayCore;
-use crate::attachment::AttachedVolume;
+use crate::attachment::{AttachedVolume, ClientPeer};
 use crate::writer_replay::AttachmentWriters;
 use crate::{ClientId, ControlError};
 
+/// Returns the writers for `client.peer` and `client.worker`.
+fn build_writers(volume: &AttachedVolume, client: ClientPeer) -> (Writer, Option<Writer>) {
+    let build_writer = |peer| Writer { peer, lock_token: volume.lock_token };
+    (build_writer(volume.write_access.resolve_peer(client.peer)), client.worker.map(build_writer))
+}
+
 impl GatewayCore {
-    /// Returns whether the attached client may write until it is released. `peer` is `None` if it only wants to read.
-    pub(crate) fn admit_client(&mut self, client_id: ClientId, peer: Option<NbdPeer>) -> Result<bool, ControlError> {
+    /// Returns whether the attached client may write until it is released. `client` is `None` if it only wants to read.
+    pub(crate) fn admit_client(
+        &mut self,
+        client_id: ClientId,
+        client: Option<ClientPeer>,
+    ) -> Result<bool, ControlError> {
         // The requests of a client whose attachment has ended fail anyway.
-        let Some(volume) = self.find_client_volume(client_id) else { return Ok(peer.is_some()) };
+        let Some(volume) = self.find_client_volume(client_id) else { return Ok(client.is_some()) };
         let lock_token = volume.lock_token;
-        let is_remote = matches!(peer, Some(NbdPeer::Host(_)));
+        let is_remote = matches!(client, Some(ClientPeer { peer: NbdPeer::Host(_), .. }));
         let has_other_token =
             |writer: &Writer| writer.lock_token != lock_token && !(is_remote && *writer == Writer::UNRECORDED);
         if let Some(writer) = volume.write_access.iter_absent_writers().find(has_other_token) {
             return Err(ControlError::AbsentWriter { name: volume.config.name.clone(), peer: writer.peer });
         }
-        let Some(peer) = peer else { return Ok(false) };
+        let Some(client) = client else { return Ok(false) };
+        let (writer, worker) = build_writers(volume, client);
+        let peer = writer.peer;
         // A standby cannot lock out the clients of its source. A guest over TLS has a token too, but must be able to migrate.
         if lock_token.is_some() && !volume.is_holder() && !matches!(peer, NbdPeer::Host(_)) {
             return Err(AttachError::AttachedElsewhere { name: volume.config.name.clone() }.into());
         }
         let conflicting_writer =
-            volume.write_access.find_conflicting_writer(Writer { peer, lock_token }, volume.config.is_multi_writer);
+            volume.write_access.find_conflicting_writer(writer, worker, volume.config.is_multi_writer);
         if let Some(writer) = conflicting_writer {
             tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");
             return Ok(false);
         }
-        self.add_writer(client_id, peer);
+        self.add_writer(client_id, client);
         Ok(true)
     }
 
-    pub(crate) fn add_writer(&mut self, client_id: ClientId, peer: NbdPeer) {
+    pub(crate) fn add_writer(&mut self, client_id: ClientId, client: ClientPeer) {
         let Some(volume) = self.find_client_volume(client_id) else { return };
-        volume.write_access.add_client(client_id, Writer { peer, lock_token: volume.lock_token });
+        let (writer, worker) = build_writers(volume, client);
+        volume.write_access.add_client(client_id, writer, worker);
         self.deadline = Timestamp::default();
     }
 

@@ -1,5 +1,6 @@
 //! Presents the core's volumes as NBD exports.
 
+use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -7,7 +8,7 @@ use tervol_nbd::{
     Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError, ExportMemory,
 };
 use tervol_protocol::{AttachError, LatencyKind, NbdPeer, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
-use tokio::net::unix::UCred;
+use tokio::net::UnixStream;
 use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
@@ -17,6 +18,7 @@ use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
 use super::writer_file::{WriterFile, wait_until};
+use crate::attachment::ClientPeer;
 use crate::gateway::pinned_name::strip_pin;
 use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name, split_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
@@ -28,6 +30,8 @@ pub(super) struct VolumeBackend {
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: NbdPeer,
+    /// The connecting process, if `peer` has forked it.
+    worker: Option<NbdPeer>,
     /// Added to the name of every volume that the client opens.
     lock_token: Option<u64>,
     filter: Option<ExportFilter>,
@@ -50,6 +54,7 @@ impl VolumeBackend {
             is_attach_forced,
             is_user_isolated,
             peer: NbdPeer::Unknown,
+            worker: None,
             lock_token: None,
             filter: None,
             tls_client: OnceLock::new(),
@@ -117,7 +122,8 @@ impl VolumeBackend {
     async fn admit_snapshot_client(&self, export: &VolumeExport, export_name: &str) -> Result<(), ControlError> {
         let pinned_name = export.shared.lock_state().core.find_pinned_snapshot_name(export.client_id);
         let pinned_name = pinned_name.ok_or_else(|| ControlError::UnknownSnapshot { name: export_name.to_owned() })?;
-        let client = SnapshotClient { peer: self.peer, lock_token: self.lock_token, pinned_name };
+        let client =
+            SnapshotClient { peer: self.worker.unwrap_or(self.peer), lock_token: self.lock_token, pinned_name };
         self.reader_file.admit_client(export.client_id, client, export_name).await?;
         self.retain_tls_client(export);
         Ok(())
@@ -147,20 +153,24 @@ impl VolumeBackend {
 impl Backend for VolumeBackend {
     type Export = VolumeExport;
 
-    async fn bind_peer(self: Arc<Self>, credentials: UCred) -> std::io::Result<Arc<Self>> {
+    async fn bind_peer(self: Arc<Self>, stream: &UnixStream) -> std::io::Result<Arc<Self>> {
+        let credentials = stream.peer_cred()?;
+        let socket = stream.as_fd().try_clone_to_owned()?;
         let build_backend = move || {
+            let ClientPeer { peer, worker } = identify_process(socket.as_fd(), credentials)?;
             let filter = if self.is_user_isolated { build_user_filter(credentials) } else { None };
-            Arc::new(Self {
+            Ok(Arc::new(Self {
                 shards: self.shards.clone(),
                 writer_file: self.writer_file.clone(),
                 reader_file: self.reader_file.clone(),
-                peer: identify_process(credentials),
+                peer,
+                worker,
                 filter,
                 tls_client: OnceLock::new(),
                 ..*self
-            })
+            }))
         };
-        Ok(tokio::task::spawn_blocking(build_backend).await?)
+        tokio::task::spawn_blocking(build_backend).await?
     }
 
     async fn list_exports(&self) -> Result<Vec<String>, ExportError> {
@@ -229,7 +239,11 @@ impl Backend for VolumeBackend {
             wait_until(deadline, || !shard.lock_state().core.is_unrecorded_writer_awaited(&locked_name)).await;
         };
         let may_write = match is_writer {
-            true => self.writer_file.admit_writer(&export.shared, export.client_id, self.peer).await,
+            true => {
+                self.writer_file
+                    .admit_writer(&export.shared, export.client_id, ClientPeer { peer: self.peer, worker: self.worker })
+                    .await
+            }
             false => export.shared.update_state(|state| state.core.admit_client(export.client_id, None)),
         };
         export.is_read_only = !may_write.map_err(convert_control_error)?;

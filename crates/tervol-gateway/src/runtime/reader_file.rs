@@ -92,7 +92,7 @@ impl ReaderFile {
     ) -> Result<(), ControlError> {
         if export_name == client.pinned_name {
             // The exit of such a peer cannot be observed, so only its explicit choice of the new snapshot ends the refusal.
-            if !matches!(client.peer, NbdPeer::Process { .. }) {
+            if !client.peer.is_identified() {
                 self.lock_state().absent_clients.retain(|absent| !absent.has_other_snapshot_of_same_name(&client));
                 self.removals.notify_one();
             }

@@ -28,24 +28,34 @@ pub(super) fn plan_release(
 ) -> Option<Release> {
     let RecordedAttachment { volume_id, generation, ref writers, is_multi_writer } = *attachment;
     // A running process and a client over TLS keep their claim.
-    if writers.iter().any(|peer| !matches!(peer, NbdPeer::Unknown | NbdPeer::Unrecorded) && !has_process_exited(*peer))
-    {
+    let keeps_claim =
+        |peer: &NbdPeer| matches!(peer, NbdPeer::Process { .. } | NbdPeer::Host(_)) && !has_process_exited(*peer);
+    if writers.iter().any(keeps_claim) {
         return None;
     }
-    // A `start_id` of 0 means that `/proc` hides the process.
-    let has_writer_exited = !is_multi_writer && matches!(writers[..], [NbdPeer::Process { start_id: 1.., .. }]);
+    let is_exit_proved = |peer: &NbdPeer| match peer {
+        // A `start_id` of 0 means that `/proc` hides the process.
+        NbdPeer::Process { start_id, .. } => *start_id != 0,
+        _ => has_process_exited(*peer),
+    };
+    let has_writer_exited = !is_multi_writer && !writers.is_empty() && writers.iter().all(is_exit_proved);
     let release = Release { volume_id, generation, instance, has_writer_exited };
     (has_writer_exited || unused_duration >= RECONNECT_TIMEOUT).then_some(release)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use super::*;
 
     #[tokio::test]
     async fn release_without_a_fence_only_if_no_writer_can_return() {
         let (socket, _other_end) = tokio::net::UnixStream::pair().unwrap();
-        let running = crate::runtime::socket_peer::identify_process(socket.peer_cred().unwrap());
+        let running =
+            crate::runtime::socket_peer::identify_process(socket.as_fd(), socket.peer_cred().unwrap()).unwrap().peer;
+        let kernel_boot_id = crate::runtime::get_kernel_boot_id();
+        let build_foreign_process = |kernel_boot_id| NbdPeer::ForeignProcess { kernel_boot_id, pidfd_inode: 1 };
         let exited = NbdPeer::Process { pid: i32::MAX, start_id: 1 };
         for (writer, is_multi_writer, expected) in [
             (Some(running), false, [None, None]),
@@ -54,6 +64,8 @@ mod tests {
             (Some(exited), true, [None, Some(false)]),
             (Some(NbdPeer::Process { pid: i32::MAX, start_id: 0 }), false, [None, Some(false)]),
             (Some(NbdPeer::Unknown), false, [None, Some(false)]),
+            (Some(build_foreign_process(kernel_boot_id)), false, [None, Some(false)]),
+            (Some(build_foreign_process(!kernel_boot_id)), false, [Some(true), Some(true)]),
             (None, false, [None, Some(false)]),
         ] {
             let attachment = RecordedAttachment {

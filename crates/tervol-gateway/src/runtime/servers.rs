@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tervol_nbd::{ConnectionState, IdleConnection, ListenError, Listener, Server};
+use tervol_protocol::NbdPeer;
 
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport};
@@ -70,12 +71,16 @@ impl Servers {
             let export =
                 VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, saved.is_read_only());
             let connection = IdleConnection::restore(adopt_descriptor(socket)?, export, saved)?;
-            if let Some(peer) = connection.find_writer().map(identify_process) {
-                shards[shard_index].lock_state().core.add_writer(client_id, peer);
+            // An error must not drop the inherited guests.
+            let result = identify_process(connection.get_socket(), connection.get_peer_credentials());
+            let client = result.unwrap_or(NbdPeer::Unknown.into());
+            let is_read_only = connection.find_writer().is_none();
+            if !is_read_only {
+                shards[shard_index].lock_state().core.add_writer(client_id, client);
             }
             let pinned_name = shards[shard_index].lock_state().core.find_pinned_snapshot_name(client_id);
             if let Some(pinned_name) = pinned_name {
-                let peer = identify_process(connection.get_peer_credentials());
+                let peer = client.worker.unwrap_or(client.peer);
                 backend.reader_file.add_client(client_id, SnapshotClient { peer, lock_token: None, pinned_name });
             }
             nbd_connections.push(connection);

@@ -13,6 +13,7 @@ use super::driver::SharedCore;
 use super::shards::Shards;
 use super::socket_peer::{get_uptime_ticks, has_started_since};
 use super::state_file::{SaveError, StateFile, run_blocking};
+use crate::attachment::ClientPeer;
 use crate::timeouts::Timeouts;
 use crate::writer_replay::AttachmentWriters;
 use crate::{ClientId, ControlError, GatewayCore};
@@ -137,10 +138,13 @@ impl WriterFile {
         self: &Arc<Self>,
         shard: &SharedCore,
         client_id: ClientId,
-        peer: NbdPeer,
+        client: ClientPeer,
     ) -> Result<bool, ControlError> {
+        let peer = client.peer;
         let is_later_process = has_started_since(peer, self.lock_state().creation_ticks);
-        if !shard.update_state(|state| self.admit_unless_fenced(&mut state.core, client_id, peer, is_later_process))? {
+        if !shard
+            .update_state(|state| self.admit_unless_fenced(&mut state.core, client_id, client, is_later_process))?
+        {
             return Ok(false);
         }
         match self.save_writers().await {
@@ -160,22 +164,22 @@ impl WriterFile {
         &self,
         core: &mut GatewayCore,
         client_id: ClientId,
-        peer: NbdPeer,
+        client: ClientPeer,
         is_later_process: bool,
     ) -> Result<bool, ControlError> {
         let volume = core.find_client_volume(client_id).filter(|volume| !volume.config.is_multi_writer);
         let Some(volume) = volume else {
-            return core.admit_client(client_id, Some(peer));
+            return core.admit_client(client_id, Some(client));
         };
         let volume_key = (volume.config.cluster_id, volume.config.volume_id);
         // The unrecorded writer remains until the first write, so a later process that has only read fences nobody.
         let is_unwritten = volume.write_access.has_unrecorded_writer();
         let fenced_volumes = &mut self.lock_state().fenced_volumes;
         if !is_later_process && !is_unwritten && fenced_volumes.contains(&volume_key) {
-            tracing::warn!(volume = volume.config.name, %peer, "the connection is read-only: its client may predate the gateway's upgrade, and a later process has written");
+            tracing::warn!(volume = volume.config.name, peer = %client.peer, "the connection is read-only: its client may predate the gateway's upgrade, and a later process has written");
             return Ok(false);
         }
-        let may_write = core.admit_client(client_id, Some(peer))?;
+        let may_write = core.admit_client(client_id, Some(client))?;
         if may_write && is_unwritten {
             _ = if is_later_process { fenced_volumes.insert(volume_key) } else { fenced_volumes.remove(&volume_key) };
         }

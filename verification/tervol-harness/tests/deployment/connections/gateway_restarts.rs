@@ -1,9 +1,12 @@
 //! What a restarted gateway knows about the clients of its previous process.
 
-use std::process::Command;
+use std::os::unix::net::UnixStream;
+use std::process::{Command, Stdio};
 
-use anyhow::Result;
-use tervol_harness::process::run_command;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 
@@ -93,6 +96,85 @@ fn refuse_replaced_snapshot_only_to_process_that_lost_its_connection() -> Result
     cluster.start_node("gateway-1")?;
     wait_until(TIMEOUT, || cluster.connect_export("db@nightly"))?;
     assert_error(read_snapshot().map(drop), "was replaced");
+    cluster.close();
+    Ok(())
+}
+
+/// Returns the URI of `db`, whose writer is this process and has lost its connection.
+fn restart_gateway_under_writer(cluster: &LocalCluster) -> Result<String> {
+    let volume = cluster.create_volume("db", MIB)?;
+    let _writer = volume.connect()?;
+    wait_for_recorded_writer(cluster, "db")?;
+    cluster.restart_node("gateway-1")?;
+    Ok(volume.uri)
+}
+
+#[test]
+fn keep_volume_after_abandoned_reconnection() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = restart_gateway_under_writer(&cluster)?;
+    drop(wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri)?))?);
+    assert_error(write_from_other_process(&uri), "Permission denied");
+    NbdClient::connect(&uri)?.read_at(0, 1)?;
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_absent_writer_while_gateway_has_no_descriptor() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = restart_gateway_under_writer(&cluster)?;
+    let _reader = connect_reader(&uri)?;
+    let pid = cluster.find_running_pid("gateway-1")?.context("the gateway is not running")?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(0), maximum })?;
+    // The gateway checks its absent writers once per report.
+    std::thread::sleep(2 * tervol_protocol::GATEWAY_REPORT_INTERVAL);
+    prlimit(Some(pid), Resource::Nofile, limit)?;
+    assert_error(write_from_other_process(&uri), "Permission denied");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_second_process_of_another_pid_namespace() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    cluster.kill_node("gateway-1")?;
+    let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
+    let start_gateway = || {
+        wait_until(TIMEOUT, || UnixStream::connect(socket_path).err().context("the old gateway is listening"))?;
+        let mut command = cluster.get_network().create_command("unshare");
+        command
+            .args(["--pid", "--fork", "--kill-child"])
+            .arg(cluster.get_cluster_directory().with_file_name("tervol"))
+            .args(["gateway", "--config"]);
+        ChildGuard::spawn(
+            command.arg(cluster.get_cluster_directory().join("config/container.toml")).stderr(Stdio::null()),
+        )
+    };
+    // Without TCP ports, the socket is all that the old process must have closed.
+    let config_directory = cluster.get_cluster_directory().join("config");
+    let mut config: toml::Table = std::fs::read_to_string(config_directory.join("gateway-1.toml"))?.parse()?;
+    config.retain(|key, _| !key.ends_with("_address"));
+    std::fs::write(config_directory.join("container.toml"), config.to_string())?;
+    let gateway = start_gateway()?;
+    let find_inode = |pid| Some(rustix::fs::fstat(pidfd_open(pid, PidfdFlags::empty()).ok()?).ok()?.st_ino);
+    let has_unique_inodes = find_inode(Pid::from_child(&gateway)) != find_inode(rustix::process::getpid());
+    let _lost_writer = wait_until(TIMEOUT, || volume.connect())?;
+    wait_for_recorded_writer(&cluster, "db")?;
+    drop(gateway);
+    let _gateway = start_gateway()?;
+    let _reader = connect_reader(&volume.uri)?;
+    let check_refusal =
+        || write_from_other_process(&volume.uri).err().map(drop).context("a second process has written");
+    if has_unique_inodes {
+        check_refusal()?;
+    } else {
+        expect_known_failure("a second process has written", check_refusal)?;
+    }
+    volume.connect()?.write_at(0, &[1; 4096])?;
     cluster.close();
     Ok(())
 }
