@@ -125,8 +125,8 @@ pub enum ControlError {
         "volume {name:?} is locked for {peer}, which may reconnect: if it is gone, run `tervol volume detach --force`"
     )]
     AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
-    #[error("snapshot {name:?} was replaced since {peer} opened it: to read the new one, use `tervol snapshot uri`")]
-    SnapshotReplaced { name: String, peer: tervol_protocol::NbdPeer },
+    #[error("export {name:?} was replaced since {peer} opened it: to use the new one, open {pinned_name:?}")]
+    ExportReplaced { name: String, pinned_name: String, peer: tervol_protocol::NbdPeer },
     #[error("the gateway cannot record the client for its next process: {reason}")]
     StateNotSaved { reason: String },
 }

@@ -3,10 +3,11 @@
 
 use std::fmt::Display;
 
-use tervol_protocol::{SNAPSHOT_SEPARATOR, VolumeId, format_snapshot_name};
+use tervol_protocol::{SNAPSHOT_SEPARATOR, VolumeConfig, VolumeId, format_snapshot_name};
 
 use super::GatewayCore;
 use crate::ClientId;
+use crate::lock_token::READ_ONLY_SUFFIX;
 
 /// No name of a volume or snapshot contains it.
 const PIN_SEPARATOR: char = ':';
@@ -27,12 +28,23 @@ pub(crate) fn strip_pin(pinned_name: &str) -> &str {
 }
 
 impl GatewayCore {
-    /// Returns the export name with all IDs, if the client has opened a snapshot.
-    pub(crate) fn find_pinned_snapshot_name(&self, client_id: ClientId) -> Option<String> {
-        let reader = self.readers.find_reader(client_id)?;
-        let config = &reader.listing.config;
-        let name = format_snapshot_name(&config.name, &reader.snapshot.name);
-        Some(format_pinned_name(&name, config.cluster_id, config.volume_id, Some(reader.snapshot.id.0)))
+    /// Returns `VOLUME@SNAPSHOT` or `VOLUME+read-only` for a read-only client.
+    pub(crate) fn find_read_only_name(&self, client_id: ClientId) -> Option<String> {
+        Some(match self.readers.find_reader(client_id) {
+            Some(reader) => format_snapshot_name(&reader.listing.config.name, &reader.snapshot.name),
+            None => format!("{}{READ_ONLY_SUFFIX}", self.find_attached_config(client_id)?.name),
+        })
+    }
+
+    /// Returns `name` with the IDs of the client's cluster, volume and snapshot.
+    pub(crate) fn find_pinned_name(&self, client_id: ClientId, name: &str) -> Option<String> {
+        let reader = self.readers.find_reader(client_id);
+        let config = reader.map(|reader| &reader.listing.config).or(self.find_attached_config(client_id))?;
+        Some(format_pinned_name(name, config.cluster_id, config.volume_id, reader.map(|reader| reader.snapshot.id.0)))
+    }
+
+    fn find_attached_config(&self, client_id: ClientId) -> Option<&VolumeConfig> {
+        Some(&self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config)
     }
 
     /// Whether the client's export has the IDs in `pinned_name`, if that has any.

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::driver::{Mailbox, SharedCore};
 use super::export_filter::ExportFilter;
-use super::reader_file::{ReaderFile, SnapshotClient};
+use super::reader_file::{ReaderFile, ReadingClient};
 use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
@@ -119,14 +119,16 @@ impl VolumeBackend {
         self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name)
     }
 
-    async fn admit_snapshot_client(&self, export: &VolumeExport, export_name: &str) -> Result<(), ControlError> {
-        let pinned_name = export.shared.lock_state().core.find_pinned_snapshot_name(export.client_id);
-        let pinned_name = pinned_name.ok_or_else(|| ControlError::UnknownSnapshot { name: export_name.to_owned() })?;
-        let client =
-            SnapshotClient { peer: self.worker.unwrap_or(self.peer), lock_token: self.lock_token, pinned_name };
-        self.reader_file.admit_client(export.client_id, client, export_name).await?;
-        self.retain_tls_client(export);
-        Ok(())
+    fn describe_client(&self, export: &VolumeExport, export_name: &str) -> Result<ReadingClient, ExportError> {
+        let peer = self.worker.unwrap_or(self.peer);
+        ReadingClient::describe_client(
+            &export.shared.lock_state().core,
+            export.client_id,
+            export_name,
+            peer,
+            self.lock_token,
+        )
+        .ok_or_else(|| ExportError::Refused { reason: format!("export {export_name:?} was just deleted or detached") })
     }
 
     fn retain_tls_client(&self, export: &VolumeExport) {
@@ -190,10 +192,16 @@ impl Backend for VolumeBackend {
             return Ok(Vec::new());
         }
         let export = self.open_snapshot(name).await?;
+        let last_base_id = self.reader_file.find_last_base_id(&self.describe_client(&export, name)?);
         let state = export.shared.lock_state();
         let snapshots =
             state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
-        Ok(snapshots.map(|snapshot| Bitmap { name: snapshot.name.clone(), id: snapshot.id.0 }).collect())
+        let build_bitmap = |snapshot: &tervol_protocol::SnapshotSummary| {
+            // No snapshot has the ID 0, so the queries fail as they would have on the client's lost connection.
+            let is_later_base = last_base_id.is_some_and(|last_id| snapshot.id > last_id);
+            Bitmap { name: snapshot.name.clone(), id: if is_later_base { 0 } else { snapshot.id.0 } }
+        };
+        Ok(snapshots.map(build_bitmap).collect())
     }
 
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
@@ -213,7 +221,10 @@ impl Backend for VolumeBackend {
         self.check_export(name)?;
         if self.is_read_only(name) {
             let export = self.open_snapshot(pinned_name).await?;
-            self.admit_snapshot_client(&export, pinned_name).await.map_err(convert_control_error)?;
+            let client = self.describe_client(&export, pinned_name)?;
+            self.reader_file.check_client(&client).map_err(convert_control_error)?;
+            self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
+            self.retain_tls_client(&export);
             return Ok(export);
         }
         let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
@@ -238,6 +249,8 @@ impl Backend for VolumeBackend {
             drop(export);
             wait_until(deadline, || !shard.lock_state().core.is_unrecorded_writer_awaited(&locked_name)).await;
         };
+        let client = self.describe_client(&export, pinned_name)?;
+        self.reader_file.check_client(&client).map_err(convert_control_error)?;
         let may_write = match is_writer {
             true => {
                 self.writer_file
@@ -247,9 +260,10 @@ impl Backend for VolumeBackend {
             false => export.shared.update_state(|state| state.core.admit_client(export.client_id, None)),
         };
         export.is_read_only = !may_write.map_err(convert_control_error)?;
-        if !export.is_read_only {
-            self.retain_tls_client(&export);
+        if export.is_read_only {
+            self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
         }
+        self.retain_tls_client(&export);
         Ok(export)
     }
 }
@@ -423,6 +437,7 @@ fn convert_control_error(error: ControlError) -> ExportError {
         }
         ControlError::Refused(_)
         | ControlError::Locked { .. }
+        | ControlError::ExportReplaced { .. }
         | ControlError::InUse { .. }
         | ControlError::AbsentWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },

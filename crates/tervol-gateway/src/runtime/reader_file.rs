@@ -1,63 +1,101 @@
-//! Remembers which snapshot each client has opened by name, so that its reconnection reaches no later snapshot of that name.
+//! Remembers the IDs behind the names that each read-only client has opened, so that its reconnection reaches no later
+//! volume, snapshot or bitmap base of the same name.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::NbdPeer;
+use tervol_protocol::{NbdPeer, SnapshotId};
 use tokio::sync::Notify;
 
 use super::socket_peer::has_process_exited;
 use super::state_file::{SaveError, StateFile, run_blocking};
 use crate::gateway::pinned_name::strip_pin;
-use crate::{ClientId, ControlError};
+use crate::{ClientId, ControlError, GatewayCore};
 
 /// Beyond it, the oldest absent client is forgotten.
 const MAX_ABSENT_COUNT: usize = 8192;
 
-/// One connection to a snapshot. It is stored in the file.
+/// One read-only connection. It is stored in the file.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct SnapshotClient {
+pub(super) struct ReadingClient {
     pub peer: NbdPeer,
     pub lock_token: Option<u64>,
-    /// With the IDs of the cluster, the volume and the snapshot.
+    /// With the IDs of the cluster, the volume and any snapshot.
     pub pinned_name: String,
+    /// Whether the client has requested `pinned_name` itself.
+    pub has_stated_ids: bool,
+    /// The newest snapshot that can be the base of one of its dirty bitmaps.
+    pub last_base_id: Option<SnapshotId>,
 }
 
-impl SnapshotClient {
-    fn has_other_snapshot_of_same_name(&self, other: &Self) -> bool {
+impl ReadingClient {
+    /// `export_name` is the name that the client has requested. Returns `None` if its export has ended.
+    pub fn describe_client(
+        core: &GatewayCore,
+        client_id: ClientId,
+        export_name: &str,
+        peer: NbdPeer,
+        lock_token: Option<u64>,
+    ) -> Option<Self> {
+        let pinned_name = core.find_pinned_name(client_id, strip_pin(export_name))?;
+        let snapshots = core.find_snapshot_listing(client_id).into_iter().flat_map(|listing| &listing.snapshots);
+        let last_base_id = snapshots.map(|snapshot| snapshot.id).max();
+        // The pin of a volume may continue with its attachment generation.
+        Some(Self {
+            peer,
+            lock_token,
+            has_stated_ids: export_name.starts_with(&pinned_name),
+            pinned_name,
+            last_base_id,
+        })
+    }
+
+    fn get_pin(&self) -> &str {
+        &self.pinned_name[strip_pin(&self.pinned_name).len()..]
+    }
+
+    fn has_same_peer_and_ids(&self, other: &Self) -> bool {
+        (self.peer, self.lock_token, self.get_pin()) == (other.peer, other.lock_token, other.get_pin())
+    }
+
+    fn has_other_ids_under_same_name(&self, other: &Self) -> bool {
         (self.peer, self.lock_token) == (other.peer, other.lock_token)
             && strip_pin(&self.pinned_name) == strip_pin(&other.pinned_name)
             && self.pinned_name != other.pinned_name
+            && !self.has_stated_ids
     }
 }
 
 #[derive(Default)]
 struct ReaderState {
-    connected_clients: BTreeMap<ClientId, SnapshotClient>,
+    connected_clients: BTreeMap<ClientId, ReadingClient>,
     /// They lost their connections without closing them. Oldest first.
-    absent_clients: VecDeque<SnapshotClient>,
+    absent_clients: VecDeque<ReadingClient>,
 }
 
 impl ReaderState {
-    fn add_client(&mut self, client_id: ClientId, client: SnapshotClient) {
+    /// An absent client with an older `last_base_id` remains, so that it also limits the next reconnection.
+    fn add_client(&mut self, client_id: ClientId, client: ReadingClient) {
         if let Some(index) = self.absent_clients.iter().position(|absent| *absent == client) {
             self.absent_clients.remove(index);
         }
         self.connected_clients.insert(client_id, client);
     }
 
-    fn add_absent_clients(&mut self, clients: impl IntoIterator<Item = SnapshotClient>) {
+    fn add_absent_clients(&mut self, clients: impl IntoIterator<Item = ReadingClient>) {
         self.absent_clients.extend(clients);
         self.absent_clients.drain(..self.absent_clients.len().saturating_sub(MAX_ABSENT_COUNT));
     }
 
-    fn check_client(&self, client: &SnapshotClient) -> Result<(), ControlError> {
+    fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
         // The gateway may not have noticed yet that a TCP connection is lost.
         let remote_clients = self.connected_clients.values().filter(|other| matches!(other.peer, NbdPeer::Host(_)));
-        if self.absent_clients.iter().chain(remote_clients).any(|other| other.has_other_snapshot_of_same_name(client)) {
-            return Err(ControlError::SnapshotReplaced {
-                name: strip_pin(&client.pinned_name).to_owned(),
+        if self.absent_clients.iter().chain(remote_clients).any(|other| other.has_other_ids_under_same_name(client)) {
+            let name = strip_pin(&client.pinned_name).to_owned();
+            return Err(ControlError::ExportReplaced {
+                name,
+                pinned_name: client.pinned_name.clone(),
                 peer: client.peer,
             });
         }
@@ -83,28 +121,49 @@ impl ReaderFile {
         self.state.lock().expect("no holder of the lock panics")
     }
 
-    /// `export_name` is the name that the client has requested. Also after an error, the caller must call [`Self::remove_client`].
-    pub async fn admit_client(
-        self: &Arc<Self>,
-        client_id: ClientId,
-        client: SnapshotClient,
-        export_name: &str,
-    ) -> Result<(), ControlError> {
-        if export_name == client.pinned_name {
-            // The exit of such a peer cannot be observed, so only its explicit choice of the new snapshot ends the refusal.
-            if !client.peer.is_identified() {
-                self.lock_state().absent_clients.retain(|absent| !absent.has_other_snapshot_of_same_name(&client));
-                self.removals.notify_one();
-            }
-            return Ok(());
+    /// Fails if `client` may be reconnecting to an export that was replaced.
+    pub fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
+        if !client.has_stated_ids {
+            return self.lock_state().check_client(client);
         }
-        self.lock_state().check_client(&client)?;
-        self.add_client(client_id, client);
-        self.save_clients().await.map_err(|error| ControlError::StateNotSaved { reason: error.to_string() })
+        // Such a peer has no exit, so only its explicit choice of the new export ends the refusal.
+        if !client.peer.is_identified() {
+            self.lock_state().absent_clients.retain(|absent| !absent.has_other_ids_under_same_name(client));
+            self.removals.notify_one();
+        }
+        Ok(())
     }
 
-    pub fn add_client(&self, client_id: ClientId, client: SnapshotClient) {
+    /// Returns the newest bitmap base that `client` may get, if it may be reconnecting.
+    pub fn find_last_base_id(&self, client: &ReadingClient) -> Option<SnapshotId> {
+        let state = self.lock_state();
+        state
+            .absent_clients
+            .iter()
+            .filter(|absent| absent.has_same_peer_and_ids(client))
+            .filter_map(|absent| absent.last_base_id)
+            .min()
+    }
+
+    /// Also after an error, the caller must call [`Self::remove_client`].
+    pub async fn record_client(
+        self: &Arc<Self>,
+        client_id: ClientId,
+        client: ReadingClient,
+    ) -> Result<(), ControlError> {
+        let has_stated_ids = client.has_stated_ids;
         self.lock_state().add_client(client_id, client);
+        match self.save_clients().await {
+            Err(error) if !has_stated_ids => Err(ControlError::StateNotSaved { reason: error.to_string() }),
+            _ => Ok(()),
+        }
+    }
+
+    /// For a connection that a reload has passed on without its export name. The predecessor's entry replaces `client`.
+    pub fn restore_client(&self, client_id: ClientId, client: ReadingClient) {
+        let mut state = self.lock_state();
+        let saved = state.absent_clients.iter().rfind(|saved| saved.has_same_peer_and_ids(&client)).cloned();
+        state.add_client(client_id, saved.unwrap_or(client));
     }
 
     pub fn mark_client_absent(&self, client_id: ClientId) {
@@ -135,7 +194,7 @@ impl ReaderFile {
     }
 
     /// Forgets the absent clients that have exited. Blocks on `/proc`.
-    fn list_running_clients(&self) -> Vec<SnapshotClient> {
+    fn list_running_clients(&self) -> Vec<ReadingClient> {
         let mut exited_peers: BTreeSet<_> = self.lock_state().absent_clients.iter().map(|client| client.peer).collect();
         exited_peers.retain(|peer| has_process_exited(*peer));
         let mut state = self.lock_state();
@@ -150,25 +209,40 @@ mod tests {
 
     const NAME: &str = "db@nightly";
 
-    fn build_remote_client(snapshot_id: u64) -> SnapshotClient {
+    fn build_remote_client(snapshot_id: u64) -> ReadingClient {
         let peer = NbdPeer::Host([10, 0, 0, 1].into());
-        SnapshotClient { peer, lock_token: Some(1), pinned_name: format!("{NAME}:1.1.{snapshot_id}") }
+        ReadingClient {
+            peer,
+            lock_token: Some(1),
+            pinned_name: format!("{NAME}:1.1.{snapshot_id}"),
+            has_stated_ids: false,
+            last_base_id: None,
+        }
+    }
+
+    async fn admit_client(
+        file: &Arc<ReaderFile>,
+        client_id: ClientId,
+        client: ReadingClient,
+    ) -> Result<(), ControlError> {
+        file.check_client(&client)?;
+        file.record_client(client_id, client).await
     }
 
     #[tokio::test]
     async fn refuse_replaced_snapshot_to_absent_host_until_it_states_the_ids() {
         let directory = tempfile::tempdir().unwrap();
         let file = ReaderFile::load(&directory.path().join("nbd.sock"));
-        file.admit_client(ClientId(1), build_remote_client(1), NAME).await.unwrap();
+        admit_client(&file, ClientId(1), build_remote_client(1)).await.unwrap();
         file.remove_client(ClientId(1));
-        file.admit_client(ClientId(2), build_remote_client(2), NAME).await.unwrap();
+        admit_client(&file, ClientId(2), build_remote_client(2)).await.unwrap();
         let client = build_remote_client(3);
-        assert!(file.admit_client(ClientId(3), client.clone(), NAME).await.is_err());
+        assert!(admit_client(&file, ClientId(3), client.clone()).await.is_err());
         file.mark_client_absent(ClientId(2));
         file.remove_client(ClientId(2));
-        assert!(file.admit_client(ClientId(4), client.clone(), NAME).await.is_err());
-        file.admit_client(ClientId(5), SnapshotClient { lock_token: Some(2), ..client.clone() }, NAME).await.unwrap();
-        file.admit_client(ClientId(6), client.clone(), &client.pinned_name).await.unwrap();
-        file.admit_client(ClientId(7), client, NAME).await.unwrap();
+        assert!(admit_client(&file, ClientId(4), client.clone()).await.is_err());
+        admit_client(&file, ClientId(5), ReadingClient { lock_token: Some(2), ..client.clone() }).await.unwrap();
+        admit_client(&file, ClientId(6), ReadingClient { has_stated_ids: true, ..client.clone() }).await.unwrap();
+        admit_client(&file, ClientId(7), client).await.unwrap();
     }
 }

@@ -11,7 +11,7 @@ use tervol_protocol::NbdPeer;
 
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport};
-use super::reader_file::SnapshotClient;
+use super::reader_file::ReadingClient;
 use super::restart::adopt_descriptor;
 use super::socket_peer::identify_process;
 use crate::ClientId;
@@ -75,13 +75,14 @@ impl Servers {
             let result = identify_process(connection.get_socket(), connection.get_peer_credentials());
             let client = result.unwrap_or(NbdPeer::Unknown.into());
             let is_read_only = connection.find_writer().is_none();
+            let mut state = shards[shard_index].lock_state();
+            let peer = client.worker.unwrap_or(client.peer);
             if !is_read_only {
-                shards[shard_index].lock_state().core.add_writer(client_id, client);
-            }
-            let pinned_name = shards[shard_index].lock_state().core.find_pinned_snapshot_name(client_id);
-            if let Some(pinned_name) = pinned_name {
-                let peer = client.worker.unwrap_or(client.peer);
-                backend.reader_file.add_client(client_id, SnapshotClient { peer, lock_token: None, pinned_name });
+                state.core.add_writer(client_id, client);
+            } else if let Some(name) = state.core.find_read_only_name(client_id)
+                && let Some(reader) = ReadingClient::describe_client(&state.core, client_id, &name, peer, None)
+            {
+                backend.reader_file.restore_client(client_id, reader);
             }
             nbd_connections.push(connection);
         }

@@ -1,5 +1,6 @@
 //! What a restarted gateway knows about the clients of its previous process.
 
+use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
@@ -175,6 +176,52 @@ fn refuse_second_process_of_another_pid_namespace() -> Result<()> {
         expect_known_failure("a second process has written", check_refusal)?;
     }
     volume.connect()?.write_at(0, &[1; 4096])?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_reconnection_of_reader_to_replaced_volume() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let _lost_reader = connect_reader(&uri)?;
+    cluster.restart_node("gateway-1")?;
+    wait_until(TIMEOUT, || write_from_other_process(&uri))?;
+    wait_until_detached(&cluster, "db")?;
+    run_line(&cluster, "volume delete db")?;
+    run_line(&cluster, "volume create db --size 1MiB")?;
+    assert_error(
+        NbdClient::connect(&uri.replace("/db?", "/db+read-only?")).map(drop).map_err(Into::into),
+        "was replaced",
+    );
+    write_from_other_process(&uri)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_query_of_replaced_bitmap_base_after_reconnection() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    run_line(&cluster, "snapshot create db next")?;
+    let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
+    let options = format!(
+        "driver=nbd,export=db@next,path={socket_path},reconnect-delay=5,x-dirty-bitmap=qemu:dirty-bitmap:nightly"
+    );
+    let mut command = Command::new("qemu-io");
+    let mut qemu =
+        ChildGuard::spawn(command.args(["-r", "--image-opts", &options]).stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    let mut stdout = qemu.stdout.take().context("no stdout")?;
+    // The first prompt follows the handshake.
+    stdout.read_exact(&mut [0])?;
+    replace_snapshot(&cluster)?;
+    cluster.restart_node("gateway-1")?;
+    qemu.stdin.take().context("no stdin")?.write_all(b"alloc 0 4k\n")?;
+    let output = std::io::read_to_string(stdout)?;
+    assert!(output.contains("failed"), "qemu-io has read the bitmap of the later base: output={output:?}");
+    let uri = run_line(&cluster, "snapshot uri db next")?;
+    run_command(Command::new("nbdinfo").args(["--map=qemu:dirty-bitmap:nightly", &uri]))?;
     cluster.close();
     Ok(())
 }
