@@ -127,6 +127,10 @@ pub enum ControlError {
     AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
     #[error("export {name:?} was replaced since {peer} opened it: to use the new one, open {pinned_name:?}")]
     ExportReplaced { name: String, pinned_name: String, peer: tervol_protocol::NbdPeer },
+    #[error(
+        "another connection of the {peer} has the right to write, but may not be the writer's: retry, or open VOLUME+read-only"
+    )]
+    AmbiguousWriter { peer: tervol_protocol::NbdPeer },
     #[error("the gateway cannot record the client for its next process: {reason}")]
     StateNotSaved { reason: String },
 }

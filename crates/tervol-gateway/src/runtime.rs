@@ -17,6 +17,7 @@ mod shards;
 mod socket_peer;
 mod state_file;
 mod tls_listener;
+mod tls_writers;
 mod writer_file;
 
 use std::os::unix::fs::PermissionsExt;

@@ -103,6 +103,15 @@ impl WriteAccess {
         self.connected_writers.get(&client_id).copied()
     }
 
+    /// Returns a client of `peer` that may write.
+    pub fn find_client(&self, peer: NbdPeer) -> Option<ClientId> {
+        self.connected_writers.iter().find(|(_, writer)| writer.peer == peer).map(|(client_id, _)| *client_id)
+    }
+
+    pub fn is_confirmed(&self, client_id: ClientId) -> bool {
+        !self.unconfirmed_clients.contains(&client_id)
+    }
+
     /// Returns whether [`Self::list_writers`] has changed.
     pub fn record_write(&mut self, client_id: ClientId) -> bool {
         if self.unconfirmed_clients.contains(&client_id) {

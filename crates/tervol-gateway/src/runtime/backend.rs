@@ -17,6 +17,7 @@ use super::reader_file::{ReaderFile, ReadingClient};
 use super::release::remove_exited_writers;
 use super::shards::Shards;
 use super::socket_peer::{build_user_filter, identify_process};
+use super::tls_writers::TlsWriters;
 use super::writer_file::{WriterFile, wait_until};
 use crate::attachment::ClientPeer;
 use crate::gateway::pinned_name::strip_pin;
@@ -27,6 +28,7 @@ pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
     writer_file: Arc<WriterFile>,
     pub reader_file: Arc<ReaderFile>,
+    pub tls_writers: Arc<TlsWriters>,
     is_attach_forced: bool,
     is_user_isolated: bool,
     peer: NbdPeer,
@@ -51,6 +53,7 @@ impl VolumeBackend {
             shards,
             writer_file,
             reader_file,
+            tls_writers: Arc::default(),
             is_attach_forced,
             is_user_isolated,
             peer: NbdPeer::Unknown,
@@ -67,6 +70,7 @@ impl VolumeBackend {
             shards: self.shards.clone(),
             writer_file: self.writer_file.clone(),
             reader_file: self.reader_file.clone(),
+            tls_writers: self.tls_writers.clone(),
             peer,
             lock_token: Some(lock_token),
             filter: Some(filter),
@@ -165,6 +169,7 @@ impl Backend for VolumeBackend {
                 shards: self.shards.clone(),
                 writer_file: self.writer_file.clone(),
                 reader_file: self.reader_file.clone(),
+                tls_writers: self.tls_writers.clone(),
                 peer,
                 worker,
                 filter,
@@ -251,6 +256,10 @@ impl Backend for VolumeBackend {
         };
         let client = self.describe_client(&export, pinned_name)?;
         self.reader_file.check_client(&client).map_err(convert_control_error)?;
+        if is_writer && matches!(self.peer, NbdPeer::Host(_)) {
+            let resolution = self.tls_writers.resolve_conflict(&export.shared, export.client_id, self.peer);
+            resolution.await.map_err(convert_control_error)?;
+        }
         let may_write = match is_writer {
             true => {
                 self.writer_file

@@ -112,7 +112,12 @@ async fn serve_socket(
     let backend = backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip()), lock_token, filter);
     let serve_stream = async {
         match handshake.negotiate_export(&mut stream, &backend).await? {
-            Some(export) => serve_on_shard(stream, export).await,
+            Some(export) if export.get_export().is_read_only() => serve_on_shard(stream, export).await,
+            Some(export) => {
+                let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
+                let _socket = backend.tls_writers.register_socket(export.get_export().client_id, socket);
+                serve_on_shard(stream, export).await
+            }
             None => Ok(stream),
         }
     };

@@ -11,6 +11,7 @@ use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 
+use crate::nbd_tls::NBD_PORT;
 use crate::support::*;
 
 fn write_from_other_process(uri: &str) -> Result<String> {
@@ -222,6 +223,25 @@ fn fail_query_of_replaced_bitmap_base_after_reconnection() -> Result<()> {
     assert!(output.contains("failed"), "qemu-io has read the bitmap of the later base: output={output:?}");
     let uri = run_line(&cluster, "snapshot uri db next")?;
     run_command(Command::new("nbdinfo").args(["--map=qemu:dirty-bitmap:nightly", &uri]))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn give_write_access_to_guest_whose_end_of_the_connection_was_reset() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    // The client's FIN is answered with a reset, and never reaches the gateway.
+    let rules = format!(
+        "add table ip reset_client; add chain ip reset_client input {{ type filter hook input priority 0; }}; \
+         add rule ip reset_client input tcp dport {NBD_PORT} reject with tcp reset"
+    );
+    run_command(cluster.get_network().create_command("nft").arg(rules))?;
+    drop(qemu);
+    run_command(cluster.get_network().create_command("nft").arg("delete table ip reset_client"))?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    run_command(cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]))?;
     cluster.close();
     Ok(())
 }

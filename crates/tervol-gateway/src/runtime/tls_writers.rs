@@ -1,0 +1,88 @@
+//! Tells a guest that reconnects over TLS from a second process with the same name and address.
+//!
+//! QEMU can accept a read-only export for good. So a new connection is read-only only if the writer's connection is shown to
+//! be alive at its client's end.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use rustix::net::sockopt::set_tcp_keepidle;
+use tervol_protocol::NbdPeer;
+use tokio::time::Instant;
+
+use super::driver::SharedCore;
+use super::writer_file::wait_until;
+use crate::{ClientId, ControlError};
+
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The lowest value that the kernel accepts.
+const KEEPALIVE_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// Exceeds the resolution of the kernel's TCP timestamps.
+const CLOCK_MARGIN: Duration = Duration::from_millis(30);
+
+/// The sockets of the connections that may write.
+#[derive(Default)]
+pub(super) struct TlsWriters(Mutex<BTreeMap<ClientId, Weak<OwnedFd>>>);
+
+impl TlsWriters {
+    /// The registration ends, and `socket` closes, when the result is dropped.
+    pub fn register_socket(&self, client_id: ClientId, socket: OwnedFd) -> Arc<OwnedFd> {
+        let socket = Arc::new(socket);
+        let mut sockets = self.0.lock().expect("no holder of the lock panics");
+        sockets.retain(|_, socket| socket.strong_count() > 0);
+        sockets.insert(client_id, Arc::downgrade(&socket));
+        socket
+    }
+
+    /// Returns once no other connection of `peer` may write to the client's volume, or that connection is shown to belong to
+    /// a running writer.
+    pub async fn resolve_conflict(
+        &self,
+        shard: &SharedCore,
+        client_id: ClientId,
+        peer: NbdPeer,
+    ) -> Result<(), ControlError> {
+        let start_time = Instant::now();
+        let is_resolved = || {
+            let mut state = shard.lock_state();
+            let Some(volume) = state.core.find_client_volume(client_id) else { return true };
+            let Some(other_id) = volume.write_access.find_client(peer) else { return true };
+            let is_confirmed = volume.write_access.is_confirmed(other_id);
+            drop(state);
+            is_confirmed && self.probe_socket(other_id, start_time)
+        };
+        wait_until(start_time + CONFLICT_TIMEOUT, is_resolved)
+            .await
+            .then_some(())
+            .ok_or(ControlError::AmbiguousWriter { peer })
+    }
+
+    /// Requests keepalive probes, which a closed socket answers with a reset. Returns whether the client's kernel has
+    /// acknowledged anything since `start_time`.
+    fn probe_socket(&self, client_id: ClientId, start_time: Instant) -> bool {
+        let socket = self.0.lock().expect("no holder of the lock panics").get(&client_id).and_then(Weak::upgrade);
+        let Some(socket) = socket else { return false };
+        let elapsed = start_time.elapsed();
+        set_tcp_keepidle(&socket, KEEPALIVE_IDLE_DURATION).is_ok()
+            && get_acknowledgment_age(&socket).is_ok_and(|age| age.is_some_and(|age| age + CLOCK_MARGIN < elapsed))
+    }
+}
+
+/// Returns the time since the last acknowledgment, or `None` unless the connection is established.
+fn get_acknowledgment_age(socket: &OwnedFd) -> io::Result<Option<Duration>> {
+    const TCP_ESTABLISHED: u8 = 1;
+    // SAFETY: `tcp_info` consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: `info` has `length` writable bytes.
+    if unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
+    } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    Ok((info.tcpi_state == TCP_ESTABLISHED).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())))
+}
