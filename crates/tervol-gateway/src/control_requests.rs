@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachmentGeneration, BootId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeConfig, VolumeId,
-    VolumeSummary,
+    AttachmentGeneration, BootId, ClusterId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeConfig,
+    VolumeId, VolumeSummary,
 };
 
 use crate::outputs::Outputs;
@@ -72,6 +72,8 @@ pub(crate) struct ControlRequests {
     attaches: BTreeMap<u64, PendingAttach>,
     pub are_attaches_paused: bool,
     detaches: BTreeMap<VolumeId, PendingDetach>,
+    /// The cluster of the latest attachment, and of all `detaches`.
+    cluster_id: Option<ClusterId>,
 }
 
 impl ControlRequests {
@@ -84,6 +86,7 @@ impl ControlRequests {
             attaches: BTreeMap::new(),
             are_attaches_paused: false,
             detaches: BTreeMap::new(),
+            cluster_id: None,
         }
     }
 
@@ -183,8 +186,26 @@ impl ControlRequests {
         }
     }
 
-    pub fn finish_detach_if(&mut self, volume_id: VolumeId, is_finished: impl FnOnce(Detach) -> bool) {
-        if self.detaches.get(&volume_id).is_some_and(|pending| is_finished(pending.detach)) {
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id
+    }
+
+    /// Drops the detaches of another cluster: controllers that have a volume of their own can no longer recover it.
+    pub fn set_cluster_id(&mut self, cluster_id: ClusterId) {
+        if self.cluster_id.replace(cluster_id).is_some_and(|previous_id| previous_id != cluster_id) {
+            self.detaches.clear();
+        }
+    }
+
+    /// Empty controllers answer with another `cluster_id` until their recovery starts.
+    pub fn finish_detach_if(
+        &mut self,
+        cluster_id: ClusterId,
+        volume_id: VolumeId,
+        is_finished: impl FnOnce(Detach) -> bool,
+    ) {
+        let detach = self.detaches.get(&volume_id).map(|pending| pending.detach);
+        if self.cluster_id.is_none_or(|own_id| own_id == cluster_id) && detach.is_some_and(is_finished) {
             self.detaches.remove(&volume_id);
         }
     }

@@ -22,13 +22,13 @@ impl GatewayCore {
         self.readers.handle_volume_change(&command);
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
-            ControlCommand::VolumeDeleted { volume_id, .. } => {
-                self.control_requests.finish_detach_if(volume_id, |_| true);
+            ControlCommand::VolumeDeleted { cluster_id, volume_id, .. } => {
+                self.control_requests.finish_detach_if(cluster_id, volume_id, |_| true);
                 self.end_attachment(volume_id, IoError::VolumeDeleted);
             }
             // A deposed leader may not know the grant yet, but its revision then precedes the attachment.
-            ControlCommand::NotGranted { volume_id, revision, .. } => {
-                self.control_requests.finish_detach_if(volume_id, |detach| revision > detach.revision);
+            ControlCommand::NotGranted { cluster_id, volume_id, revision, .. } => {
+                self.control_requests.finish_detach_if(cluster_id, volume_id, |detach| revision > detach.revision);
                 if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
                     self.end_attachment(volume_id, IoError::Fenced);
                 }
@@ -57,7 +57,7 @@ impl GatewayCore {
     fn handle_config(&mut self, now: Timestamp, config: VolumeConfig) {
         let gateway_id = self.gateway_id;
         self.control_requests.update_detach_after_takeover(now, &config);
-        self.control_requests.finish_detach_if(config.volume_id, |detach| {
+        self.control_requests.finish_detach_if(config.cluster_id, config.volume_id, |detach| {
             config.revision > detach.revision
                 && !config.has_attachment(Attachment { gateway_id, generation: detach.generation })
         });
@@ -88,7 +88,8 @@ impl GatewayCore {
             let volume_id = config.volume_id;
             let absent_writers = self.find_inherited_writers(&config).unwrap_or_default();
             self.end_attachment(volume_id, IoError::Fenced);
-            self.control_requests.finish_detach_if(volume_id, |_| true);
+            self.control_requests.set_cluster_id(config.cluster_id);
+            self.control_requests.finish_detach_if(config.cluster_id, volume_id, |_| true);
             self.outputs.counters.attachments += 1;
             let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
             volume.client_count = attach.clients.len();

@@ -5,7 +5,7 @@
 //! may have another number of them.
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::Timestamp;
+use tervol_protocol::{ClusterId, Timestamp};
 
 use super::GatewayCore;
 use super::shards::select_shard;
@@ -22,6 +22,9 @@ pub struct SavedState {
     /// The name and lock token of each unanswered attach. The controller may grant it, and it must then be detached.
     #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
     attaches: Vec<(String, Option<u64>)>,
+    /// The cluster of `detaches`.
+    #[serde(deserialize_with = "tervol_protocol::decode_since_version_4")]
+    cluster_id: Option<ClusterId>,
 }
 
 impl GatewayCore {
@@ -35,7 +38,9 @@ impl GatewayCore {
             shards.iter().find_map(find_client).unwrap_or(SavedClient::Volume(Err(IoError::NotAttached)))
         };
         let volumes = shards.iter().flat_map(|shard| shard.volumes.values());
+        let detaching_shard = shards.iter().find(|shard| !shard.control_requests.list_detaches().is_empty());
         SavedState {
+            cluster_id: detaching_shard.and_then(|shard| shard.control_requests.get_cluster_id()),
             attachments: volumes.map(AttachedVolume::save_state).collect(),
             detaches: shards.iter().flat_map(|shard| shard.control_requests.list_detaches()).collect(),
             attaches: shards.iter().flat_map(|shard| shard.control_requests.list_attaches()).collect(),
@@ -48,6 +53,9 @@ impl GatewayCore {
         let select_emptiest = |shards: &[&mut Self]| select_shard(shards, "");
         for attachment in state.attachments {
             shards[select_emptiest(shards)].restore_attachment(now, attachment);
+        }
+        if let Some(cluster_id) = state.cluster_id.filter(|_| shards[0].volumes.is_empty()) {
+            shards[0].control_requests.set_cluster_id(cluster_id);
         }
         for detach in state.detaches {
             shards[0].control_requests.start_detach(now, detach);
@@ -74,6 +82,7 @@ impl GatewayCore {
         let mut volume = AttachedVolume::restore_state(now, attachment, self.timeouts, &mut self.outputs);
         // A config that was pushed during the restart is lost.
         volume.is_config_stale = true;
+        self.control_requests.set_cluster_id(volume.config.cluster_id);
         self.volumes.insert(volume.config.volume_id, volume);
     }
 

@@ -80,3 +80,39 @@ fn detach_attachment_that_was_unanswered_at_reload() {
     scenario.run_for(FAILURE_TIMEOUT);
     assert_eq!(scenario.cluster.config.attachment, None);
 }
+
+fn create_pending_detach() -> Scenario {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.unreachable_nodes = vec![NodeId::Controller];
+    scenario.gateway.release_client(client_id);
+    scenario.run_for(FAILURE_TIMEOUT);
+    scenario.unreachable_nodes.clear();
+    scenario
+}
+
+/// Empty controllers are another cluster until their recovery starts.
+#[test]
+fn repeat_detach_that_another_cluster_has_answered() {
+    let mut scenario = create_pending_detach();
+    let VolumeConfig { cluster_id, volume_id, revision, .. } = scenario.cluster.config;
+    scenario.deliver_command(ControlCommand::VolumeDeleted {
+        cluster_id: ClusterId(!cluster_id.0),
+        volume_id,
+        revision,
+    });
+    scenario.run_for(FAILURE_TIMEOUT);
+    assert_eq!(scenario.cluster.config.attachment, None);
+    assert!(!scenario.gateway.has_attachments());
+}
+
+#[test]
+fn drop_detach_after_attaching_in_another_cluster() {
+    let mut scenario = create_pending_detach();
+    let config = Scenario::new().cluster.config;
+    let (cluster_id, volume_id) = (ClusterId(!config.cluster_id.0), VolumeId(config.volume_id.0 + 1));
+    scenario.cluster.config = VolumeConfig { cluster_id, volume_id, ..config };
+    let client_id = scenario.attach_volume("db", false).unwrap();
+    scenario.gateway.release_client(client_id);
+    scenario.run_for(FAILURE_TIMEOUT);
+    assert!(!scenario.gateway.has_attachments());
+}
