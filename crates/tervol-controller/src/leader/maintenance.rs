@@ -1,9 +1,48 @@
 //! Decides whether a server is safe to stop.
 
+use std::collections::BTreeSet;
+
 use tervol_protocol::{Member, ServerId, Timestamp};
 
 use super::view::VolumeView;
-use crate::api::{Health, ServerMode};
+use crate::ClusterState;
+use crate::api::{Health, ServerMode, UnclaimedState};
+
+/// Returns why a drain or removal of `server_id` leaves records on it that no volume has.
+pub(super) fn find_unclaimed_blocker(state: &ClusterState, server_id: ServerId) -> Option<String> {
+    let replica_ids: BTreeSet<_> = state.iter_unclaimed_ids(server_id).collect();
+    if replica_ids.is_empty() || state.get_servers()[&server_id].mode.allows_replicas() {
+        return None;
+    }
+    let volume = state.list_unclaimed_volumes().into_iter().find(|volume| {
+        volume.state != UnclaimedState::Obsolete && volume.replica_ids.iter().any(|id| replica_ids.contains(id))
+    })?;
+    Some(format!(
+        "the server's replica of volume {:?} is {} and cannot move: resolve it first, see `tervol recovery status`",
+        volume.name, volume.state
+    ))
+}
+
+/// Returns why the volume's replica cannot leave a server in `mode`.
+pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<String> {
+    // No status shows the health of a deleted volume, so it is named in every mode.
+    let is_deleted = view.record.is_deleted();
+    let has_online_learner = view.config.learners.iter().any(|learner| view.get_server(&learner.location).is_online());
+    let cause = match view.is_primary_online() {
+        false => "primary",
+        true if view.count_online_voters() < 2 && !has_online_learner => "quorum",
+        true => return None,
+    };
+    if mode.allows_replicas() && !is_deleted {
+        return None;
+    }
+    let (kind, remedy) = match view.describe_election_wait() {
+        _ if is_deleted => ("deleted volume", "start its servers, or run `tervol retention purge`".into()),
+        Some(election_wait) => ("volume", election_wait),
+        None => ("volume", "start its servers, or run `tervol volume recover` if they are lost".into()),
+    };
+    Some(format!("the {kind} {:?} has no {cause}, so its replicas cannot move: {remedy}", view.config.name))
+}
 
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.
 pub(super) fn find_stop_blocker(

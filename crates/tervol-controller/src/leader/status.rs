@@ -4,7 +4,7 @@ use tervol_protocol::{Learner, NodeId, ReplicaLocation, ServerId, Session, Times
 
 use super::Leader;
 use super::conditions::RepairStage;
-use super::maintenance::find_stop_blocker;
+use super::maintenance::{find_move_blocker, find_stop_blocker, find_unclaimed_blocker};
 use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
 use crate::api::{
@@ -112,15 +112,11 @@ impl<'a> StatusReader<'a> {
             let name = self.state.get_volumes()[volume_id].config.name.clone();
             Some(ApiError::PlacementImpossible { name, reason }.to_string())
         });
-        // No status shows the health of a deleted volume.
-        let placement_error = placement_error.or_else(|| {
-            let mut records = volume_ids.iter().map(|id| &self.state.get_volumes()[id]);
-            let record = records.find(|record| record.is_deleted() && !self.build_view(record).is_primary_online())?;
-            let remedy = "start its servers, or run `tervol retention purge`";
-            Some(format!(
-                "the deleted volume {:?} has no primary, so its replicas cannot move: {remedy}",
-                record.config.name
-            ))
+        let unclaimed_blocker = find_unclaimed_blocker(self.state, server_id);
+        let stop_blocker = stop_blocker.or(unclaimed_blocker.clone());
+        let placement_error = placement_error.or(unclaimed_blocker).or_else(|| {
+            let mut views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
+            views.find_map(|view| find_move_blocker(&view, record.mode))
         });
         let volumes = volume_ids.iter().map(|id| self.state.get_volumes()[id].config.name.clone()).collect();
         let waiting_volumes = (volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id])))

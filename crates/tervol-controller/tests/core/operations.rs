@@ -159,3 +159,18 @@ fn rebalance_by_capacity_within_rack_constraints() {
     let last_page = reader.list_servers(&page.next_after.unwrap(), 11);
     assert_eq!((page.servers.len(), last_page.servers.len(), last_page.next_after), (11, 1, None));
 }
+
+#[test]
+fn report_volume_without_quorum_as_cause_of_blocked_removal() {
+    for killed_indexes in [[0, 1], [1, 2]] {
+        let (mut fixture, server_ids) = Fixture::with_volume(6);
+        let killed_ids = killed_indexes.map(|index| server_ids[index]);
+        killed_ids.into_iter().for_each(|server_id| fixture.kill_server(server_id));
+        fixture.run_for(TIMEOUT * 5);
+        set_mode(&mut fixture, killed_ids[0], ServerMode::Removed).unwrap();
+        fixture.run_for(TIMEOUT * 5);
+        let error = get_details(&fixture, killed_ids[0]).placement_error;
+        let is_blocked = error.is_some_and(|error| error.contains("tervol volume recover"));
+        assert!(is_blocked, "killed_indexes={killed_indexes:?}");
+    }
+}

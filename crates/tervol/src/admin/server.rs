@@ -61,7 +61,7 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
     };
     client.api.set_server_mode(name, mode).await?;
     let spinner = create_spinner("");
-    let mut placeable_at = Instant::now();
+    let mut blocked_since = None;
     loop {
         let ServerDetails { status, stop_blocker, placement_error, .. } = client.api.get_server(name).await?;
         if status.mode != mode {
@@ -69,7 +69,7 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
         }
         let Some(stop_blocker) = stop_blocker else { break };
         match placement_error {
-            Some(error) if placeable_at.elapsed() > PLACEMENT_TIMEOUT => {
+            Some(error) if blocked_since.get_or_insert_with(Instant::now).elapsed() > PLACEMENT_TIMEOUT => {
                 let message = format!("{error}; server {name:?} stays in mode={mode} until `tervol server activate`");
                 // A removal that ends an election's wait needs no spare server.
                 if waiting_volumes.is_empty() || !are_volumes_available(client, &waiting_volumes).await? {
@@ -81,7 +81,7 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
                 ));
             }
             Some(_) => {}
-            None => placeable_at = Instant::now(),
+            None => blocked_since = None,
         }
         spinner.set_message(match mode {
             ServerMode::Maintenance => stop_blocker,

@@ -1,8 +1,9 @@
 //! Admin requests while a volume awaits its servers or the operator's decision.
 
-use tervol_controller::api::ApiError;
+use tervol_controller::api::{ApiError, ServerMode};
 
 use super::*;
+use crate::operations::{get_details, set_mode};
 
 /// `db` has one replica, on the first server. An earlier, deleted `db` is on the next two. Three servers are empty.
 fn recover_with_unconfirmed_volume() -> Fixture {
@@ -43,4 +44,20 @@ fn reserve_name_of_unconfirmed_volume_until_its_discard() {
         discard_volume(&mut fixture);
         fixture.execute(request).unwrap();
     }
+}
+
+#[test]
+fn block_drain_of_server_with_unconfirmed_replica() {
+    let mut fixture = recover_with_unconfirmed_volume();
+    let server_id = *fixture.servers.keys().next().unwrap();
+    for mode in [ServerMode::Maintenance, ServerMode::Draining, ServerMode::Removed] {
+        set_mode(&mut fixture, server_id, mode).unwrap();
+        let details = get_details(&fixture, server_id);
+        for message in [details.stop_blocker, details.placement_error] {
+            let is_blocked = message.is_some_and(|message| message.contains("tervol recovery status"));
+            assert_eq!(is_blocked, mode != ServerMode::Maintenance, "mode={mode}");
+        }
+    }
+    discard_volume(&mut fixture);
+    assert_eq!(get_details(&fixture, server_id).stop_blocker, None);
 }
