@@ -11,10 +11,10 @@ use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 use tervol_transport::Role;
 
+use crate::stored_revocations::wait_for_stored_revocation;
 use crate::support::*;
 
 const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
-const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn read_status(cluster: &LocalCluster) -> Result<Value> {
     Ok(serde_json::from_str(&run_line(cluster, "status --json")?)?)
@@ -43,12 +43,11 @@ fn refuse_revoked_gateway_after_restart_without_controllers() -> Result<()> {
     });
     run_line(&cluster, "credentials revoke leaked --role gateway --force")?;
     wait_until(TIMEOUT, || connect_leaked().err().context("the server lacks the revocation"))?;
+    wait_for_stored_revocation(&cluster, "server-1", &cluster.get_node("server-1")?.data_directory, "leaked")?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
     cluster.restart_node("server-1")?;
     wait_until(TIMEOUT, connect_valid)?;
-    expect_known_failure("accepts revoked credentials", || {
-        connect_leaked().err().map(drop).context("the restarted server accepts revoked credentials")
-    })?;
+    assert_closed(connect_leaked(), "the revoked gateway");
     cluster.close();
     Ok(())
 }
@@ -135,14 +134,8 @@ fn detach_volume_of_revoked_gateway() -> Result<()> {
     let cluster = start_cluster()?;
     let _client = cluster.create_volume("db", MIB)?.connect()?;
     run_line(&cluster, "credentials revoke gateway-1 --role gateway --force")?;
-    expect_known_failure("the revoked gateway is attached", || {
-        wait_until(DETACH_TIMEOUT, || {
-            ensure!(show_volume(&cluster, "db")?["attachment"].is_null(), "the revoked gateway is attached");
-            Ok(())
-        })
-    })?;
+    ensure!(show_volume(&cluster, "db")?["attachment"].is_null(), "the revoked gateway is attached");
     run_line(&cluster, "volume detach db --force")?;
-    wait_until_detached(&cluster, "db")?;
     cluster.close();
     Ok(())
 }
