@@ -155,7 +155,7 @@ impl Repair {
     pub fn choose_step(&mut self, view: &VolumeView) -> Option<RepairStep> {
         let config = view.config;
         self.failures.retain(|replica_id, _| config.find_learner(*replica_id).is_some());
-        if let Some(step) = abandon_oversized_copy(view) {
+        if let Some(step) = abandon_oversized_copy(view).or_else(|| end_orphaned_session(view)) {
             return Some(step);
         }
         if view.count_in_sync() + count_partitioned_leaving_members(view) >= REPLICA_COUNT {
@@ -378,18 +378,28 @@ fn abandon_oversized_copy(view: &VolumeView) -> Option<RepairStep> {
         server.is_online() && !server.space.has_reservation(volume_id)
     };
     view.config.learners.iter().filter(lacks_reservation).find_map(|learner| match learner.session_id {
-        Some(id) => {
-            let command = Command::EndSession {
-                volume_id,
-                replica_id: learner.location.replica_id,
-                session: Session { epoch: view.config.epoch, id },
-                reason: SessionEndReason::LearnerDiskFull,
-                has_progressed: false,
-            };
-            Some(RepairStep::Propose(command, Vec::new()))
-        }
+        Some(_) => build_session_end(view, learner, SessionEndReason::LearnerDiskFull),
         None => (!was_member(view, learner) && view.count_in_sync() >= 2).then(|| build_removal(view, learner)),
     })
+}
+
+/// Without an online member, no primary and no election ends a session, and its slot would block other rebuilds.
+fn end_orphaned_session(view: &VolumeView) -> Option<RepairStep> {
+    let learner = view.config.learners.iter().find(|learner| learner.session_id.is_some())?;
+    let lost_since = view.get_server(view.config.find_primary_location()?).lost_since?;
+    (view.count_online_voters() == 0 && view.has_passed(lost_since + view.timeouts.max_session_backoff))
+        .then(|| build_session_end(view, learner, SessionEndReason::Interrupted))?
+}
+
+fn build_session_end(view: &VolumeView, learner: &Learner, reason: SessionEndReason) -> Option<RepairStep> {
+    let command = Command::EndSession {
+        volume_id: view.config.volume_id,
+        replica_id: learner.location.replica_id,
+        session: Session { epoch: view.config.epoch, id: learner.session_id? },
+        reason,
+        has_progressed: false,
+    };
+    Some(RepairStep::Propose(command, Vec::new()))
 }
 
 fn was_member(view: &VolumeView, learner: &Learner) -> bool {

@@ -298,3 +298,13 @@ fn interrupt_a_copy_at_doubling_intervals_for_a_former_member_that_keeps_failing
     let (mut fixture, backup) = fail_sessions_of_last_backup();
     assert_eq!(end_sessions_for(&mut fixture, backup, TIMEOUT * 100), 7);
 }
+
+#[test]
+fn free_the_rebuild_slot_of_a_volume_without_running_members() {
+    let (mut fixture, [primary, backup, _]) = evict_dead_backup(4);
+    fixture.run_for(REPLACEMENT_DELAY);
+    let (spare, _) = fixture.find_session().unwrap();
+    [backup, primary].into_iter().for_each(|server_id| fixture.kill_server(server_id));
+    fixture.run_for(REPLACEMENT_DELAY * 2);
+    assert_eq!(fixture.core.get_state().get_servers()[&spare].load.target_count, 0);
+}
