@@ -48,9 +48,14 @@ impl Simulation {
         }
     }
 
+    /// What `status` reports, if a leader answers.
+    pub fn find_cluster_status(&self) -> Option<tervol_controller::api::ClusterStatus> {
+        let reader = self.controllers.leader.as_ref()?.read_status(self.get_local_time(crate::Address::Controller));
+        Some(reader.ok()?.get_cluster_status())
+    }
+
     /// What `status` reports as the time until full redundancy.
     pub(crate) fn estimate_repair_seconds(&self) -> Option<u64> {
-        let reader = self.controllers.leader.as_ref()?.read_status(self.get_local_time(crate::Address::Controller));
-        reader.ok()?.get_cluster_status().repair.remaining_seconds
+        self.find_cluster_status()?.repair.remaining_seconds
     }
 }

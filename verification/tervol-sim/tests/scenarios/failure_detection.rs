@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use tervol_controller::ElectionKind;
+use tervol_controller::api::Health;
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{Lane, Message};
 use tervol_sim::{Address, Client, CrashKind, LinkFault, RuleAction, Simulation, SimulationConfig};
 
@@ -19,6 +21,7 @@ define_tests!(
     keep_a_paused_primary_without_two_other_members,
     stop_electing_when_every_server_pauses,
     cooperate_with_different_failure_timeouts,
+    report_no_health_before_a_restarted_backup_is_confirmed,
 );
 
 /// Writes at queue depth 1, and returns the longest latency.
@@ -230,5 +233,22 @@ fn cooperate_with_different_failure_timeouts(seed: u64) -> Outcome {
         simulation.run_for(Duration::from_secs(30))?;
         assert_eq!((simulation.get_volume_config(0), expected.members.len()), (&expected, 3));
     }
+    simulation.finish().map(drop)
+}
+
+/// Until the backup has received the primary's commit LSN, an election would wait for the primary.
+fn report_no_health_before_a_restarted_backup_is_confirmed(seed: u64) -> Outcome {
+    let (mut simulation, _, [_, backup, _]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.add_rule(RuleAction::Hold, move |envelope| {
+        envelope.destination == Address::Server(backup) && matches!(envelope.message, Message::Primary(_))
+    });
+    simulation.restart_server(backup, CrashKind::Process);
+    simulation.run_for(simulation.get_config().failure_timeout / 2)?;
+    let health = simulation.find_cluster_status().map(|status| status.health);
+    let check_health = || {
+        anyhow::ensure!(health != Some(Health::Healthy), "healthy with an unconfirmed backup");
+        Ok(())
+    };
+    expect_known_failure("healthy with an unconfirmed backup", check_health).unwrap();
     simulation.finish().map(drop)
 }
