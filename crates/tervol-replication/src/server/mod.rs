@@ -64,6 +64,7 @@ impl ServerState {
             limits,
             settings: RebuildSettings::default(),
             is_disk_full: false,
+            is_reserve_low: false,
             responsive_since: Timestamp::default(),
         };
         Self {
@@ -96,6 +97,10 @@ impl ServerState {
 
     pub fn set_rebuild_settings(&mut self, settings: RebuildSettings) {
         self.environment.settings = settings;
+    }
+
+    pub fn set_reserve_low(&mut self, is_reserve_low: bool) {
+        self.environment.is_reserve_low = is_reserve_low;
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {

@@ -271,6 +271,10 @@ impl Simulation {
         state.capacity_bytes = free_bytes.map(|free_bytes| state.get_used_bytes() + free_bytes);
     }
 
+    pub fn get_used_bytes(&self, server: usize) -> u64 {
+        self.servers[server].get_used_bytes()
+    }
+
     /// The next write or flush returns EIO. The server must then exit, and loses its unflushed writes.
     pub fn fail_next_write(&mut self, server: usize) {
         trace!(self, "FAULT the next write of server-{server} fails");

@@ -22,6 +22,7 @@ define_tests!(
     limit_partial_trims_of_blocks_shared_with_clone,
     limit_partial_trims_of_all_volumes_together,
     move_shared_data_off_full_servers,
+    keep_reserve_during_catch_up_on_full_disk,
     leave_filling_server
 );
 
@@ -214,6 +215,27 @@ fn move_shared_data_off_full_servers(seed: u64) -> Outcome {
     members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64) / 8));
     simulation.run_for(OBSERVATION_DURATION)?;
     write_range(&mut simulation, client, 0..WRITE_BYTES)?;
+    simulation.finish().map(drop)
+}
+
+/// The base lane reaches the new blocks before the trimmed ones.
+fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_small_cluster(seed, 3)?;
+    write_range(&mut simulation, client, DATA_BYTES..3 * DATA_BYTES)?;
+    simulation.isolate_node(Address::Server(b));
+    let trim = simulation.submit_trim(client, DATA_BYTES..3 * DATA_BYTES);
+    simulation.wait_for_success(TIMEOUT, trim)?;
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    limit_free_space(&mut simulation, b, -(DATA_BYTES as i64) * 5 / 16);
+    simulation.run_for(OBSERVATION_DURATION)?;
+    let used_bytes = simulation.get_used_bytes(b);
+    simulation.heal_network();
+    simulation.run_for(OBSERVATION_DURATION)?;
+    let growth_bytes = simulation.get_used_bytes(b).saturating_sub(used_bytes);
+    assert!(growth_bytes < DATA_BYTES / 16, "growth_bytes={growth_bytes}");
+    let trim = simulation.submit_trim(client, 0..DATA_BYTES);
+    simulation.wait_for_success(TIMEOUT, trim)?;
+    simulation.wait_for_promotion(b)?;
     simulation.finish().map(drop)
 }
 
