@@ -12,6 +12,7 @@ pub mod fuzz_target;
 #[cfg(test)]
 mod fuzz_tests;
 mod handshake;
+mod hangup;
 mod listener;
 mod memory;
 mod reply;
@@ -25,6 +26,7 @@ pub use connection::suspension::{ConnectionState, IdleConnection};
 pub use connection::{
     ConnectionError, MAX_CONNECTION_REQUESTS, OpenExport, SecuredHandshake, await_starttls, serve_connection,
 };
+pub use hangup::cancel_at_hangup;
 pub use listener::{ListenError, Listener, format_export_uri, format_tls_uri};
 pub use memory::{ExportMemory, MAX_PAYLOAD_BYTES, MemoryPool};
 pub use server::Server;

@@ -1,6 +1,7 @@
 //! Accepts the connections of a [`Listener`], serves each in its own task, and suspends them for a restart.
 
 use std::convert::Infallible;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::connection::suspension::{IdleConnection, Phase};
-use crate::{Backend, ConnectionError, Export, Listener};
+use crate::{Backend, ConnectionError, Export, Listener, cancel_at_hangup};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 1024;
@@ -92,7 +93,8 @@ async fn negotiate_export<B: Backend>(
     // The default size is only slower.
     let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
     let backend = backend.bind_peer(&stream).await?;
-    IdleConnection::negotiate(stream, &*backend).await
+    let socket = stream.as_fd().try_clone_to_owned()?;
+    cancel_at_hangup(socket, false, IdleConnection::negotiate(stream, &*backend)).await.unwrap_or(Ok(None))
 }
 
 async fn log_error<T>(connection: impl Future<Output = Result<Option<T>, ConnectionError>>) -> Option<T> {

@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls};
+use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls, cancel_at_hangup};
 use tervol_protocol::{GatewayId, NbdPeer};
 use tervol_transport::{CertificateInfo, Credentials, Role, TrustError, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
@@ -111,7 +111,9 @@ async fn serve_socket(
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
     let backend = backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip()), lock_token, filter);
     let serve_stream = async {
-        match handshake.negotiate_export(&mut stream, &backend).await? {
+        let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
+        let result = cancel_at_hangup(socket, true, handshake.negotiate_export(&mut stream, &backend)).await;
+        match result.transpose()?.flatten() {
             Some(export) if export.get_export().is_read_only() => serve_on_shard(stream, export).await,
             Some(export) => {
                 let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;

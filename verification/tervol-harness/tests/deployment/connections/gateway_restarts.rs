@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
@@ -242,6 +243,26 @@ fn give_write_access_to_guest_whose_end_of_the_connection_was_reset() -> Result<
     run_command(cluster.get_network().create_command("nft").arg("delete table ip reset_client"))?;
     let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
     run_command(cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn reload_gateway_after_client_has_left_during_rollback() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    run_line(&cluster, "snapshot create db first")?;
+    cluster.list_node_names("server")?.iter().try_for_each(|server| cluster.pause_node(server))?;
+    let _rollback = ChildGuard::spawn(cluster.create_tervol_command().args(["snapshot", "rollback", "db@first"]))?;
+    // A client that precedes the rollback, or leaves before the gateway has read its option, passes too.
+    std::thread::sleep(Duration::from_secs(1));
+    let mut socket = UnixStream::connect(uri.split_once("?socket=").context("the URI has no socket")?.1)?;
+    socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02db")?;
+    std::thread::sleep(Duration::from_secs(1));
+    socket.shutdown(std::net::Shutdown::Both)?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    cluster.list_node_names("server")?.iter().try_for_each(|server| cluster.resume_node(server))?;
     cluster.close();
     Ok(())
 }
