@@ -18,6 +18,9 @@ fences all clients that may be older. Only the choice of the writer depends on t
 was restarted during the upgrade.
 
 **Cost.** One small file write per writable connection, and one commit per new writer over TLS. Without controllers, such a writer is refused.
+All writers are refused while the socket's directory is read-only, because the outdated file cannot be removed.
+
+**Regression.** A model tester flipped one bit of the file, and its replay admitted a second writer. The file now has a CRC32C (`load_only_intact_state_of_this_kernel_boot`).
 
 **Limit.** Two clients that may both predate the upgrade cannot be told apart, because 0.1.0 left no record. The first to connect becomes the writer.
 

@@ -10,6 +10,7 @@ use std::sync::Mutex;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tervol_protocol::compute_checksum;
 
 use super::socket_peer::get_kernel_boot_id;
 
@@ -41,7 +42,11 @@ impl StateFile {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 result => result?,
             };
-            match postcard::take_from_bytes::<(u32, u64)>(&bytes)? {
+            let (bytes, checksum) = bytes.split_last_chunk().ok_or("it has no checksum")?;
+            if compute_checksum(bytes) != u32::from_le_bytes(*checksum) {
+                return Err("its checksum is wrong".into());
+            }
+            match postcard::take_from_bytes::<(u32, u64)>(bytes)? {
                 ((_, kernel_boot_id), _) if kernel_boot_id != get_kernel_boot_id() => Ok(None),
                 ((FORMAT_VERSION, _), remainder) => Ok(Some(postcard::from_bytes(remainder)?)),
                 ((version, _), _) => Err(format!("format_version={version} is not {FORMAT_VERSION}").into()),
@@ -56,8 +61,9 @@ impl StateFile {
     pub fn save_state<T: Serialize>(&self, build_state: impl FnOnce() -> Option<T>) -> Result<(), SaveError> {
         let mut saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
         let Some(state) = build_state() else { return Ok(()) };
-        let bytes =
+        let mut bytes =
             postcard::to_stdvec(&(FORMAT_VERSION, get_kernel_boot_id(), state)).expect("the state is encodable");
+        bytes.extend(compute_checksum(&bytes).to_le_bytes());
         if bytes != *saved_bytes {
             saved_bytes.clear();
             self.replace_file(&bytes).map_err(|error| SaveError { path: self.path.clone(), error })?;
@@ -102,7 +108,11 @@ mod tests {
         file.save_state(|| Some(7u64)).unwrap();
         file.save_state(|| None::<u64>).unwrap();
         assert_eq!(file.load_state(), Some(7u64));
-        for bytes in [Vec::new(), postcard::to_stdvec(&(FORMAT_VERSION, !get_kernel_boot_id(), 7u64)).unwrap()] {
+        let mut bytes_of_other_boot = postcard::to_stdvec(&(FORMAT_VERSION, !get_kernel_boot_id(), 7u64)).unwrap();
+        bytes_of_other_boot.extend(compute_checksum(&bytes_of_other_boot).to_le_bytes());
+        let mut damaged_bytes = fs::read(&file.path).unwrap();
+        *damaged_bytes.iter_mut().nth_back(size_of::<u32>()).unwrap() ^= 1;
+        for bytes in [Vec::new(), bytes_of_other_boot, damaged_bytes] {
             fs::write(&file.path, bytes).unwrap();
             assert_eq!(file.load_state::<u64>(), None);
         }
