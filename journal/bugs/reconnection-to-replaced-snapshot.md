@@ -10,10 +10,13 @@
 assumption that the gateway cannot recognize a client. It identifies readers as it does writers, and saves each open connection's IDs in a file beside its socket. A client
 that has not closed its connection is refused any other snapshot of that name.
 
-**Cost.** A stored URI no longer follows a snapshot's rotation. A connection by bare name costs one small file write. If such a client over TLS is killed, its host needs
-`snapshot uri` once after the next rotation.
+**Cost.** A stored URI no longer follows a snapshot's rotation. A connection by bare name costs one small file write. It is refused if that fails. If such a client over TLS loses
+its connection, its host needs `snapshot uri` for all later snapshots of that name.
+
+**Regressions.** A model tester showed that another process of that host cleared the entry, so only an identified process does now. A reload also left the entry of a
+deleted snapshot's open connection behind. Such a connection now takes over its process's remaining entry.
 
 **Limit.** The file does not outlive a reboot of the gateway's machine, although a client over TLS does.
 
 **Tests.** `refuse_uri_of_replaced_snapshot`, `refuse_reconnection_by_name_to_replaced_snapshot`,
-`refuse_replaced_snapshot_only_to_process_that_lost_its_connection` and `refuse_replaced_snapshot_to_absent_host_until_it_states_the_ids`.
+`refuse_replaced_snapshot_only_to_process_that_lost_its_connection` and `refuse_replaced_snapshot_to_absent_host_unless_it_states_the_ids`.

@@ -77,10 +77,19 @@ struct ReaderState {
 impl ReaderState {
     /// An absent client with an older `last_base_id` remains, so that it also limits the next reconnection.
     fn add_client(&mut self, client_id: ClientId, client: ReadingClient) {
-        if let Some(index) = self.absent_clients.iter().position(|absent| *absent == client) {
+        // Another process with the same name and address looks like the client's return, so only an identified one counts.
+        if client.peer.is_identified()
+            && let Some(index) = self.absent_clients.iter().position(|absent| *absent == client)
+        {
             self.absent_clients.remove(index);
         }
         self.connected_clients.insert(client_id, client);
+    }
+
+    /// The file lists the connected clients last, so after a reload the newest match is an inherited connection.
+    fn take_newest_entry(&mut self, is_match: impl Fn(&ReadingClient) -> bool) -> Option<ReadingClient> {
+        let index = self.absent_clients.iter().rposition(is_match)?;
+        self.absent_clients.remove(index)
     }
 
     fn add_absent_clients(&mut self, clients: impl IntoIterator<Item = ReadingClient>) {
@@ -123,15 +132,7 @@ impl ReaderFile {
 
     /// Fails if `client` may be reconnecting to an export that was replaced.
     pub fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
-        if !client.has_stated_ids {
-            return self.lock_state().check_client(client);
-        }
-        // Such a peer has no exit, so only its explicit choice of the new export ends the refusal.
-        if !client.peer.is_identified() {
-            self.lock_state().absent_clients.retain(|absent| !absent.has_other_ids_under_same_name(client));
-            self.removals.notify_one();
-        }
-        Ok(())
+        if client.has_stated_ids { Ok(()) } else { self.lock_state().check_client(client) }
     }
 
     /// Returns the newest bitmap base that `client` may get, if it may be reconnecting.
@@ -162,14 +163,23 @@ impl ReaderFile {
     /// For a connection that a reload has passed on without its export name. The predecessor's entry replaces `client`.
     pub fn restore_client(&self, client_id: ClientId, client: ReadingClient) {
         let mut state = self.lock_state();
-        let saved = state.absent_clients.iter().rfind(|saved| saved.has_same_peer_and_ids(&client)).cloned();
-        state.add_client(client_id, saved.unwrap_or(client));
+        let client = state.take_newest_entry(|saved| saved.has_same_peer_and_ids(&client)).unwrap_or(client);
+        state.connected_clients.insert(client_id, client);
+    }
+
+    /// For an inherited connection whose export has ended, so that its IDs are unknown. Must follow every [`Self::restore_client`].
+    pub fn restore_failed_client(&self, client_id: ClientId, peer: NbdPeer) {
+        let mut state = self.lock_state();
+        if let Some(client) = state.take_newest_entry(|saved| saved.peer == peer) {
+            state.connected_clients.insert(client_id, client);
+        }
     }
 
     pub fn mark_client_absent(&self, client_id: ClientId) {
         let mut state = self.lock_state();
         let client = state.connected_clients.remove(&client_id);
-        state.add_absent_clients(client);
+        let new_client = client.filter(|client| !state.absent_clients.contains(client));
+        state.add_absent_clients(new_client);
     }
 
     pub fn remove_client(&self, client_id: ClientId) {
@@ -230,7 +240,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn refuse_replaced_snapshot_to_absent_host_until_it_states_the_ids() {
+    async fn refuse_replaced_snapshot_to_absent_host_unless_it_states_the_ids() {
         let directory = tempfile::tempdir().unwrap();
         let file = ReaderFile::load(&directory.path().join("nbd.sock"));
         admit_client(&file, ClientId(1), build_remote_client(1)).await.unwrap();
@@ -240,9 +250,11 @@ mod tests {
         assert!(admit_client(&file, ClientId(3), client.clone()).await.is_err());
         file.mark_client_absent(ClientId(2));
         file.remove_client(ClientId(2));
+        admit_client(&file, ClientId(8), build_remote_client(2)).await.unwrap();
+        file.remove_client(ClientId(8));
         assert!(admit_client(&file, ClientId(4), client.clone()).await.is_err());
         admit_client(&file, ClientId(5), ReadingClient { lock_token: Some(2), ..client.clone() }).await.unwrap();
         admit_client(&file, ClientId(6), ReadingClient { has_stated_ids: true, ..client.clone() }).await.unwrap();
-        admit_client(&file, ClientId(7), client).await.unwrap();
+        assert!(admit_client(&file, ClientId(7), client).await.is_err());
     }
 }

@@ -67,6 +67,7 @@ impl Servers {
     ) -> io::Result<Self> {
         let shards = backend.shards.get_all();
         let mut nbd_connections = Vec::new();
+        let mut failed_readers = Vec::new();
         for (&(shard_index, client_id), (socket, size_bytes, saved)) in clients.iter().zip(state.nbd_connections) {
             let export =
                 VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, saved.is_read_only());
@@ -83,8 +84,13 @@ impl Servers {
                 && let Some(reader) = ReadingClient::describe_client(&state.core, client_id, &name, peer, None)
             {
                 backend.reader_file.restore_client(client_id, reader);
+            } else {
+                failed_readers.push((client_id, peer));
             }
             nbd_connections.push(connection);
+        }
+        for (client_id, peer) in failed_readers {
+            backend.reader_file.restore_failed_client(client_id, peer);
         }
         let listener = Listener::restore(adopt_descriptor(state.listener)?, &config.socket_path)?;
         Ok(Self { nbd: Server::new(listener, backend.clone(), nbd_connections) })

@@ -72,6 +72,22 @@ fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
 }
 
 #[test]
+fn forget_reader_that_closes_deleted_snapshot_after_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
+    run_line(&cluster, "snapshot create db nightly")?;
+    let mut reader = NbdClient::connect(&uri)?;
+    replace_snapshot(&cluster)?;
+    assert!(reader.read_at(0, 1).is_err());
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    drop(reader);
+    NbdClient::connect(&uri)?.read_at(0, 1)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn refuse_replaced_snapshot_only_to_process_that_lost_its_connection() -> Result<()> {
     let cluster = start_cluster()?;
     let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
