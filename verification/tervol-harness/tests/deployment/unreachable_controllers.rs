@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::run_command;
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -121,10 +120,8 @@ fn keep_write_access_for_unrecorded_writer_after_gateway_crash() -> Result<()> {
     writer.write_at(0, &[1; 4096])?;
     cluster.kill_node("gateway-1")?;
     cluster.start_all_nodes()?;
-    expect_known_failure("a second process has written", || {
-        let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write -P 2 0 4k"]));
-        result.err().map(drop).context("a second process has written")
-    })?;
+    let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write -P 2 0 4k"]));
+    result.err().map(drop).context("a second process has written")?;
     cluster.close();
     Ok(())
 }
@@ -147,12 +144,9 @@ fn report_no_stale_size_from_isolated_gateway() -> Result<()> {
     let _client = volume.connect()?;
     cluster.isolate_node("gateway-1")?;
     run_line(&cluster, "volume resize db --size 2MiB")?;
-    expect_known_failure("size_bytes=Some(1048576)", || {
-        // A refused connection is correct too.
-        let size_bytes = volume.connect().ok().map(|client| client.get_size_bytes());
-        ensure!(size_bytes.is_none_or(|size| size == 2 * MIB), "a new connection has size_bytes={size_bytes:?}");
-        Ok(())
-    })?;
+    // A refused connection is correct too.
+    let size_bytes = volume.connect().ok().map(|client| client.get_size_bytes());
+    ensure!(size_bytes.is_none_or(|size| size == 2 * MIB), "a new connection has size_bytes={size_bytes:?}");
     cluster.close();
     Ok(())
 }
