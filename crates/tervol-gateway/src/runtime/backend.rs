@@ -89,6 +89,11 @@ impl VolumeBackend {
         self.filter.as_ref().map_or(Ok(()), |filter| filter.check_export(name))
     }
 
+    fn build_locked_name(&self, name: &str) -> String {
+        let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
+        self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token))
+    }
+
     /// Returns a read-only export.
     async fn attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
         let (sender, receiver) = oneshot::channel();
@@ -117,7 +122,7 @@ impl VolumeBackend {
     async fn open_snapshot(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
         let name = strip_pin(pinned_name);
         self.check_export(name)?;
-        if !self.is_read_only(name) {
+        if !is_snapshot_name(name) {
             return Err(ExportError::Unknown { name: pinned_name.to_owned() });
         }
         self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name)
@@ -188,12 +193,12 @@ impl Backend for VolumeBackend {
     }
 
     fn is_read_only(&self, name: &str) -> bool {
-        name.contains(SNAPSHOT_SEPARATOR)
+        is_snapshot_name(name) || strip_pin(name).ends_with(READ_ONLY_SUFFIX)
     }
 
     /// A snapshot has a bitmap for each snapshot of its volume, in which the changes between the two are dirty.
     async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
-        if !self.is_read_only(name) {
+        if !is_snapshot_name(name) {
             return Ok(Vec::new());
         }
         let export = self.open_snapshot(name).await?;
@@ -210,21 +215,20 @@ impl Backend for VolumeBackend {
     }
 
     async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
-        if self.is_read_only(name) {
+        if is_snapshot_name(name) {
             return Ok(self.open_snapshot(name).await?.get_size_bytes());
         }
         self.check_export(name)?;
-        let volumes = self
-            .query_volumes(Some(name.strip_suffix(READ_ONLY_SUFFIX).unwrap_or(name)))
-            .await
-            .map_err(convert_control_error)?;
+        let locked_name = self.build_locked_name(name);
+        let volumes =
+            self.query_volumes(Some(split_locked_name(&locked_name).0)).await.map_err(convert_control_error)?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
     }
 
     async fn open_export(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
         let name = strip_pin(pinned_name);
         self.check_export(name)?;
-        if self.is_read_only(name) {
+        if is_snapshot_name(name) {
             let export = self.open_snapshot(pinned_name).await?;
             let client = self.describe_client(&export, pinned_name)?;
             self.reader_file.check_client(&client).map_err(convert_control_error)?;
@@ -235,8 +239,7 @@ impl Backend for VolumeBackend {
         let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
         // The IDs are known only after the attach, which must not fence a guest for a client that is then refused.
         let may_force = self.is_attach_forced && is_writer && name == pinned_name;
-        let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
-        let locked_name = self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token));
+        let locked_name = self.build_locked_name(name);
         let mut export = loop {
             // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
             let result = match self.attach_client(&locked_name, may_force && name.ends_with(FORCE_SUFFIX)).await {
@@ -411,6 +414,10 @@ impl Drop for ClientGuard {
             }
         });
     }
+}
+
+fn is_snapshot_name(name: &str) -> bool {
+    name.contains(SNAPSHOT_SEPARATOR)
 }
 
 fn convert_output(output: IoOutput) -> CommandOutput {

@@ -3,6 +3,7 @@
 mod audit;
 mod connections;
 mod enforcement;
+mod export_info;
 mod false_success;
 mod leftovers;
 mod misread_input;

@@ -1,0 +1,40 @@
+//! What a client learns about an export without opening it.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::support::*;
+
+const OPT_INFO: u32 = 6;
+const OPT_GO: u32 = 7;
+const REP_INFO: u32 = 3;
+
+/// Returns the payload of NBD_INFO_EXPORT, which has the size and the transmission flags.
+fn query_export(socket_path: &str, option: u32, name: &str) -> Result<[u8; 12]> {
+    let mut socket = UnixStream::connect(socket_path)?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.read_exact(&mut [0; 18])?;
+    let fields = [option, name.len() as u32 + 6, name.len() as u32].map(u32::to_be_bytes).concat();
+    socket.write_all(&[b"\0\0\0\x03IHAVEOPT", fields.as_slice(), name.as_bytes(), &[0; 2]].concat())?;
+    let (mut header, mut payload) = ([0; 20], [0; 12]);
+    socket.read_exact(&mut header)?;
+    ensure!(header[12..16] == REP_INFO.to_be_bytes(), "option={option} for name={name} has reply header={header:?}");
+    socket.read_exact(&mut payload)?;
+    Ok(payload)
+}
+
+#[test]
+fn report_same_export_for_info_and_go() -> Result<()> {
+    let cluster = start_cluster()?;
+    for (index, suffix) in ["", "+read-only", "+5", "+force"].into_iter().enumerate() {
+        let uri = cluster.create_volume(&format!("db{index}"), MIB)?.uri;
+        let socket_path = uri.split_once("?socket=").context("the URI has no socket")?.1;
+        let name = format!("db{index}{suffix}");
+        let info = query_export(socket_path, OPT_INFO, &name)?;
+        assert_eq!(info, query_export(socket_path, OPT_GO, &name)?, "name={name}");
+    }
+    cluster.close();
+    Ok(())
+}
