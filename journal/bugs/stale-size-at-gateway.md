@@ -16,6 +16,9 @@ that the controllers have not committed.
 **Second fix.** Without an answer in 2 s, the gateway still used its own copy, and a deposed primary answered with its old size. The primary now confirms its epoch
 first, as for a read. After 2 s the gateway also asks the controllers, and after 10 s it refuses the connection.
 
+**Third fix.** The second one answered no query while a resize was pending. A model tester stopped the controllers during a resize, and the available volume
+refused every new connection. The primary now answers with the pending size once its record is saved (`connect_during_pending_resize_without_controllers`).
+
 **Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 
 **Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,

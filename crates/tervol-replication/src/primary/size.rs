@@ -28,6 +28,12 @@ impl VolumeSize {
         }
     }
 
+    /// Returns `None` until a pending resize is known to be saved, because an earlier primary may have completed it.
+    pub fn find_saved_size_bytes(&self, local: &LocalState, saved_lsn: Lsn) -> Option<u64> {
+        let is_saved = local.config.pending_size_bytes.is_none() || saved_lsn >= self.lsn;
+        is_saved.then(|| local.config.get_target_size_bytes())
+    }
+
     pub fn report_saved_size(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
         let Some(size_bytes) = local.config.pending_size_bytes.filter(|_| saved_lsn >= self.lsn) else { return };
         if !self.is_reported || is_heartbeat {

@@ -31,11 +31,17 @@ impl SizeQueries {
         self.0.push_back(query);
     }
 
-    pub fn send_replies(&mut self, local: &LocalState, context: &mut Context, confirmed_probe_sequence: u64) {
+    pub fn send_replies(
+        &mut self,
+        local: &LocalState,
+        context: &mut Context,
+        saved_size_bytes: Option<u64>,
+        confirmed_probe_sequence: u64,
+    ) {
         while let Some(query) = self.0.pop_front_if(|query| query.probe_sequence <= confirmed_probe_sequence) {
-            // A pending resize may already have returned, so the gateway must repeat its query.
-            if local.config.pending_size_bytes.is_none() {
-                let reply = GuestReplyBody::Size { query_id: query.query_id, size_bytes: local.config.size_bytes };
+            // Without a saved size, the gateway must repeat its query.
+            if let Some(size_bytes) = saved_size_bytes {
+                let reply = GuestReplyBody::Size { query_id: query.query_id, size_bytes };
                 stream::send_reply(context, query.gateway, local.config.volume_id, query.stream_id, reply);
             }
         }

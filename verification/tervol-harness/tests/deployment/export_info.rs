@@ -1,9 +1,11 @@
-//! What a client learns about an export without opening it.
+//! What a client learns about an export in its handshake.
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result, ensure};
+use tervol_harness::process::ChildGuard;
+use tervol_harness::{ClusterOptions, LocalCluster, Role, wait_until};
 
 use crate::support::*;
 
@@ -35,6 +37,33 @@ fn report_same_export_for_info_and_go() -> Result<()> {
         let info = query_export(socket_path, OPT_INFO, &name)?;
         assert_eq!(info, query_export(socket_path, OPT_GO, &name)?, "name={name}");
     }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn connect_during_pending_resize_without_controllers() -> Result<()> {
+    // The paused backups must not be evicted.
+    let extra_arguments = ["--wal-size=8MiB", "--failure-timeout=30s"].map(String::from).into();
+    let cluster = LocalCluster::start(ClusterOptions { server_count: 3, extra_arguments, ..Default::default() })?;
+    cluster.get_network().enter_namespace()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut guest = volume.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let primary = cluster.find_server("db", Role::Primary)?;
+    let mut backups = cluster.list_node_names("server")?;
+    backups.retain(|name| *name != primary);
+    backups.iter().try_for_each(|name| cluster.pause_node(name))?;
+    let _resize = ChildGuard::spawn(cluster.create_tervol_command().args(["volume", "resize", "db", "--size=2MiB"]))?;
+    wait_until(TIMEOUT, || {
+        show_volume(&cluster, "db")?["pending_size_bytes"].as_u64().context("no resize is pending")
+    })?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    backups.iter().try_for_each(|name| cluster.resume_node(name))?;
+    guest.write_at(0, &[2; 4096])?;
+    // Both sizes are correct, because the resize has not returned.
+    let mut client = volume.connect()?;
+    client.write_at(client.get_size_bytes() - 4096, &[3; 4096])?;
     cluster.close();
     Ok(())
 }
