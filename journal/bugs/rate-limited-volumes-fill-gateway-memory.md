@@ -8,6 +8,9 @@
 
 **Fix.** Volumes with limits first reserve from a share that is 32 MiB smaller than the pool, so any request of another volume fits beside them.
 
-**Cost.** If all volumes have limits, 32 MiB stay unused. Volumes with limits can still delay each other's large requests.
+**Second fix.** A model tester showed that a volume with a limit of 1,000,000 IOPS then waited for that share while the pool had room. A request now needs the
+share only if its volume's limits take over a second for all that the volume holds.
 
-**Test.** `write_while_rate_limited_volume_holds_gateway_memory`.
+**Cost.** If all volumes are throttled, 32 MiB stay unused. Throttled volumes can still delay each other's large requests.
+
+**Test.** `write_while_rate_limited_volume_holds_gateway_memory` and `admit_request_within_its_limits_while_throttled_exports_fill_their_share`.

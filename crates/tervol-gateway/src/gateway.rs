@@ -208,12 +208,14 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
     }
 
-    /// Returns whether the client's volume has a limit on its IOPS or its bandwidth. The readers of snapshots count too, so that
+    /// Returns the rates at which the client's requests release their memory. For a snapshot's reader it assumes 0, so that
     /// stopped ones cannot fill the memory of the guests.
-    pub(crate) fn is_rate_limited(&mut self, client_id: ClientId) -> bool {
-        let limits = self.find_client_volume(client_id).map(|volume| volume.config.limits);
-        self.readers.contains_client(client_id)
-            || limits.is_some_and(|limits| limits.max_iops.or(limits.max_bytes_per_second).is_some())
+    pub(crate) fn get_client_limits(&mut self, client_id: ClientId) -> tervol_protocol::IoLimits {
+        let mut limits = self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default();
+        if self.readers.contains_client(client_id) {
+            limits.max_bytes_per_second = Some(0);
+        }
+        limits
     }
 
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.

@@ -1,7 +1,7 @@
 //! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -64,7 +64,8 @@ impl MemoryPool {
         let memory = Arc::new(ExportMemory {
             tiers: std::array::from_fn(create_tier),
             reader_reserve: self.reader_reserve.clone(),
-            is_rate_limited: AtomicBool::new(false),
+            max_iops: AtomicU64::new(u64::MAX),
+            max_bytes_per_second: AtomicU64::new(u64::MAX),
             waiting_writes: Arc::default(),
             wait_count: self.wait_count.clone(),
         });
@@ -82,7 +83,8 @@ impl MemoryPool {
 pub struct ExportMemory {
     tiers: [Tier; 3],
     reader_reserve: Arc<Budget>,
-    is_rate_limited: AtomicBool,
+    max_iops: AtomicU64,
+    max_bytes_per_second: AtomicU64,
     /// Each write that waits in `reserve_bytes` holds a read guard until it has its payload and starts.
     waiting_writes: Arc<RwLock<()>>,
     wait_count: Arc<AtomicU64>,
@@ -130,13 +132,22 @@ impl Reservation {
 
 impl ExportMemory {
     /// The requests of a rate-limited export can hold their memory for minutes, so they must not fill the pool.
-    pub fn set_rate_limited(&self, is_rate_limited: bool) {
-        self.is_rate_limited.store(is_rate_limited, Ordering::Relaxed);
+    pub fn set_rate_limits(&self, max_iops: Option<u64>, max_bytes_per_second: Option<u64>) {
+        self.max_iops.store(max_iops.unwrap_or(u64::MAX), Ordering::Relaxed);
+        self.max_bytes_per_second.store(max_bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Returns whether the limits need over a second for `byte_count` and the export's other requests in the last tier.
+    /// It assumes that those have the same size.
+    fn is_rate_limited(&self, byte_count: u32) -> bool {
+        let held_bytes = EXPORT_TIER_BYTES[2] - self.tiers[2].export.semaphore.available_permits();
+        let iops_bytes = self.max_iops.load(Ordering::Relaxed).saturating_mul(byte_count.into());
+        held_bytes as u64 + u64::from(byte_count) > iops_bytes.min(self.max_bytes_per_second.load(Ordering::Relaxed))
     }
 
     /// Never overtakes a request that waits for the same tier.
     pub fn try_reserve_bytes(&self, byte_count: u32) -> Option<Reservation> {
-        let is_rate_limited = self.is_rate_limited.load(Ordering::Relaxed);
+        let is_rate_limited = self.is_rate_limited(byte_count);
         let reservation = self.tiers.iter().find_map(|tier| tier.try_reserve_bytes(byte_count, is_rate_limited));
         if reservation.is_none() {
             self.wait_count.fetch_add(1, Ordering::Relaxed);
@@ -153,7 +164,7 @@ impl ExportMemory {
 
     pub async fn reserve_bytes(self: Arc<Self>, byte_count: u32, is_write: bool, is_read_only: bool) -> Reservation {
         let waiting_write_guard = if is_write { Some(self.waiting_writes.clone().read_owned().await) } else { None };
-        let is_rate_limited = self.is_rate_limited.load(Ordering::Relaxed);
+        let is_rate_limited = self.is_rate_limited(byte_count);
         let fits_tier = |index: usize| byte_count as usize <= EXPORT_TIER_BYTES[index];
         let reservation = tokio::select! {
             biased;
@@ -241,6 +252,22 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn admit_request_within_its_limits_while_throttled_exports_fill_their_share() {
+        let pool = MemoryPool::new(96 << 20);
+        let reserve_requests = |key, max_iops, max_bytes_per_second| {
+            let memory = pool.get_export_memory(key);
+            memory.set_rate_limits(max_iops, max_bytes_per_second);
+            std::iter::from_fn(|| memory.try_reserve_bytes(4 << 20)).collect::<Vec<_>>()
+        };
+        let throttled_reservations = reserve_requests(0, None, Some(100_000));
+        assert_eq!(throttled_reservations.len(), 10);
+        assert_eq!(reserve_requests(1, None, Some(100_000)).len(), 0);
+        assert_eq!(reserve_requests(2, None, Some(10_000_000)).len(), 2);
+        assert_eq!(reserve_requests(3, Some(3), None).len(), 3);
+        assert_eq!(reserve_requests(4, Some(1_000_000), None).len(), 8);
+    }
 
     #[test]
     fn keep_memory_for_a_light_export_while_heavy_ones_fill_the_pool() {

@@ -348,7 +348,8 @@ impl Export for VolumeExport {
         let mut state = self.shared.lock_state();
         let key = state.core.find_export_key(self.client_id, self.is_read_only);
         let memory = self.memory.get_or_init(|| self.shared.memory_pool.get_export_memory(key.unwrap_or_default()));
-        memory.set_rate_limited(state.core.is_rate_limited(self.client_id));
+        let limits = state.core.get_client_limits(self.client_id);
+        memory.set_rate_limits(limits.max_iops, limits.max_bytes_per_second);
         memory.clone()
     }
 
@@ -383,7 +384,8 @@ impl Export for VolumeExport {
             }
             // The volume's limits can change at any time.
             if let Some(memory) = self.memory.get() {
-                memory.set_rate_limited(state.core.is_rate_limited(self.client_id));
+                let limits = state.core.get_client_limits(self.client_id);
+                memory.set_rate_limits(limits.max_iops, limits.max_bytes_per_second);
             }
             if let Some((kind, mailbox)) = latency_kind.zip(state.mailboxes.get_mut(&self.client_id)) {
                 mailbox.arrival_times.insert(tag as u64, (kind, self.shared.get_time()));
