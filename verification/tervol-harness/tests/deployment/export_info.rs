@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result, ensure};
 use tervol_harness::process::ChildGuard;
-use tervol_harness::{ClusterOptions, LocalCluster, Role, wait_until};
+use tervol_harness::{Role, wait_until};
 
 use crate::support::*;
 
@@ -43,13 +43,16 @@ fn report_same_export_for_info_and_go() -> Result<()> {
 
 #[test]
 fn connect_during_pending_resize_without_controllers() -> Result<()> {
-    // The paused backups must not be evicted.
-    let extra_arguments = ["--wal-size=8MiB", "--failure-timeout=30s"].map(String::from).into();
-    let cluster = LocalCluster::start(ClusterOptions { server_count: 3, extra_arguments, ..Default::default() })?;
-    cluster.get_network().enter_namespace()?;
+    let cluster = start_cluster()?;
+    // The primary must not evict the paused backups.
+    for server in cluster.list_node_names("server")? {
+        cluster.set_config_value(&server, "failure_timeout", "30s")?;
+        cluster.restart_node(&server)?;
+    }
     let volume = cluster.create_volume("db", MIB)?;
     let mut guest = volume.connect()?;
     guest.write_at(0, &[1; 4096])?;
+    cluster.wait_until_healthy("db", TIMEOUT)?;
     let primary = cluster.find_server("db", Role::Primary)?;
     let mut backups = cluster.list_node_names("server")?;
     backups.retain(|name| *name != primary);
