@@ -155,9 +155,14 @@ impl ExportMemory {
         reservation
     }
 
-    /// Accounts for `data`, which is already in memory, as far as the tiers have free memory.
+    /// Accounts for `data`, which is already in memory, as far as the tiers or the reserve have free memory.
     pub(crate) fn reserve_existing_data(&self, data: Bytes) -> Bytes {
-        let reserve_chunk = |chunk: &[u8]| self.try_reserve_bytes(chunk.len() as u32);
+        let reserve_chunk = |chunk: &[u8]| {
+            self.try_reserve_bytes(chunk.len() as u32).or_else(|| {
+                let permit = self.reader_reserve.try_acquire_bytes(chunk.len() as u32)?;
+                Some(Reservation { permits: [Some(permit), None, None], waiting_write_guard: None })
+            })
+        };
         let reservations: Vec<_> = data.chunks(EXPORT_TIER_BYTES[0]).map_while(reserve_chunk).collect();
         Bytes::from_owner(ReservedData { data, _reservation: reservations })
     }
@@ -252,6 +257,13 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn charge_existing_data_beyond_the_tiers_to_the_reader_reserve() {
+        let pool = MemoryPool::new(96 << 20);
+        let _data = pool.get_export_memory(0).reserve_existing_data(vec![0; 96 << 20].into());
+        assert!(pool.reader_reserve.try_acquire_bytes(4 << 20).is_none());
+    }
 
     #[test]
     fn admit_request_within_its_limits_while_throttled_exports_fill_their_share() {
