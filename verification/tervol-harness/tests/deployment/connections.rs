@@ -185,3 +185,24 @@ fn read_snapshot_from_only_restarted_replica() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+    let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri.replace("/db?", "/db+read-only?");
+    let mut readers = Vec::new();
+    for _ in 0..3 {
+        let (mut sender, receiver) = NbdClient::connect(&uri)?.split();
+        sender.send_request(1, NbdCommand::Read { offset: 0, length: 32 << 20 })?;
+        readers.push((sender, receiver));
+    }
+    wait_until(TIMEOUT, || {
+        (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read has needed the reserve")
+    })?;
+    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
+        run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))
+    })?;
+    cluster.close();
+    Ok(())
+}
