@@ -7,6 +7,10 @@ an unrelated deleted volume was purged for it.
 
 **Fix.** The census of a source also counts the sampled versions that each cloned snapshot reads.
 
-**Cost.** The figure is now an estimate, with the census's error. An ancestor without a census, such as a deleted one, still counts in full.
+**First attempt.** A second model tester found two gaps. A deleted source took no census, so it still counted in full. And the overcharge had hidden the opposite error: on a server
+with a volume's first snapshot, all its shared blocks counted as present, also those of later snapshots. Rebuilds and moves that could not fit then started in a loop.
+Deleted sources now take a census, and servers report the size of that first snapshot.
 
-**Test.** The store's `charge_a_clone_only_for_the_blocks_of_its_snapshot`.
+**Cost.** The figures are estimates, with the census's error. An ancestor counts in full until its first census after a restart or a new clone.
+
+**Tests.** The store's `charge_a_clone_only_for_the_blocks_of_its_snapshot`, and the simulator's `reserve_space_for_later_cloned_snapshots`.

@@ -53,6 +53,8 @@ pub struct ReplicaSpace {
     pub usage: SpaceUsage,
     /// An estimate of what a clone reads from the files of its ancestors.
     pub inherited_bytes: u64,
+    /// The part of `usage.shared_bytes` that a copy does not need on a server with the volume's image or first snapshot.
+    pub image_bytes: u64,
     /// The nonzero parts of `usage.snapshot_bytes`.
     pub snapshot_bytes: Vec<(SnapshotId, u64)>,
 }

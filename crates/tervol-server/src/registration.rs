@@ -71,7 +71,14 @@ fn build_space_report(set: &ReplicaSet) -> SpaceReport {
             let mut snapshot_bytes = store.list_snapshot_bytes(replica_id);
             snapshot_bytes.retain(|(_, size_bytes)| *size_bytes > 0);
             let inherited_bytes = store.get_inherited_bytes(replica_id);
-            ReplicaSpace { volume_id, usage: store.get_replica_usage(replica_id), inherited_bytes, snapshot_bytes }
+            let image_bytes = store.get_image_bytes(replica_id);
+            ReplicaSpace {
+                volume_id,
+                usage: store.get_replica_usage(replica_id),
+                inherited_bytes,
+                image_bytes,
+                snapshot_bytes,
+            }
         })
         .collect();
     replicas.sort_unstable_by_key(|replica| replica.volume_id);

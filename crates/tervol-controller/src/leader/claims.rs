@@ -37,7 +37,7 @@ pub(super) fn compute_demand(view: &VolumeView, server_id: ServerId) -> Demand {
     let copy_bytes = if image.is_some_and(|image| image.is_shared_on(server_id, view.record)) {
         // Once the learner has inherited the image, the ledger counts it as held.
         let learner = view.servers.get_observation(server_id).space.find_replica(view.config.volume_id);
-        view.find_space().map_or(0, ReplicaSpace::get_exclusive_bytes)
+        view.find_space().map_or(0, |space| space.usage.get_referenced_bytes().saturating_sub(space.image_bytes))
             + learner.map_or(0, |learner| learner.inherited_bytes)
     } else {
         view.find_space().map_or(0, ReplicaSpace::get_copy_bytes)

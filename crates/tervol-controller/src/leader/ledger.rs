@@ -186,7 +186,8 @@ impl SpaceAccount {
         let remainder = Demand { copy_bytes: demand.copy_bytes.saturating_sub(held_bytes), ..demand };
         let is_granted = if self.report.is_full {
             // Only a catch-up delivers the trims that an evicted replica has missed.
-            let is_freeing_space = held_bytes > demand.copy_bytes
+            let is_freeing_space = demand.is_urgent
+                && held_bytes > demand.copy_bytes
                 && self.get_available_bytes() + self.surplus_bytes >= self.report.min_free_bytes;
             let required_bytes = self.report.min_free_bytes / 2 + self.reserved_bytes + remainder.copy_bytes;
             is_freeing_space || demand.can_use_reserve && self.get_available_bytes() >= required_bytes

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tervol_protocol::{SpaceUsage, StampSet, Timestamp};
+use tervol_protocol::{Lsn, SpaceUsage, StampSet, Timestamp};
 
 use crate::context::StoreContext;
 use crate::error::StoreError;
@@ -23,11 +23,14 @@ impl ReplicaState {
         !self.clones.is_empty() || self.metadata.volume_state.catalog.iter_snapshots().next().is_some()
     }
 
-    /// A retired replica takes no further census, and keeps only what its clones read.
+    /// A snapshot's content is constant, so its size as of the census is not scaled to later writes.
+    fn find_cloned_bytes(&self, snapshot_lsn: Lsn) -> Option<u64> {
+        let CensusResult { census, referenced_bytes, .. } = &self.last_census;
+        Some(census.find_cloned_bytes(snapshot_lsn, *referenced_bytes)?.min(self.get_referenced_bytes()))
+    }
+
     fn estimate_cloned_bytes(&self, stamps: &StampSet) -> u64 {
-        let referenced_bytes = self.get_referenced_bytes();
-        let cloned_bytes = self.last_census.census.find_cloned_bytes(stamps, referenced_bytes);
-        cloned_bytes.filter(|_| !self.metadata.is_retired).unwrap_or(referenced_bytes)
+        self.find_cloned_bytes(stamps.get_last_stamp()).unwrap_or_else(|| self.get_referenced_bytes())
     }
 
     /// No space of a quarantined replica is reclaimable.
@@ -127,6 +130,14 @@ impl SpaceMeter {
         cloned_bytes.min(replica.read_state(|state| state.metadata.volume_state.size_bytes))
     }
 
+    /// Estimates the part of the replica's own files that holds its image, or its first snapshot if that has clones.
+    pub fn get_image_bytes(&self, replica: &DiskReplica) -> u64 {
+        replica.read_state(|state| {
+            let root = state.metadata.volume_state.catalog.find_root_snapshot();
+            root.and_then(|root| state.find_cloned_bytes(root.lsn)).unwrap_or(0)
+        })
+    }
+
     /// Includes deleted replicas, and as metadata the part of the WAL that holds no referenced block.
     pub fn get_space_usage(&self) -> SpaceUsage {
         let mut usage = SpaceUsage::default();
@@ -152,12 +163,12 @@ impl SpaceMeter {
             replica.read_state(|state| {
                 let is_outdated = |time| {
                     (time <= state.checkpoint.get_last_change_time()
+                        || state.get_referenced_bytes() != state.last_census.referenced_bytes
                         || state.clones.count_clones() != state.last_census.clone_count)
                         && self.runtime.get_time() - time >= self.options.get_idle_timeout() / 4
                 };
                 state.has_several_readers()
-                    && state.is_durably_complete
-                    && !state.metadata.is_retired
+                    && (state.is_durably_complete || state.metadata.is_retired && !state.is_quarantined)
                     && state.last_census.start_time.is_none_or(is_outdated)
             })
         };
@@ -192,7 +203,8 @@ impl SpaceMeter {
             census = self.io.compute(count_regions).await;
         }
         replica.modify_state(|state| {
-            state.last_census = CensusResult { census, start_time: Some(start_time), clone_count }
+            let referenced_bytes = state.get_referenced_bytes();
+            state.last_census = CensusResult { census, start_time: Some(start_time), clone_count, referenced_bytes }
         });
         let now = self.runtime.get_time();
         self.next_census_time.set(Some(now + CENSUS_PAUSE_FACTOR * (now - start_time)));

@@ -119,9 +119,9 @@ impl Census {
         count.and_then(|count| self.convert_count_to_bytes(*count, referenced_bytes)).unwrap_or(0)
     }
 
-    /// Returns what the clones of the snapshot with `stamps` read, or `None` if the census precedes them.
-    pub fn find_cloned_bytes(&self, stamps: &StampSet, referenced_bytes: u64) -> Option<u64> {
-        self.convert_count_to_bytes(*self.cloned_counts.get(&stamps.get_last_stamp())?, referenced_bytes)
+    /// Returns what the clones of the snapshot at `lsn` read, or `None` if the census precedes them.
+    pub fn find_cloned_bytes(&self, lsn: Lsn, referenced_bytes: u64) -> Option<u64> {
+        self.convert_count_to_bytes(*self.cloned_counts.get(&lsn)?, referenced_bytes)
     }
 
     pub fn get_shared_bytes(&self, referenced_bytes: u64) -> u64 {
@@ -141,4 +141,6 @@ pub(crate) struct CensusResult {
     pub start_time: Option<Timestamp>,
     /// A new clone changes the shares, but does not count as a change of its source.
     pub clone_count: usize,
+    /// What the replica referenced at the end of the census.
+    pub referenced_bytes: u64,
 }

@@ -46,6 +46,11 @@ impl Store {
         self.find_replica(id).map(|replica| self.engine.space_meter.get_replica_usage(&replica)).unwrap_or_default()
     }
 
+    /// Estimates the part of the replica's own files that a new replica can inherit from another volume.
+    pub fn get_image_bytes(&self, id: ReplicaId) -> u64 {
+        self.find_replica(id).map_or(0, |replica| self.engine.space_meter.get_image_bytes(&replica))
+    }
+
     /// Estimates what a clone reads from the files of its ancestors.
     pub fn get_inherited_bytes(&self, id: ReplicaId) -> u64 {
         self.find_replica(id).map_or(0, |replica| self.engine.space_meter.get_inherited_bytes(&replica))

@@ -359,6 +359,18 @@ fn charge_a_clone_only_for_the_blocks_of_its_snapshot() {
     (0..8).for_each(|region| fixture.write_blocks(region * 256..(region + 1) * 256));
     fixture.driver.run_for(12 * SECOND);
     assert_eq!(fixture.driver.store.get_inherited_bytes(CLONE), 256 * BLOCK_BYTES);
+
+    let (sibling_id, snapshot_id) = (ReplicaId(CLONE.0 + 1), SnapshotId(SNAPSHOT.0 + 1));
+    fixture.commit_body(RecordBody::CreateSnapshot { id: snapshot_id });
+    let store = &fixture.driver.store;
+    store.clone_replica(sibling_id, create_header(0), REPLICA, snapshot_id, Coverage::new_complete()).unwrap();
+    store.delete_replica(REPLICA);
+    for seed in [2, 3] {
+        fixture.driver.run_for(12 * SECOND);
+        let block_counts = [CLONE, sibling_id].map(|id| fixture.driver.store.get_inherited_bytes(id) / BLOCK_BYTES);
+        assert_eq!(block_counts, [256, 2048]);
+        fixture.driver = Driver::open_with_options(fixture.driver.cut_power(), seed, create_options()).unwrap();
+    }
 }
 
 /// Long writes, which later ones fragment under snapshots, so that regions are compacted and their chunks reused.

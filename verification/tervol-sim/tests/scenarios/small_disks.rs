@@ -23,6 +23,7 @@ define_tests!(
     limit_partial_trims_of_all_volumes_together,
     move_shared_data_off_full_servers,
     keep_reserve_during_catch_up_on_full_disk,
+    reserve_space_for_later_cloned_snapshots,
     leave_filling_server
 );
 
@@ -236,6 +237,24 @@ fn keep_reserve_during_catch_up_on_full_disk(seed: u64) -> Outcome {
     let trim = simulation.submit_trim(client, 0..DATA_BYTES);
     simulation.wait_for_success(TIMEOUT, trim)?;
     simulation.wait_for_promotion(b)?;
+    simulation.finish().map(drop)
+}
+
+/// The spare has room only for the first snapshot, which its clone brings there.
+fn reserve_space_for_later_cloned_snapshots(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 4)?;
+    let spare = find_spare(members);
+    for (snapshot_name, size_bytes) in [("small", WRITE_BYTES), ("large", DATA_BYTES)] {
+        write_range(&mut simulation, client, 0..size_bytes)?;
+        simulation.change_snapshots(0, SnapshotCommandKind::Create, snapshot_name)?;
+        simulation.clone_volume(0, snapshot_name)?;
+    }
+    limit_free_space(&mut simulation, spare, DATA_BYTES as i64 / 2);
+    simulation.run_for(OBSERVATION_DURATION)?;
+    simulation.destroy_server(members[1]);
+    simulation.run_for(OBSERVATION_DURATION)?;
+    assert!(simulation.list_members(1).contains(&spare));
+    assert_eq!(simulation.get_count("controller.learner_placed"), 1);
     simulation.finish().map(drop)
 }
 
