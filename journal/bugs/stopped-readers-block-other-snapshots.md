@@ -6,7 +6,8 @@
 
 **Cause.** All snapshots of a volume shared one memory budget, and an unsent reply keeps its reservation.
 
-**Fix.** Each snapshot has its own budget. All of them reserve from the share of the rate-limited volumes, so that they cannot fill the pool.
-**Cost.** Stopped readers of several snapshots can still fill that share.
+**Fix.** An idle read-only connection may use the readers' reserve for one request.
 
-**Test.** `read_snapshot_while_readers_of_another_receive_no_replies`.
+**Failed attempt.** Each snapshot first got its own budget within the share of the throttled volumes. A model tester showed that stopped readers then blocked those guests.
+
+**Tests.** `read_snapshot_while_readers_of_another_receive_no_replies` and `write_to_throttled_volume_beside_stopped_snapshot_reader`.

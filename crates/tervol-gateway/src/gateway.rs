@@ -208,14 +208,9 @@ impl GatewayCore {
         Some(self.volumes[self.clients.get(&client_id)?.as_ref().ok()?].config.size_bytes)
     }
 
-    /// Returns the rates at which the client's requests release their memory. For a snapshot's reader it assumes 0, so that
-    /// stopped ones cannot fill the memory of the guests.
+    /// Returns the rates at which the client's requests release their memory.
     pub(crate) fn get_client_limits(&mut self, client_id: ClientId) -> tervol_protocol::IoLimits {
-        let mut limits = self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default();
-        if self.readers.contains_client(client_id) {
-            limits.max_bytes_per_second = Some(0);
-        }
-        limits
+        self.find_client_volume(client_id).map(|volume| volume.config.limits).unwrap_or_default()
     }
 
     /// Returns the snapshots of the volume, as last heard, if the client has opened one of them.
@@ -223,11 +218,11 @@ impl GatewayCore {
         Some(&self.readers.find_reader(client_id)?.listing)
     }
 
-    /// Returns a key that the writers of one volume share. Its read-only clients share a second, and each snapshot has its own.
+    /// Returns a key that the writers of one volume share. Its read-only clients share a second, and its snapshots' a third.
     pub fn find_export_key(&self, client_id: ClientId, is_read_only: bool) -> Option<u64> {
         match self.clients.get(&client_id) {
             Some(result) => result.ok().map(|volume_id| volume_id.0 ^ u64::from(is_read_only) << 63),
-            None => self.readers.find_reader(client_id).map(|reader| !reader.snapshot.id.0),
+            None => self.find_snapshot_listing(client_id).map(|listing| !listing.config.volume_id.0),
         }
     }
 

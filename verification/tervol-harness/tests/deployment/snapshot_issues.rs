@@ -112,3 +112,17 @@ fn keep_client_waiting_through_long_rollback() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn write_to_throttled_volume_beside_stopped_snapshot_reader() -> Result<()> {
+    let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
+    let volume = cluster.create_volume("db", 32 * MIB)?;
+    run_line(&cluster, "volume limits db --max-rate 8MB")?;
+    run_line(&cluster, "snapshot create db first")?;
+    let (mut sender, _receiver) = cluster.connect_export("db@first")?.split();
+    sender.send_request(1, tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 })?;
+    volume.connect()?.write_at(0, &vec![1; 16 << 20])?;
+    cluster.close();
+    Ok(())
+}
