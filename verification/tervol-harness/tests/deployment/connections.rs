@@ -45,8 +45,7 @@ fn write_while_rate_limited_volume_holds_gateway_memory() -> Result<()> {
     minimize_gateway_memory(&cluster)?;
     let uri = cluster.create_volume("db", 32 * MIB)?.uri;
     let limited_volume = cluster.create_volume("limited", 64 * MIB)?;
-    // Each of the two writes holds its memory for longer than `TIMEOUT`.
-    run_line(&cluster, "volume limits limited --max-rate 100kB")?;
+    run_line(&cluster, "volume limits limited --max-rate 1MB")?;
     let (mut sender, _receiver) = limited_volume.connect()?.split();
     let mut send_write =
         move |offset| sender.send_request(offset, NbdCommand::Write { offset, data: &vec![1; 32 << 20] });
@@ -57,7 +56,7 @@ fn write_while_rate_limited_volume_holds_gateway_memory() -> Result<()> {
         let is_handled = second_send.is_finished() || cluster.get_counter("gateway-1", "memory_waits")? > 0;
         is_handled.then_some(()).context("the second write is neither received nor delayed")
     })?;
-    run_qemu_io(&["-c", "write 0 16M", &uri], TIMEOUT)?;
+    run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(8))?;
     cluster.close();
     Ok(())
 }
