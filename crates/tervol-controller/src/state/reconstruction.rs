@@ -298,6 +298,12 @@ impl Transaction<'_> {
     /// `replica_ids` are those that the operator has seen, so one that was reported since is never discarded.
     fn discard_replicas(&mut self, volume_id: VolumeId, replica_ids: &[ReplicaId]) -> Option<()> {
         let volume = self.state.describe_unclaimed_volume(volume_id).ok()?;
+        if self.state.is_volume_unresolved(volume_id) {
+            let granted_ids = &mut self.state.reconstruction.granted_volume_ids;
+            for (name, _) in Vec::from_iter(granted_ids.extract_if(.., |_, granted_id| *granted_id == volume_id)) {
+                self.remove_volume_grants(&name);
+            }
+        }
         self.state.reconstruction.remove_replicas(volume_id, replica_ids);
         self.state.reconstruction.surviving_volumes.remove(&volume_id);
         let detail = format!("volume_id={volume_id}: discarded unclaimed replica_count={}", replica_ids.len());

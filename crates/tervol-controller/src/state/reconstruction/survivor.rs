@@ -40,7 +40,9 @@ impl ClusterState {
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
             fenced_names: fenced_names.cloned().collect(),
         };
-        let records: Vec<_> = self.volumes.values().cloned().collect();
+        // The volumes that an earlier recovery left unresolved still own their names and grants.
+        let records: Vec<_> =
+            self.volumes.values().chain(self.reconstruction.surviving_volumes.values()).cloned().collect();
         let imports = records.chunks(VOLUMES_PER_COMMAND).map(|chunk| RecoveryCommand::ImportVolumes(chunk.to_vec()));
         let purged_ids = Vec::from_iter(self.collect_purged_volume_ids());
         let purges = purged_ids.chunks(VOLUME_IDS_PER_COMMAND).map(Vec::from).map(RecoveryCommand::ImportPurgedVolumes);

@@ -141,3 +141,19 @@ fn keep_grant_of_late_volume_unless_its_name_is_reused() {
     report_entries(&mut state, 1..3, &entries);
     assert!(state.find_volume("db").is_some() && state.is_granted(GatewayId::from_name(TENANT), "db"));
 }
+
+#[test]
+fn pass_no_grant_of_missing_volume_through_second_recovery() {
+    let (mut survivor, volume_id) = build_survivor();
+    add_grant(&mut survivor, "db");
+    for is_discarded in [true, false] {
+        let mut state = recover_state(Some(&survivor), &[]);
+        if is_discarded {
+            state.apply(&Command::Recover(RecoveryCommand::DiscardReplicas { volume_id, replica_ids: Vec::new() }));
+        }
+        assert_eq!(state.is_granted(GatewayId::from_name(TENANT), "db"), !is_discarded);
+        let mut state = recover_state(Some(&state), &[]);
+        create_volume(&mut state);
+        assert!(!state.is_granted(GatewayId::from_name(TENANT), "db"), "is_discarded={is_discarded}");
+    }
+}
