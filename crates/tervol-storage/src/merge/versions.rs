@@ -101,7 +101,11 @@ impl VersionMerger {
     ) -> Vec<Address> {
         let mut addresses = Vec::new();
         for (region, versions) in group_by_region(versions) {
-            let _pin = self.groups.load_group(replica, get_group(region), true).await;
+            // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
+            let pin = self.groups.load_group(replica, get_group(region), replaces_lost).await;
+            if pin.is_none() && !replaces_lost {
+                continue;
+            }
             let content = self.load_current_region(replica, region).await;
             if !replica.is_gone() {
                 addresses.extend(self.replicas.change_replica(replica, |state| {
