@@ -80,7 +80,7 @@ impl<'a> VolumeView<'a> {
     pub fn iter_expected_voters(&self) -> impl Iterator<Item = &'a ReplicaLocation> {
         let is_expected = |Member { location, has_vote }: &&Member| match self.get_mode(location) {
             ServerMode::Removed => *has_vote && self.get_server(location).lost_since.is_none(),
-            _ => *has_vote || self.record.replicas[&location.replica_id].absent_disk.is_some_and(|disk| disk.had_vote),
+            _ => *has_vote || self.record.is_voting_disk_absent(location.replica_id),
         };
         self.config.members.iter().filter(is_expected).map(|member| &member.location)
     }

@@ -155,6 +155,11 @@ impl VolumeRecord {
         self.config.find_member(replica_id).is_some_and(|member| member.has_vote)
     }
 
+    /// Returns whether the replica would regain its vote if its server returned with its previous disk.
+    pub fn is_voting_disk_absent(&self, replica_id: ReplicaId) -> bool {
+        self.replicas[&replica_id].absent_disk.is_some_and(|disk| disk.had_vote)
+    }
+
     pub(super) fn increment_config_version(&mut self) {
         self.config.config_version.0 += 1;
     }

@@ -66,6 +66,9 @@ impl Simulation {
         if content.get_used_bytes() > 0
             && let Ok(audit) = Audit::open(content.clone(), &self.config.store)
         {
+            let state = &mut self.servers[server];
+            // An audit formats a directory with `DiskId(0)`.
+            state.has_lost_disk_id |= shard == 0 && state.is_corrupted && audit.recovery.disk_id.0 == 0;
             for replica in &audit.recovery.replicas {
                 self.statistics
                     .add_count("recoveries_with_unapplied_records", u64::from(!replica.unapplied.is_empty()));
@@ -128,6 +131,7 @@ impl Simulation {
 
     pub(super) fn clear_corruption(&mut self, server: usize) {
         self.checker.has_seen_damage |= std::mem::take(&mut self.servers[server].is_corrupted);
+        self.servers[server].has_lost_disk_id = false;
     }
 
     /// The write at `position` must be flushed on two members of the committed in-sync set. The acknowledgment of a

@@ -127,7 +127,10 @@ impl Simulation {
             let mut replicas = voters.filter_map(|voter| self.inspect_location(&voter.location));
             let is_lost = |member: &&Member| {
                 let server = &self.servers[self.find_server(&member.location)];
-                server.is_destroyed || !member.has_vote && server.replacement_time.is_some()
+                let has_other_disk = server.replacement_time.is_some() || server.has_lost_disk_id;
+                let record = &self.get_cluster_state().get_volumes()[&config.volume_id];
+                server.is_destroyed
+                    || !member.has_vote && has_other_disk && record.is_voting_disk_absent(member.location.replica_id)
             };
             let lost_location = &config.members.iter().find(is_lost)?.location;
             replicas.any(|replica| !replica.is_confirmed).then(|| self.find_server(lost_location))

@@ -43,6 +43,8 @@ pub(super) struct Server {
     pub is_corrupted: bool,
     pub is_corrupted_since_start: bool,
     pub start_time: Duration,
+    /// Injected damage has destroyed both manifest copies of an unused shard 0, so the server registers another disk ID.
+    pub has_lost_disk_id: bool,
     /// When a bit was last flipped, if all damage is in data and table files, which a later proof reads.
     pub data_corruption_time: Option<Duration>,
     /// The server never returns.
@@ -64,6 +66,7 @@ impl Server {
             is_corrupted: false,
             is_corrupted_since_start: false,
             start_time: Duration::ZERO,
+            has_lost_disk_id: false,
             data_corruption_time: None,
             is_destroyed: false,
         }
@@ -330,6 +333,14 @@ impl Simulation {
         let offsets = state.disks[shard].content.list_pages(file);
         offsets.iter().for_each(|offset| _ = state.disks[shard].content.flip_bit(file, offset + 20, 3));
         !offsets.is_empty()
+    }
+
+    /// Flips a bit in both manifest copies of `shard`.
+    pub fn corrupt_manifests(&mut self, server: usize, shard: usize) {
+        trace!(self, "FAULT corrupt the manifests of server-{server} shard={shard}");
+        let state = &mut self.servers[server];
+        state.record_corruption(None);
+        assert!((0..2).all(|copy| state.disks[shard].content.flip_bit(FileName::Manifest { copy }, 20, 3)));
     }
 
     /// Makes the checks tolerate damage on the server's disk.

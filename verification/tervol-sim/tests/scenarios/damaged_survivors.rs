@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use tervol_controller::SnapshotCommandKind;
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_protocol::{FollowerMessage, Message, ShardOptions};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -13,6 +16,9 @@ define_tests!(
     apply_saved_writes_before_a_reset,
     resign_only_once_a_successor_has_returned,
     name_unreadable_block_under_repair_in_recovery_plan,
+    keep_unreadable_index_frame_despite_outdated_repair,
+    heal_clone_after_transient_read_errors_of_its_sole_member,
+    elect_after_removal_of_server_with_lost_disk_id,
 );
 
 /// Three servers that merge every change into a table, and cache none of its pages.
@@ -120,4 +126,91 @@ fn name_unreadable_block_under_repair_in_recovery_plan(seed: u64) -> Outcome {
     let (_, plan) = simulation.wait_for_recovery_plan()?.expect("A is damaged");
     assert!(plan.damaged_byte_ranges.iter().any(|range| range.contains(&0)), "{plan:?}");
     simulation.finish().map(drop)
+}
+
+/// Three servers that keep no index frame in memory.
+fn start_with_uncached_frames(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.store.map_bytes = 0;
+    config.store.cache_bytes = 0;
+    config.store.tail_change_limit = 64;
+    config.scrub.initial_delay = Duration::from_secs(1);
+    config.scrub.interval = Duration::from_secs(1);
+    let (mut simulation, client, members) = start_cluster(config)?;
+    simulation.write_blocks(client, 1..200)?;
+    Ok((simulation, client, members))
+}
+
+/// Makes A the sole member of the volume of `client`, with a write that neither learner has verified. All reads of A then
+/// fail for 10 s while `reader` waits for a block. The volume must heal afterwards.
+fn fail_reads_of_sole_member(
+    simulation: &mut Simulation,
+    client: Client,
+    reader: Client,
+    [a, b, c]: [usize; 3],
+) -> Outcome {
+    let volume = client.volume;
+    let expected = simulation.read_block(client, 0)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(volume) == [c])?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.submit_write(client, get_block_bytes(1));
+    simulation.run_for(SETTLE_DURATION)?;
+    let volume_id = simulation.get_volume_config(volume).volume_id;
+    let digest_rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        matches!(&envelope.message, Message::Follower(fenced)
+            if fenced.volume_id == volume_id && matches!(fenced.body, FollowerMessage::Digest { .. }))
+    });
+    simulation.resume_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(volume) == [a])?;
+    simulation.start_server(b);
+    simulation.run_for(Duration::from_secs(10))?;
+    simulation.fail_next_reads(a, u32::MAX);
+    simulation.submit_read(reader, get_block_bytes(0));
+    simulation.run_for(Duration::from_secs(10))?;
+    assert!(simulation.get_server_counters(a).damaged_reads > 0);
+    assert_eq!(simulation.list_members(volume), [a]);
+    simulation.fail_next_reads(a, 0);
+    simulation.disable_rule(digest_rule);
+    simulation
+        .wait_until(TIMEOUT, "the sole member's volume is healthy", |simulation| simulation.is_healthy(volume))?;
+    assert_eq!(simulation.read_block(client, 0)?, expected);
+    simulation.finish().map(drop)
+}
+
+/// No reply of a learner can replace the stamps in A's index frame.
+fn keep_unreadable_index_frame_despite_outdated_repair(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_with_uncached_frames(seed)?;
+    fail_reads_of_sole_member(&mut simulation, client, client, members)
+}
+
+/// The origin has other members, so its repair replaces the index frame that A's clone shares.
+fn heal_clone_after_transient_read_errors_of_its_sole_member(seed: u64) -> Outcome {
+    let (mut simulation, origin_client, members @ [a, ..]) = start_with_uncached_frames(seed)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    let clone = simulation.clone_volume(0, "base")?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Delete, "base")?;
+    simulation.request_handover(clone, a);
+    simulation.wait_until(TIMEOUT, "A is the primary", |simulation| simulation.find_primary(clone) == Some(a))?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(0, clone, false)?;
+    let outcome = fail_reads_of_sole_member(&mut simulation, client, origin_client, members);
+    let test = || outcome.map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: the sole member's volume is healthy", test).unwrap();
+    Ok(())
+}
+
+/// The disk ID is in the manifest of shard 0, which has never held a replica. Without it, A's disk counts as replaced.
+fn elect_after_removal_of_server_with_lost_disk_id(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.server_shards.fill(ShardOptions { count: 3, min_replica_count: 0 });
+    let (mut simulation, _, [a, b, _]) = start_cluster(config)?;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.corrupt_manifests(a, 0);
+    [a, b].into_iter().for_each(|server| simulation.start_server(server));
+    let statistics = simulation.finish()?;
+    assert_eq!(statistics.get_count("unopenable_disks"), 0);
+    assert_eq!(statistics.get_count("removals_of_awaited_servers"), 1);
+    Ok(())
 }
