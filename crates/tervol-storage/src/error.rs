@@ -36,15 +36,6 @@ impl StoreError {
     pub fn is_out_of_space(&self) -> bool {
         matches!(self, Self::Io { source, .. } if is_resource_exhausted(source))
     }
-
-    /// Returns whether an open failed because of that file's inode, and not of permissions, the mount or a resource.
-    pub(crate) fn is_inode_damaged(&self) -> bool {
-        let Self::Io { source, .. } = self else { return false };
-        matches!(
-            Errno::from_io_error(source),
-            Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG | Errno::STALE | Errno::ISDIR)
-        )
-    }
 }
 
 /// Why an on-disk structure is invalid.

@@ -9,7 +9,6 @@ use std::task::{Context, Poll, Waker};
 use bytes::{Bytes, BytesMut};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rustix::io::Errno;
 
 use super::{
     DiskCompletion, DiskOperation, DiskOutput, DiskQueue, DiskRequest, DiskSpace, FileName, PAGE_BYTES, PAGE_SIZE,
@@ -23,7 +22,6 @@ pub struct MemoryDisk {
     files: BTreeMap<FileName, Rc<MemoryFile>>,
     /// For each name changed since the last directory sync, the file that it had then.
     unsynced_names: BTreeMap<FileName, Option<Rc<MemoryFile>>>,
-    open_errors: BTreeMap<FileName, Errno>,
 }
 
 #[derive(Clone, Default)]
@@ -41,12 +39,7 @@ impl Default for MemoryDisk {
 
 impl MemoryDisk {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, files: BTreeMap::new(), unsynced_names: BTreeMap::new(), open_errors: BTreeMap::new() }
-    }
-
-    /// Models a damaged inode: `file` stays listed, and every operation on it fails with `error`.
-    pub fn set_open_error(&mut self, file: FileName, error: Errno) {
-        self.open_errors.insert(file, error);
+        Self { capacity_bytes, files: BTreeMap::new(), unsynced_names: BTreeMap::new() }
     }
 
     /// A capacity below the used space makes every allocation fail with `StorageFull`.
@@ -195,9 +188,6 @@ impl MemoryDisk {
     }
 
     fn execute_operation(&mut self, operation: DiskOperation) -> io::Result<DiskOutput> {
-        if let Some(error) = operation.get_file().and_then(|file| self.open_errors.get(&file)) {
-            return Err((*error).into());
-        }
         match operation {
             DiskOperation::Open { file, should_create } => {
                 if should_create && !self.files.contains_key(&file) {

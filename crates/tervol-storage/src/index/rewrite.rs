@@ -36,7 +36,6 @@ pub(crate) struct StoredFrames {
     pub groups: Vec<FrameLocation>,
     pub sections: BTreeMap<Section, FrameLocation>,
     pub end_offset: u64,
-    pub generation: u64,
 }
 
 impl IndexRewrite {
@@ -120,12 +119,9 @@ impl IndexWriter {
     /// Returns `None` if a frame of the current generation is unusable.
     pub(super) async fn write_frames(&self, replica: &DiskReplica, rewrite: &IndexRewrite) -> Option<StoredFrames> {
         let old_file = self.index_reader.get_index_file(replica);
-        let mut file = IndexFile { generation: old_file.generation + 1, ..old_file };
-        while self.open_files.is_unusable(file.get_name()) {
-            file.generation += 1;
-        }
+        let file = IndexFile { generation: old_file.generation + 1, ..old_file };
         let mut writer = PackedWriter { io: &self.io, replica, file, buffer: Vec::new(), offset: 0 };
-        let mut frames = StoredFrames { generation: file.generation, ..StoredFrames::default() };
+        let mut frames = StoredFrames::default();
         let mut groups = &rewrite.groups[..];
         let mut has_failed = false;
         while !groups.is_empty() && !replica.is_deleted() {

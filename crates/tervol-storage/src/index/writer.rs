@@ -15,7 +15,7 @@ use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::frame::FrameChecksum;
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
-use crate::io::{Io, IoClass, OpenFiles};
+use crate::io::{Io, IoClass};
 use crate::map::{MapBudget, MapSummary, MapUpdate};
 use crate::replica::{DiskReplica, IndexExtent, PendingRecord, ReplicaState};
 use crate::space::FreedUnits;
@@ -94,7 +94,8 @@ impl FrameWriter<'_> {
 
     /// Starts the log of the next generation.
     async fn push_root(&mut self, rewrite: &mut IndexRewrite, frames: &StoredFrames, mut summary: Box<MapSummary>) {
-        let StoredFrames { generation, end_offset: log_offset, .. } = *frames;
+        let generation = self.extent.generation + 1;
+        let log_offset = frames.end_offset;
         self.extent = IndexExtent { generation, length: log_offset, log_offset, ..IndexExtent::default() };
         let layers = take(&mut rewrite.layers);
         let allocated_regions = take(&mut rewrite.allocated_regions);
@@ -136,7 +137,6 @@ impl FrameWriter<'_> {
 pub(crate) struct IndexWriter {
     disk_id: DiskId,
     pub(super) map_budget: Rc<MapBudget>,
-    pub(super) open_files: Rc<OpenFiles>,
     pub(super) io: Rc<Io>,
     pub(super) index_reader: Rc<IndexReader>,
     pub(super) groups: Rc<GroupCache>,
@@ -144,8 +144,8 @@ pub(crate) struct IndexWriter {
 
 impl IndexWriter {
     pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, groups: Rc<GroupCache>) -> Rc<Self> {
-        let StoreContext { disk_id, map_budget, open_files, io, .. } = context.clone();
-        Rc::new(Self { disk_id, map_budget, open_files, io, index_reader, groups })
+        let StoreContext { disk_id, map_budget, io, .. } = context.clone();
+        Rc::new(Self { disk_id, map_budget, io, index_reader, groups })
     }
 
     /// Makes `update` durable. The manifest must then name the extent of the result.

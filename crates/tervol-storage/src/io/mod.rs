@@ -138,11 +138,6 @@ impl Io {
         (file, length, request_count): (FileName, usize, usize),
         build_writes: impl Fn() -> Writes,
     ) {
-        // The replica is quarantined, and every read of the file reports damage. Its checkpoints must still free the WAL.
-        if self.open_files.is_unusable(file) {
-            assert!(replica.is_quarantined(), "file={file} is unusable, but its replica is not quarantined");
-            return;
-        }
         self.runtime.wait_until(|| replica.is_deleted() || !self.open_files.is_removing_files(replica.id)).await;
         self.retry_until_space(Some(replica), || self.create_replica_file(replica, file)).await;
         let write_data = || async {

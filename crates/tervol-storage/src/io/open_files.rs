@@ -10,8 +10,6 @@ use crate::file_name::FileName;
 #[derive(Default)]
 pub(crate) struct OpenFiles {
     files: RefCell<BTreeSet<FileName>>,
-    /// The files that the start could not open. Their names can be neither removed nor reused.
-    unusable_files: RefCell<BTreeSet<FileName>>,
     /// The number of unfinished removals of all files with a replica ID.
     removal_counts: RefCell<BTreeMap<ReplicaId, usize>>,
 }
@@ -31,18 +29,6 @@ impl OpenFiles {
 
     pub fn remove_file(&self, file: FileName) {
         self.files.borrow_mut().remove(&file);
-    }
-
-    pub fn set_unusable_files(&self, files: BTreeSet<FileName>) {
-        self.unusable_files.replace(files);
-    }
-
-    pub fn is_unusable(&self, file: FileName) -> bool {
-        self.unusable_files.borrow().contains(&file)
-    }
-
-    pub fn list_unusable_files(&self, replica_id: ReplicaId) -> Vec<FileName> {
-        self.unusable_files.borrow().iter().copied().filter(|file| file.get_replica_id() == Some(replica_id)).collect()
     }
 
     /// The files of a deleted replica have the same names as those of a new one with the same ID.

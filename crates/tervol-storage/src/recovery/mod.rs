@@ -11,7 +11,7 @@ use self::replay::{Damage, recover_replicas};
 use crate::context::StoreContext;
 use crate::disk::{DiskOperation, DiskQueue, PAGE_BYTES, PAGE_SIZE};
 use crate::engine::Engine;
-use crate::error::{MAX_READ_ATTEMPT_COUNT, StoreError};
+use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
 use crate::options::StoreOptions;
@@ -28,8 +28,8 @@ pub(crate) struct LoadedStore {
 
 /// Formats the directory if it holds no store and no remains of one.
 pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: DiskId) -> Result<(), StoreError> {
-    let (files, unusable_files) = open_files(disk).await?;
-    let has_content = files.union(&unusable_files).any(|file| file.get_replica_id().is_some())
+    let (files, _) = open_files(disk).await?;
+    let has_content = files.iter().any(|file| file.get_replica_id().is_some())
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
     if has_content || !matches!(Manifest::read(disk, &files).await, Err(StoreError::DamagedManifest { .. })) {
@@ -47,52 +47,36 @@ pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: D
     disk.write_durably(COPIES[0], 0, frame).await
 }
 
-async fn open_with_retries(disk: &DiskQueue, file: FileName) -> Result<(), StoreError> {
-    let mut result = Ok(());
-    for _ in 0..MAX_READ_ATTEMPT_COUNT {
-        result = disk.execute(DiskOperation::Open { file, should_create: false }).await.map(drop);
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
-}
-
-/// Returns the open files, and the manifest copies and replica files that cannot be opened.
-async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, BTreeSet<FileName>), StoreError> {
+/// Returns the open files, and the manifest copies that cannot be opened.
+async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, Vec<FileName>), StoreError> {
     let mut files = BTreeSet::new();
-    let mut unusable_files = BTreeSet::new();
+    let mut unusable_copies = Vec::new();
     for file in disk.list_files().await? {
-        match open_with_retries(disk, file).await {
-            Ok(()) => drop(files.insert(file)),
+        match disk.execute(DiskOperation::Open { file, should_create: false }).await {
+            Ok(_) => drop(files.insert(file)),
             Err(error) if matches!(file, FileName::Manifest { .. }) && !error.is_out_of_space() => {
                 tracing::error!(%error, "a manifest copy cannot be opened; a file with another name replaces it");
-                unusable_files.insert(file);
-            }
-            Err(error) if file.get_replica_id().is_some() && error.is_inode_damaged() => {
-                tracing::error!(%error, "a replica file cannot be opened; check the file system");
-                unusable_files.insert(file);
+                unusable_copies.push(file);
             }
             Err(error) => return Err(error),
         }
     }
-    Ok((files, unusable_files))
+    Ok((files, unusable_copies))
 }
 
 impl LoadedStore {
     pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
-        let (files, unusable_files) = open_files(&disk).await?;
+        let (files, unusable_copies) = open_files(&disk).await?;
         let (manifest, current_copy) = Manifest::read(&disk, &files).await?;
         // A name with a damaged inode can be neither removed nor reused.
         let mut names = (0..=u8::MAX).map(|copy| FileName::Manifest { copy });
-        let other_copy = names.find(|file| *file != current_copy && !unusable_files.contains(file));
+        let other_copy = names.find(|file| *file != current_copy && !unusable_copies.contains(file));
         let copies = [current_copy, other_copy.expect("fewer than 255 manifest copies are unusable")];
         // Unlike damage within it, a missing WAL is an error: its preallocation is gone too.
         disk.execute(DiskOperation::Open { file: FileName::Wal, should_create: false }).await?;
         let (runtime, task_receiver) = Runtime::new();
         let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
         files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
-        engine.context.open_files.set_unusable_files(unusable_files);
         let damage = recover_replicas(&engine, &manifest).await;
         Ok(Self { engine, task_receiver, damage, copies })
     }

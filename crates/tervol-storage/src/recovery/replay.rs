@@ -25,8 +25,6 @@ const MAX_REPLAY_LOAD_COUNT: usize = 64;
 pub(crate) enum Damage {
     #[error("damaged index log in file={file}: {cause}; the replica and its clones are quarantined")]
     IndexLog { file: FileName, cause: FormatError },
-    #[error("file={file} cannot be opened; the replica and its clones are quarantined")]
-    UnusableFile { file: FileName },
     #[error("damaged WAL at position={position}; all replicas are suspect until they pass a proof")]
     Wal { position: u64 },
     #[error("the log of replica_id={replica_id} has a gap after applied_lsn={applied_lsn}; it is quarantined")]
@@ -97,23 +95,8 @@ impl Replay<'_> {
             if metadata.has_quarantine_mark() || self.damaged_ids.contains(&replica_id) {
                 replica.modify_state(|state| state.start_quarantine());
             }
-            self.check_files(&replica);
         }
         self.link_clones(|_| true);
-    }
-
-    /// Precedes the replay of the replica's records, so that they overwrite none of its blocks. An earlier quarantine
-    /// does not spread again, because a forced recovery continues in a clone.
-    fn check_files(&mut self, replica: &DiskReplica) {
-        let index_file = replica.get_index_extent().get_file(replica.id);
-        let is_used = |file: &FileName| !matches!(file, FileName::Index { .. }) || *file == index_file;
-        if let Some(file) = self.engine.context.open_files.list_unusable_files(replica.id).into_iter().find(is_used)
-            && !replica.is_quarantined()
-        {
-            self.damage.push(Damage::UnusableFile { file });
-            self.damaged_ids.insert(replica.id);
-            replica.modify_state(|state| state.start_quarantine());
-        }
     }
 
     /// Yields `replica` and its sources. Ends after more elements than there are replicas if the chain has a cycle.
@@ -210,7 +193,6 @@ impl Replay<'_> {
                 let content = ManifestContent::Checkpoint(metadata.clone(), Default::default());
                 self.creations.insert(replica_id, ManifestEntry { last_entry: entry_id, content });
                 let replica = self.replicas.insert_replica(replica_id, ReplicaState::new(*metadata));
-                self.check_files(&replica);
                 self.replicas.change_replica(&replica, |_| ());
                 // A clone may have a checkpoint before its source has one.
                 let is_clone = |other: &DiskReplica| other.get_source().is_some_and(|source| source.id == replica_id);

@@ -11,11 +11,11 @@ use crate::model::*;
 use crate::placement::start_with_default_thresholds;
 use crate::scenarios::*;
 
-pub const CLONE: ReplicaId = ReplicaId(8);
+const CLONE: ReplicaId = ReplicaId(8);
 const SNAPSHOT: SnapshotId = SnapshotId(1);
 
 /// Returns a checkpointed replica with a snapshot and a clone, and its content.
-pub fn start_with_clone() -> (Driver, Content) {
+fn start_with_clone() -> (Driver, Content) {
     let mut driver = start_with_default_thresholds();
     let snapshot = create_record(2, RecordBody::CreateSnapshot { id: SNAPSHOT });
     let records = [create_write(1, 0..256), snapshot, create_write(3, 7..9)];
@@ -31,7 +31,7 @@ fn find_index_file(disk: &MemoryDisk) -> FileName {
     disk.list_files().into_iter().rfind(|file| matches!(file, FileName::Index { replica_id: REPLICA, .. })).unwrap()
 }
 
-pub fn is_intact(replica: &StoredReplica) -> bool {
+fn is_intact(replica: &StoredReplica) -> bool {
     replica.coverage.is_complete && !replica.header.is_suspect
 }
 
@@ -207,7 +207,7 @@ fn keep_the_versions_of_a_quarantined_clone_when_its_source_is_rebuilt() {
 }
 
 /// Returns the content, which the frame of a group now describes.
-pub fn write_until_index_rewrite(driver: &mut Driver, mut content: Content) -> Content {
+fn write_until_index_rewrite(driver: &mut Driver, mut content: Content) -> Content {
     let first_file = find_index_file(&driver.disk);
     let mut lsns = 4..;
     while find_index_file(&driver.disk) == first_file {

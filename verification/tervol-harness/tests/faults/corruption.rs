@@ -247,23 +247,6 @@ fn rebuild_replica_with_damaged_index() -> Result<()> {
     check_damaged_log(start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?, ".index.", 30)
 }
 
-/// Like a file with a damaged inode, a directory can be neither opened for writing nor unlinked.
-#[test]
-fn rebuild_replica_whose_data_file_cannot_be_opened() -> Result<()> {
-    let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
-    let (failed_node, mark) = (&scenario.primary, scenario.mark_events()?);
-    scenario.kill_node(failed_node)?;
-    let path = &scenario.list_files(failed_node, ".data.0")?[0];
-    std::fs::remove_file(path)?;
-    std::fs::create_dir(path)?;
-    scenario.start_node(failed_node)?;
-    scenario.wait_for_log(failed_node, "cannot be opened; the replica and its clones are quarantined")?;
-    scenario.wait_for_event(mark, EventKind::Promotion, failed_node)?;
-    scenario.wait_for_health()?;
-    scenario.set_primary(failed_node)?;
-    scenario.finish()
-}
-
 #[test]
 fn survive_damage_to_one_manifest_and_replace_server_with_both_damaged() -> Result<()> {
     let scenario = start_scenario(FaultOptions { replacement_delay: OBSERVATION_DURATION, ..FaultOptions::default() })?;
