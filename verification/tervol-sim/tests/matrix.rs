@@ -3,7 +3,7 @@
 use tervol_matrix::{Bottleneck, Case, LoadPattern, QueueDiscipline, RunResult, VolumeLayout};
 use tervol_sim::matrix::{MatrixOptions, run_case};
 
-fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline) -> RunResult {
+fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline, seed: u64) -> RunResult {
     let case = Case { bottleneck, queue, layout: VolumeLayout::Full, load: LoadPattern::Steady, mtu: 9000 };
     let options = MatrixOptions {
         volumes: 4,
@@ -13,24 +13,32 @@ fn run_unpaced(bottleneck: Bottleneck, queue: QueueDiscipline) -> RunResult {
         rebuild_timeout_seconds: 30,
         no_pacing: true,
     };
-    run_case(case, options, 1).unwrap()
+    run_case(case, options, seed).unwrap()
 }
 
 #[test]
 fn keep_every_resource_within_its_capacity() {
     for bottleneck in [Bottleneck::Nic, Bottleneck::Uplink, Bottleneck::Disk] {
-        let result = run_unpaced(bottleneck, QueueDiscipline::Fifo);
+        let result = run_unpaced(bottleneck, QueueDiscipline::Fifo, 1);
         assert!(result.is_redundant && result.limit.seconds > 0.0, "{result:?}");
         assert!(result.rebuild_seconds >= 0.9 * result.limit.seconds, "{result:?}");
         assert!(result.limit.resources.iter().any(|resource| resource.floor_rate > 0.0), "{result:?}");
     }
 }
 
+/// The median rises only if the placement lets the rebuilds saturate the uplink, so it is summed over several seeds.
 #[test]
 fn shield_guests_only_with_priority_queues() {
-    let get_median_ms = |queue| run_unpaced(Bottleneck::Uplink, queue).find_worst_group(true).unwrap().p50_ms.rebuild;
-    let fifo_ms = get_median_ms(QueueDiscipline::Fifo);
-    let priority_ms = get_median_ms(QueueDiscipline::Priority);
-    assert!(fifo_ms > 2.0 * priority_ms, "fifo_ms={fifo_ms} priority_ms={priority_ms}");
-    assert_eq!(get_median_ms(QueueDiscipline::Fifo), fifo_ms);
+    let measure_latencies = |queue, seed| {
+        let result = run_unpaced(Bottleneck::Uplink, queue, seed);
+        let group = result.find_worst_group(true).unwrap();
+        (group.p50_ms.rebuild, group.p99_ms.rebuild)
+    };
+    let [fifo_ms, priority_ms] = [QueueDiscipline::Fifo, QueueDiscipline::Priority]
+        .map(|queue| [1, 2, 3, 4].map(|seed| measure_latencies(queue, seed)));
+    let message = format!("(p50, p99) by seed: fifo_ms={fifo_ms:?} priority_ms={priority_ms:?}");
+    assert!(fifo_ms.iter().zip(priority_ms).all(|(fifo, priority)| fifo.1 > 2.0 * priority.1), "{message}");
+    let sum_medians = |latencies: [(f64, f64); 4]| latencies.iter().map(|(p50_ms, _)| p50_ms).sum::<f64>();
+    assert!(sum_medians(fifo_ms) > 2.0 * sum_medians(priority_ms), "{message}");
+    assert_eq!(measure_latencies(QueueDiscipline::Fifo, 1), fifo_ms[0]);
 }
