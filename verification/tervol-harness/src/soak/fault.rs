@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tervol_controller::api::Health;
+use tervol_controller::api::{Health, VolumeStatus};
 
 use super::VOLUME_BYTES;
 use crate::cluster::STEP_TIMEOUT;
@@ -68,6 +68,10 @@ impl FaultKind {
         self.to_possible_value().expect("no kind is skipped").get_name().replace('-', "_")
     }
 
+    fn kills_server(self) -> bool {
+        matches!(self, Self::ServerKill | Self::ServerRestart | Self::ServerPowerLoss | Self::DiskError)
+    }
+
     pub fn kills_gateway(self) -> bool {
         matches!(self, Self::GatewayKill | Self::ClusterPowerLoss)
     }
@@ -83,6 +87,8 @@ pub(super) struct ActiveFaults<'a> {
     paused_nodes: BTreeSet<String>,
     throttled_nodes: Vec<String>,
     wiped_server: Option<String>,
+    /// The servers whose process a fault of this round ends, and which keep their disks.
+    restarted_servers: BTreeSet<String>,
 }
 
 impl<'a> ActiveFaults<'a> {
@@ -104,6 +110,7 @@ impl<'a> ActiveFaults<'a> {
             paused_nodes: BTreeSet::new(),
             throttled_nodes: Vec::new(),
             wiped_server: None,
+            restarted_servers: BTreeSet::new(),
         })
     }
 
@@ -134,6 +141,7 @@ impl<'a> ActiveFaults<'a> {
     fn inject_server_fault(&mut self, kind: FaultKind, server: &str) -> Result<()> {
         let cluster = self.cluster;
         let disk = self.cluster.get_disk(server);
+        self.restarted_servers.extend(kind.kills_server().then(|| server.into()));
         match kind {
             FaultKind::ServerKill => cluster.kill_node(server)?,
             FaultKind::ServerRestart => cluster.restart_node(server)?,
@@ -201,7 +209,7 @@ impl<'a> ActiveFaults<'a> {
         Ok(())
     }
 
-    pub fn undo_faults(self) -> Result<()> {
+    pub fn undo_faults(mut self) -> Result<()> {
         let cluster = self.cluster;
         cluster.heal_partitions()?;
         self.throttled_nodes.iter().try_for_each(|name| cluster.unthrottle_node(name))?;
@@ -212,19 +220,27 @@ impl<'a> ActiveFaults<'a> {
                 cluster.cut_power(&[&server], 0)?;
             }
             cluster.get_disk(&server).clear_faults();
+            if cluster.find_running_pid(&server)?.is_none() {
+                self.restarted_servers.insert(server);
+            }
         }
         cluster.start_all_nodes()?;
-        self.wiped_server.map_or(Ok(()), |server| remove_server_if_awaited(cluster, &server))
+        self.wiped_server.map_or(Ok(()), |server| remove_server_if_awaited(cluster, &server, &self.restarted_servers))
     }
 }
 
 /// If another member has restarted, an election waits for the previous disk of `server` until an operator removes it.
-fn remove_server_if_awaited(cluster: &FaultCluster, server: &str) -> Result<()> {
+fn remove_server_if_awaited(cluster: &FaultCluster, server: &str, restarted_servers: &BTreeSet<String>) -> Result<()> {
     let expected_wait = format!("waits for {server}; restart it with its previous disk");
     let is_awaited = wait_until(STEP_TIMEOUT, || {
         let statuses = cluster.list_volume_statuses()?;
-        let is_awaited =
-            statuses.iter().flat_map(|status| &status.election_wait).any(|wait| wait.contains(&expected_wait));
+        let has_restarted_member =
+            |status: &&VolumeStatus| restarted_servers.iter().any(|name| status.is_in_sync_on(name));
+        let is_awaited = statuses
+            .iter()
+            .filter(has_restarted_member)
+            .flat_map(|status| &status.election_wait)
+            .any(|wait| wait.contains(&expected_wait));
         ensure!(is_awaited || statuses.iter().all(|status| status.health == Health::Healthy), "statuses={statuses:?}");
         Ok(is_awaited)
     })?;
