@@ -6,8 +6,10 @@ even after the guest had trimmed everything.
 **Cause.** The controllers reserved the difference between the two replicas' sizes, but the base lane writes the new blocks before it reaches the trimmed ones. No check ended
 the session of a learner that was full from its start.
 
-**Fix.** Below half of its reserve, a full learner drops each base chunk that has data. In the tester's case 143 MiB stayed free, and the volume healed after the trim.
+**Fix.** Below half of its reserve, a full learner accepts base chunks with data only up to a quarter of its free space.
+
+**First attempt.** It dropped all of them. A second model tester showed that one missed write then blocked a catch-up that would have freed the disk.
 
 **Remains.** Such a catch-up waits for space although its result would fit. The log lane has no such bound.
 
-**Test.** The simulator's `keep_reserve_during_catch_up_on_full_disk`.
+**Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk` and `deliver_trims_behind_a_missed_write`.

@@ -46,12 +46,12 @@ impl BaseReceiver {
         flow: ChunkFlow,
     ) {
         let Some(next_sequence) = sequence.checked_add(1).filter(|_| versions::is_valid(&versions)) else { return };
+        let byte_count = versions::get_size_bytes(&versions);
         // The server needs the rest of its reserve to free space. The sender times out, as after a lost chunk.
-        if context.server.is_reserve_low && versions.runs.iter().any(|run| run.has_data) {
+        if versions.runs.iter().any(|run| run.has_data) && !context.server.reserve.admit_chunk(byte_count) {
             return;
         }
         let now = context.server.now;
-        let byte_count = versions::get_size_bytes(&versions);
         context.server.counters.base_lane_bytes_received += byte_count;
         let has_guest_traffic = context.server.has_guest_traffic();
         let receipt = ChunkReceipt { sequence, send_microseconds: flow.send_microseconds, has_guest_traffic };

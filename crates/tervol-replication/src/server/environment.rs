@@ -37,8 +37,6 @@ pub struct ServerEnvironment {
     pub limits: ReplicationLimits,
     pub settings: RebuildSettings,
     pub is_disk_full: bool,
-    /// Less than half of the disk's reserve is free.
-    pub is_reserve_low: bool,
     /// The end of this process's last pause or disk stall. Earlier silence does not count against a peer.
     pub responsive_since: Timestamp,
 }

@@ -64,7 +64,6 @@ impl ServerState {
             limits,
             settings: RebuildSettings::default(),
             is_disk_full: false,
-            is_reserve_low: false,
             responsive_since: Timestamp::default(),
         };
         Self {
@@ -99,8 +98,9 @@ impl ServerState {
         self.environment.settings = settings;
     }
 
-    pub fn set_reserve_low(&mut self, is_reserve_low: bool) {
-        self.environment.is_reserve_low = is_reserve_low;
+    /// `free_bytes` is `None` unless the disk is full and less than half of its reserve is free.
+    pub fn set_low_reserve(&mut self, free_bytes: Option<u64>) {
+        self.reserve.set_low_free_bytes(free_bytes);
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {

@@ -1,4 +1,4 @@
-//! Bounds the part of a full disk's reserve that the partial trims of all volumes take.
+//! Bounds the part of a full disk's reserve that the partial trims and catch-ups of all volumes take.
 
 use tervol_protocol::{Record, RecordBody};
 
@@ -14,6 +14,10 @@ pub(crate) struct ReserveAccount {
     pub(super) block_count: u64,
     /// Of the server's other shards.
     pub(super) other_block_count: u64,
+    /// The free space, while that is less than half of the reserve.
+    low_free_bytes: Option<u64>,
+    /// The base chunks that this shard has accepted since then.
+    chunk_bytes: u64,
 }
 
 impl ReserveAccount {
@@ -23,6 +27,23 @@ impl ReserveAccount {
         {
             self.block_count += payload.get_block_count();
         }
+    }
+
+    pub fn set_low_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.low_free_bytes = free_bytes;
+        if free_bytes.is_none() {
+            self.chunk_bytes = 0;
+        }
+    }
+
+    /// A few missed writes may precede the trims that free the disk, so chunks get a quarter of the remaining space.
+    pub fn admit_chunk(&mut self, byte_count: u64) -> bool {
+        let Some(free_bytes) = self.low_free_bytes else { return true };
+        let is_admitted = self.chunk_bytes + byte_count <= free_bytes / 4;
+        if is_admitted {
+            self.chunk_bytes += byte_count;
+        }
+        is_admitted
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -24,6 +24,7 @@ define_tests!(
     move_shared_data_off_full_servers,
     keep_reserve_during_catch_up_on_full_disk,
     reserve_space_for_later_cloned_snapshots,
+    deliver_trims_behind_a_missed_write,
     leave_filling_server
 );
 
@@ -255,6 +256,21 @@ fn reserve_space_for_later_cloned_snapshots(seed: u64) -> Outcome {
     simulation.run_for(OBSERVATION_DURATION)?;
     assert!(simulation.list_members(1).contains(&spare));
     assert_eq!(simulation.get_count("controller.learner_placed"), 1);
+    simulation.finish().map(drop)
+}
+
+fn deliver_trims_behind_a_missed_write(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, _]) = start_small_cluster(seed, 3)?;
+    write_range(&mut simulation, client, DATA_BYTES..3 * DATA_BYTES)?;
+    simulation.isolate_node(Address::Server(b));
+    limit_free_space(&mut simulation, b, -(DATA_BYTES as i64) * 5 / 16);
+    simulation.run_for(OBSERVATION_DURATION)?;
+    simulation.write_block(client, 0)?;
+    let trim = simulation.submit_trim(client, DATA_BYTES..3 * DATA_BYTES);
+    simulation.wait_for_success(TIMEOUT, trim)?;
+    simulation.run_for(OBSERVATION_DURATION)?;
+    simulation.heal_network();
+    simulation.wait_for_promotion(b)?;
     simulation.finish().map(drop)
 }
 
