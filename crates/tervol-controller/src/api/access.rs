@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The response header that tells a client whether its copy of the revocations is current.
+/// The response header that tells a client whether its copy of the revocations is current: a hash of the list.
 pub const REVOCATION_VERSION_HEADER: &str = "tervol-revocation-version";
 
 /// The volumes that one gateway may use.

@@ -60,6 +60,7 @@ impl ApiClient {
     }
 
     /// Returns the revocation that took effect, whose `min_serial` can be greater with `includes_used`.
+    /// Without it, `min_serial` must be the serial of issued credentials.
     pub async fn revoke_credentials(
         &self,
         entry: &RevocationEntry,
@@ -69,7 +70,7 @@ impl ApiClient {
         if includes_used {
             return self.revoke_issued_credentials(entry, 0, is_forced).await;
         }
-        self.post_revocation(entry, 0, &[("is_forced", is_forced)]).await
+        self.post_revocation(entry, 0, &[("is_forced", is_forced), ("has_replacement", true)]).await
     }
 
     /// Also revokes the serials that the controllers have seen, and those through `issued_serial`.

@@ -61,8 +61,13 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
         ensure!(granted.contains(pattern), "gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
     }
     granted.retain(|pattern| !patterns.contains(pattern));
+    let mut failures = Vec::new();
     for pattern in patterns {
-        client.api.remove_grant(gateway, pattern, is_forced).await?;
+        // An unreachable server of one volume must not prevent the removal of the other grants.
+        if let Err(error) = client.api.remove_grant(gateway, pattern, is_forced).await {
+            failures.push((pattern, error));
+            continue;
+        }
         print_line(format_args!("Removed {pattern} from {gateway}"))?;
         let is_overlapping = |other: &&String| {
             matches_volume_pattern(other, pattern.trim_end_matches('*'))
@@ -72,5 +77,10 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
             eprintln!("warning: {gateway} keeps access through its grant {other:?}");
         }
     }
-    Ok(())
+    let Some((last_pattern, last_error)) = failures.pop() else { return Ok(()) };
+    for (pattern, error) in failures {
+        eprintln!("error: grant {pattern:?}: {error}");
+    }
+    let error = anyhow::Error::from(last_error);
+    Err(if patterns.len() > 1 { error.context(format!("grant {last_pattern:?}")) } else { error })
 }

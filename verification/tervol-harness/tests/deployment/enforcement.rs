@@ -94,3 +94,61 @@ fn end_reservation_and_handoff_with_last_grant() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+/// Returns a reader of a snapshot of `db`, one of whose servers cannot reach the controllers.
+fn connect_partitioned_reader(cluster: &LocalCluster) -> Result<NbdClient> {
+    run_line(cluster, "snapshot create db nightly")?;
+    let mut reader = NbdClient::connect(&run_line(cluster, "snapshot uri db nightly")?)?;
+    reader.read_at(0, 4096)?;
+    partition_from_controllers(cluster, 1)?;
+    Ok(reader)
+}
+
+#[test]
+fn fail_revocation_while_a_replica_serves_snapshots() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let _reader = connect_partitioned_reader(&cluster)?;
+    assert_error(
+        run_line(&cluster, "credentials revoke gateway-1 --role gateway --force"),
+        "all replicas of volume=db",
+    );
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn remove_remaining_grants_after_enforcement_timeout() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "grant add gateway-1 db web*")?;
+    run_line(&cluster, "grant remove gateway-1 *")?;
+    let _reader = connect_partitioned_reader(&cluster)?;
+    assert_error(run_line(&cluster, "grant remove gateway-1 db web* --force"), "all replicas of volume=db");
+    let grants = run_line(&cluster, "grant list")?;
+    assert!(!grants.contains("gateway-1"), "grants={grants:?}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_attachment_when_replacement_credentials_exist() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut writer = cluster.create_volume("db", MIB)?.connect()?;
+    writer.write_at(0, &[1; 4096])?;
+    let directory = cluster.get_cluster_directory().join("credentials");
+    let [authority, replacement] = ["authority.pem", "new.pem"].map(|name| directory.join(name).display().to_string());
+    for line in [
+        &format!("credentials issue gateway-1 --role gateway --authority {authority} --output {replacement}"),
+        &format!("credentials revoke gateway-1 --role gateway --older-than {replacement} --force"),
+        "grant add gateway-1 web*",
+        "grant remove gateway-1 web*",
+    ] {
+        run_line(&cluster, line)?;
+        assert_eq!(show_volume(&cluster, "db")?["attachment"]["gateway"], "gateway-1", "line={line:?}");
+    }
+    std::fs::rename(replacement, directory.join("gateway-1.pem"))?;
+    writer.write_at(0, &[2; 4096])?;
+    cluster.close();
+    Ok(())
+}

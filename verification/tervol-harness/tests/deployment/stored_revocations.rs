@@ -81,3 +81,16 @@ fn revoke_unused_credentials_from_a_fast_clock() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn store_revocations_despite_equal_version_from_previous_cluster() -> Result<()> {
+    let cluster = start_cluster()?;
+    let directory = cluster.get_cluster_directory().join("credentials");
+    let store = RevocationStore::open(load_credentials(&cluster, "admin")?, directory.clone());
+    store.get_credentials().merge_revocations([], 1);
+    store.save_revocations()?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
+    wait_for_stored_revocation(&cluster, "admin", &directory, "nbd-client")?;
+    cluster.close();
+    Ok(())
+}

@@ -1,11 +1,13 @@
 //! A request that takes access from a gateway succeeds only once the servers refuse that gateway.
 
+use std::collections::BTreeSet;
+
 use tervol_protocol::GatewayId;
 
 use super::{Context, read_state};
 use crate::api::ApiError;
 use crate::runtime::driver::commit_commands;
-use crate::{ClusterState, VolumeRecord};
+use crate::{ClusterState, Command, VolumeRecord};
 
 /// The volumes, by name, whose servers must confirm a committed change.
 #[derive(Default)]
@@ -46,11 +48,30 @@ impl AffectedVolumes {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ReleaseScope {
+    All,
+    /// Excludes granted volumes, because a gateway with revoked credentials may be about to use their replacement.
+    Ungranted,
+}
+
 /// Releases the volumes that `gateway` holds without credentials or grant.
-pub(super) async fn release_volumes(context: &Context, gateway: &str) -> Result<(), ApiError> {
+pub(super) async fn release_volumes(context: &Context, gateway: &str, scope: ReleaseScope) -> Result<(), ApiError> {
+    let list_commands = |state: &ClusterState| {
+        let is_excluded = |record: &&VolumeRecord| {
+            scope == ReleaseScope::Ungranted && state.is_granted(GatewayId::from_name(gateway), &record.config.name)
+        };
+        let excluded = state.iter_volumes_after("").filter(is_excluded);
+        let excluded_ids = BTreeSet::from_iter(excluded.map(|record| record.config.volume_id));
+        let mut commands = state.list_release_commands(gateway, rand::random());
+        commands.retain(
+            |command| !matches!(command, Command::UpdateVolume { volume_id, .. } if excluded_ids.contains(volume_id)),
+        );
+        commands
+    };
     // A command has no effect if another update of its volume precedes it.
     loop {
-        let commands = read_state(context, |state| state.list_release_commands(gateway, rand::random())).await?;
+        let commands = read_state(context, list_commands).await?;
         if commands.is_empty() {
             return Ok(());
         }

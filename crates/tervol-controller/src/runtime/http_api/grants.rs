@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached, release_volumes};
+use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
 use crate::api::{ApiError, GatewayGrants, VolumeIdQuery};
 use crate::runtime::driver::commit_commands;
@@ -76,7 +76,7 @@ async fn remove_grant(
         }
         commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern: pattern.clone() }]).await?;
     }
-    release_volumes(&context, &gateway).await?;
+    release_volumes(&context, &gateway, ReleaseScope::Ungranted).await?;
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
     let may_be_reader = |record: &VolumeRecord| match has_grant {

@@ -1,16 +1,18 @@
 //! Revoked credentials.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::{Query, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tervol_protocol::{GatewayId, ServerId};
+use tervol_protocol::{GatewayId, Revocation, ServerId};
 use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached, release_volumes};
+use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
 use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry};
 use crate::runtime::actor::find_actor_certificate;
@@ -37,6 +39,9 @@ struct RevokeQuery {
     /// request with the result of a dry run can be repeated.
     #[serde(default)]
     is_dry_run: bool,
+    /// Whether credentials with a serial of at least `min_serial` exist. A gateway then keeps its volumes.
+    #[serde(default)]
+    has_replacement: bool,
 }
 
 /// Credentials are issued offline, so the controllers learn of an API client only when it calls.
@@ -51,8 +56,19 @@ pub(super) async fn record_client(State(context): SharedContext, request: Reques
 
 pub(super) async fn add_version_header(State(context): SharedContext, request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
-    response.headers_mut().insert(REVOCATION_VERSION_HEADER, context.credentials.get_revocation_version().into());
+    let (revocations, _) = context.credentials.list_revocations();
+    response.headers_mut().insert(REVOCATION_VERSION_HEADER, hash_revocations(&revocations).into());
     response
+}
+
+/// Returns 0 only for an empty list. `Revocation::version` cannot identify a list, because it restarts in a new cluster.
+fn hash_revocations(revocations: &[Revocation]) -> u64 {
+    if revocations.is_empty() {
+        return 0;
+    }
+    let min_serials = BTreeMap::from_iter(revocations.iter().map(|entry| (&entry.holder, entry.min_serial)));
+    let hash = blake3::hash(&postcard::to_stdvec(&min_serials).expect("a map is serializable"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")).max(1)
 }
 
 /// Commits the name and serial of the request's client, unless the state has them.
@@ -102,7 +118,7 @@ pub(super) fn build_routes() -> Routes {
 /// Returns the revocations, sorted by name.
 #[utoipa::path(get, path = "/v1/revocations", responses((status = OK, body = Vec<RevocationEntry>)))]
 async fn list_revocations(State(context): SharedContext) -> ApiResult {
-    let describe = |revocation: &tervol_protocol::Revocation| {
+    let describe = |revocation: &Revocation| {
         let (name, role) = revocation.holder.rsplit_once('.')?;
         Some(RevocationEntry { name: name.into(), role: role.into(), min_serial: revocation.min_serial })
     };
@@ -148,14 +164,18 @@ async fn revoke_credentials(
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
     if identity.role == Role::Gateway {
-        release_volumes(&context, &identity.name).await?;
+        if !query.has_replacement {
+            release_volumes(&context, &identity.name, ReleaseScope::All).await?;
+        }
         let gateway_id = GatewayId::from_name(&identity.name);
         let list_volumes = |state: &ClusterState| match state.is_holder_revoked(&identity.get_holder()) {
-            true => list_volume_names(state, |record| may_be_attached(record, gateway_id)),
-            false => Vec::new(),
+            true => AffectedVolumes {
+                attached: list_volume_names(state, |record| may_be_attached(record, gateway_id)),
+                with_snapshot_reader: list_volume_names(state, |record| record.config.readers.contains(&gateway_id)),
+            },
+            false => AffectedVolumes::default(),
         };
-        let attached = read_state(&context, list_volumes).await?;
-        AffectedVolumes { attached, ..AffectedVolumes::default() }.wait_for_enforcement(&context, "revocation").await?;
+        read_state(&context, list_volumes).await?.wait_for_enforcement(&context, "revocation").await?;
     }
     Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }
