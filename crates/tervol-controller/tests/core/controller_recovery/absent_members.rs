@@ -1,5 +1,7 @@
 //! A member of the newest known config whose server has reported without it.
 
+use tervol_harness::known_issue::expect_known_failure;
+
 use super::*;
 
 /// The surviving config has `member_ids`, and the highest of them as its revision. Reported replicas have IDs from 10 on.
@@ -53,4 +55,21 @@ fn accept_only_later_replicas_as_replacements_of_members() {
 fn replay_confirmation_of_format_3() {
     let entries = [build_entry(1, 5), build_entry(1, 5), build_other_entry()];
     assert_eq!(find_unclaimed_state(&recover_with_imports(&entries, build_imports([8, 9, 11]))), None);
+}
+
+/// Replica 10 was replaced, and replica 11 was evicted later. Of the two members with the latest writes, one is omitted
+/// and the other's server reports without it. No directory is imported, and all servers have restarted.
+#[test]
+fn confirm_no_stale_volume_without_known_config() {
+    let replaced_entry = InventoryEntry { config_revision: Revision(20), ..build_entry(1, 5) };
+    let evicted_entry = InventoryEntry { config_revision: Revision(30), ..build_entry(1, 6) };
+    let mut fixture = Fixture::new(3);
+    fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
+    let fixture = recover_fixture(fixture, &[replaced_entry, evicted_entry, build_other_entry()], Vec::new());
+    let check_unconfirmed = || {
+        assert!(fixture.core.get_state().find_volume("db").is_none(), "the stale volume is confirmed");
+        assert_eq!(find_unclaimed_state(&fixture), Some(UnclaimedState::Unconfirmed));
+        Ok(())
+    };
+    expect_known_failure("the stale volume is confirmed", check_unconfirmed).unwrap();
 }
