@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{Member, ServerId, Timestamp};
+use tervol_protocol::{Member, REPLICA_COUNT, ServerId, Timestamp};
 
 use super::view::VolumeView;
 use crate::ClusterState;
@@ -42,6 +42,22 @@ pub(super) fn find_move_blocker(view: &VolumeView, mode: ServerMode) -> Option<S
         None => ("volume", "start its servers, or run `tervol volume recover` if they are lost".into()),
     };
     Some(format!("the {kind} {:?} has no {cause}, so its replicas cannot move: {remedy}", view.config.name))
+}
+
+/// Names the offline server that delays the volume's moves, which start only with `REPLICA_COUNT` in-sync replicas.
+pub(super) fn describe_move_wait(view: &VolumeView) -> Option<String> {
+    let is_rebuilding = view.config.learners.iter().any(|learner| learner.session_id.is_some());
+    if is_rebuilding || !(2..REPLICA_COUNT).contains(&view.count_in_sync()) {
+        return None;
+    }
+    let offline_location = (view.config.iter_locations())
+        .find(|location| !view.get_server(location).is_online() && view.get_mode(location) != ServerMode::Removed)?;
+    let server = view.state.get_server_name(offline_location.server_id);
+    Some(format!(
+        "volume {:?} moves no replica until the offline server {server} returns or is replaced: start it, wait for \
+         `replacement_delay`, or run `tervol server remove {server}` if it is lost",
+        view.config.name
+    ))
 }
 
 /// Returns why the volume's guest could stall if `server_id`, which is in maintenance, stopped now.

@@ -4,7 +4,7 @@ use tervol_protocol::{Learner, NodeId, ReplicaLocation, ServerId, Session, Times
 
 use super::Leader;
 use super::conditions::RepairStage;
-use super::maintenance::{find_move_blocker, find_stop_blocker, find_unclaimed_blocker};
+use super::maintenance::{describe_move_wait, find_move_blocker, find_stop_blocker, find_unclaimed_blocker};
 use super::snapshots::describe_snapshot;
 use super::view::VolumeView;
 use crate::api::{
@@ -105,7 +105,12 @@ impl<'a> StatusReader<'a> {
                 find_stop_blocker(&self.build_view(&self.state.get_volumes()[id]), elected_at, server_id)
             })
         } else {
-            Some(format!("the server has replica_count={} and is not in maintenance", volume_ids.len()))
+            let mut views = volume_ids.iter().map(|id| self.build_view(&self.state.get_volumes()[id]));
+            let move_wait = (!record.mode.allows_replicas()).then(|| views.find_map(|view| describe_move_wait(&view)));
+            let replica_count = volume_ids.len();
+            move_wait
+                .flatten()
+                .or(Some(format!("the server has replica_count={replica_count} and is not in maintenance")))
         };
         let placement_error = volume_ids.iter().find_map(|volume_id| {
             let reason = self.leader.volumes.find_tracker(*volume_id)?.repair.placement_error.clone()?;

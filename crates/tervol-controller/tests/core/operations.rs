@@ -174,3 +174,19 @@ fn report_volume_without_quorum_as_cause_of_blocked_removal() {
         assert!(is_blocked, "killed_indexes={killed_indexes:?}");
     }
 }
+
+#[test]
+fn report_offline_server_as_cause_of_delayed_drain() {
+    let (mut fixture, [_, drained_id, offline_id]) = Fixture::with_volume(6);
+    fixture.kill_server(offline_id);
+    fixture.run_for(TIMEOUT * 3);
+    set_mode(&mut fixture, drained_id, ServerMode::Draining).unwrap();
+    let ServerDetails { stop_blocker, placement_error, .. } = get_details(&fixture, drained_id);
+    let remedy = format!("tervol server remove {}", get_name(&fixture, offline_id));
+    assert!(stop_blocker.as_ref().is_some_and(|blocker| blocker.contains(&remedy)), "stop_blocker={stop_blocker:?}");
+    // The drain ends unaided after `replacement_delay`, so the command must not fail.
+    assert_eq!((placement_error, fixture.find_session().is_some()), (None, false));
+
+    set_mode(&mut fixture, offline_id, ServerMode::Removed).unwrap();
+    assert!(!get_details(&fixture, drained_id).stop_blocker.unwrap().contains(&remedy));
+}

@@ -1,5 +1,6 @@
 //! The subcommands of `tervol server`, and `tervol rebalance`.
 
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -12,6 +13,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// A target may be missing only because a server restarts.
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a `stop_blocker` must stay unchanged before it is printed.
+const BLOCKER_REPORT_DELAY: Duration = Duration::from_secs(10);
 const TABLE_HEADER: &str = "NAME\tSTATE\tMODE\tADDRESS\tHOST\tRACK\tFREE\tREPLICAS\tPRIMARIES";
 
 #[derive(clap::Subcommand)]
@@ -62,6 +65,7 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
     client.api.set_server_mode(name, mode).await?;
     let spinner = create_spinner("");
     let mut blocked_since = None;
+    let (mut last_blocker, mut report_deadline) = (String::new(), None);
     loop {
         let ServerDetails { status, stop_blocker, placement_error, .. } = client.api.get_server(name).await?;
         if status.mode != mode {
@@ -82,6 +86,12 @@ async fn enter_mode(client: &Client, name: &str, mode: ServerMode) -> Result<()>
             }
             Some(_) => {}
             None => blocked_since = None,
+        }
+        if stop_blocker != last_blocker {
+            last_blocker.clone_from(&stop_blocker);
+            report_deadline = Some(Instant::now() + BLOCKER_REPORT_DELAY);
+        } else if blocked_since.is_none() && report_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+            _ = spinner.suspend(|| writeln!(io::stderr(), "Still waiting: {stop_blocker}"));
         }
         spinner.set_message(match mode {
             ServerMode::Maintenance => stop_blocker,
