@@ -4,7 +4,7 @@ One file per design decision: the problem, the options with their figures, and t
 its time; the [manual](../docs/README.md) describes the present one.
 
 - [Grants, rotation and revocation](access-control.md)
-- [Promises added since release 0.1.0](added-promises.md)
+- [Promises](promises.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
 - [Block layout](block-layout.md)

@@ -1,0 +1,349 @@
+# Promises
+
+A model compiled this list from the brief and the manual at commit 95a5889. Pages are named without `docs/`, `development/` and `.md`.
+A member is an in-sync replica, and a learner is one that is being rebuilt. Durations are those of the default settings.
+
+| Mark | Compared with release 0.1.0 |
+|---|---|
+| **Weaker** | The manual promises less. The earlier promise follows the mark |
+| **Unstated** | The manual no longer states what follows the mark. The code may still do it |
+| *New* | Added since |
+| † | A [known issue](../README.md#known-issues) with an expected-failure test breaks it |
+
+## The brief
+
+| ID | Promise | Page |
+|---|---|---|
+| P1 | Two members store a write durably before it counts as saved; one server's crash, pause or partition loses none | guarantees |
+| P2† | No read yields a value older than the block's last saved write | guarantees |
+| P3 | A learner answers no read and adds no durability; at its promotion it equals the primary at the target position | guarantees |
+| P4 | An outdated epoch or session can neither write nor acknowledge | guarantees |
+| P5 | Pressure may delay or fail a write, but loses no acknowledged one | guarantees |
+| B1 | A dead server's replicas are recreated exactly on other servers while guests write | The brief |
+| B2 | Merging the base lane and the log lane never replaces a write with older base data | The brief |
+| B3 | Rejoining requires proof of the target position | The brief |
+| B4 | A rebuild at 25 MB/s ends despite 20 MB/s of writes, with a bounded log | The brief |
+| B5† | Write latency stays below seconds while some 50 replicas are rebuilt | The brief |
+| B6 | Late acknowledgments of a session from before a failover promote nothing | The brief |
+
+## Durability and faults
+
+| ID | Promise | Page |
+|---|---|---|
+| D1 | An acknowledgment means saved, so FLUSH and FUA add nothing | guarantees |
+| D2 | Clocks affect reaction times, never safety. **Unstated:** a clock jump starts no election | guarantees |
+| D3 | Network faults of every kind only delay guests | guarantees |
+| D4 | All nodes may crash, pause or lose power without losing a saved write. **Weaker:** two members resumed I/O; an election that depends on a restarted one now waits for the third and its disk, or for `server remove` | guarantees, failures |
+| D5 | Any failure or rollback of one disk costs at most a failover | guarantees |
+| D6 | An empty or outdated disk, or a damaged WAL, costs a replica its vote | architecture |
+| D7† | One replica's corruption reaches no guest or learner, and a peer repairs it | guarantees |
+| D8 | Without an intact reachable copy, a read fails with EIO after 30 s | guarantees |
+| D9 | ENOSPC needs two full servers; reads, trims and deletions go on. **Weaker:** all trims worked; partial-block ones now count as writes after 1,024 of a volume or about 4,096 on a server, and all can stop if another program takes the reserve | space |
+| D10 | Starting, reading and deleting need no free space | disk-format |
+| D11 | A server exits on a flush error, and on any write error but ENOSPC | disk-format |
+| D12 | A start needs the WAL and one of the two manifests | disk-format |
+| D13 | A volume that may lack saved writes serves nothing until a forced recovery | volumes |
+| D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a TLS writer that the controllers have not recorded is now refused after 10 s | guarantees, guests |
+| D15 | One emptied or restored controller votes only after catching up | guarantees |
+| D16 | Servers ignore re-initialized controllers, and those that lack a change to one of their volumes, also after restarts; if that concerns most servers, the controllers accept no change to a volume. **Unstated:** the counter of such commands | guarantees, controller-recovery |
+| D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
+| D18† | Volumes heal unaided once the faults end. **Weaker:** after several failures, a server that never returns may now need `server remove` | fault-tests, failures |
+| D19 | *New.* One full disk fails no write | guarantees |
+| D20 | *New.* While a guest waits, a paused or partitioned primary is replaced in about 0.2 s, and one with a hung disk in 0.6 s; nodes may differ in `failure_timeout` | failures |
+| D21 | *New.* A slow server loses its primaries after 2 s and its replicas after 30 s; at most 5% of the servers, or one, are flagged; late reads are hedged to a backup, and P2 holds for them | failures |
+| D22 | *New.* Overload slows the volumes behind it, without errors, evictions or elections | failures, CHANGELOG |
+| D23 | *New.* Data directories on tmpfs, ramfs or a private `/tmp` are refused outside `cluster up` and `demo` | configuration |
+| D24 | *New.* A controller with a damaged or foreign directory exits or is refused | guarantees |
+| D25 | *New.* Outdated table pages, index frames and manifests count as damage, and a start waits for its predecessor's I/O | disk-format |
+| D26 | *New.* A returning replica that proves a lost write makes the volume unavailable, with an event | failures |
+| D27 | *New.* A controller that more servers or gateways reach than the leader replaces it in about 3 to 7 s | failures |
+| D28 | *New.* The scrub continues after a restart, from a position saved at least every 30 s | sizing, disk-format |
+
+## Consistency
+
+| ID | Promise | Page |
+|---|---|---|
+| C1 | Every 512-byte sector is linearizable | history-check |
+| C2 | The gateway's arrival order decides between overlapping writes and trims, on any connections | guests |
+| C3 | Each epoch has at most one primary, a voter with all acknowledged writes | history-check, simulator |
+| C4 | A backup confirms the epoch before a read is answered | architecture |
+| C5 | An unanswered write cannot overwrite a later one after a reconnection | guests |
+| C6 | Requests outlast a failover or a lack of replicas, without a timeout | guests |
+| C7 | A write of up to 1 MiB is atomic at any alignment | guests |
+| C8 | *New.* A concurrent snapshot splits no request of up to 1 MiB | guarantees |
+| C9 | *New.* A read waits for the overlapping writes that a closed connection has left unanswered | guests |
+
+## Rebuild and placement
+
+| ID | Promise | Page |
+|---|---|---|
+| R1 | Digests of the learner's disk and a barrier over all versions precede a promotion | architecture |
+| R2 | Learner, primary and controller each check the epoch and the session | architecture |
+| R3† | A mismatch promotes nothing; the wrong replica is identified and recopied or loses its vote; the third mismatch replaces a learner | architecture |
+| R4† | A catch-up transfers only what was missed, and an interrupted copy resumes. **Unstated:** at most 5% is sent again | failures, architecture |
+| R5 | The two lanes carry at most five volume sizes | flow-control |
+| R6 | Slots and the rate limit bound rebuilds, and the fewest survivors go first; a last replica may use twice the slots | failures, flow-control |
+| R7 | Replicas go to active servers on distinct hosts, and preferably racks | space |
+| R8 | Replacement follows `replacement_delay`, across leader changes, or 30 minutes in a mass outage; otherwise it is immediate below two reachable members | failures |
+| R9 | **Unstated:** aborted rebuilds leak nothing, and a short stall places no replica | |
+| R10 | *New.* Rebuilds get 80% of the spare capacity and at least a tenth of the total, and restart after 20 s without progress; `rebuild priority` goes first | failures, architecture |
+| R11 | *New.* Load is rebalanced 60 s after a failure, without concentrating a volume in a rack | space |
+| R12 | *New.* A catch-up verifies all data that the replica already had | architecture |
+| R13 | *New.* A former member that disagrees with a majority of possibly one source is kept unchanged | architecture, runbook |
+
+## Resources
+
+| ID | Promise | Page |
+|---|---|---|
+| L1 | The retained log is limited to 192 MiB for a volume and 320 MiB for a server | flow-control |
+| L2 | At that limit a stalled learner is detached, and resumes later. **Weaker:** no stalled follower slowed the guest; a backup now does at the limit, until its eviction | flow-control |
+| L3 | A server budgets itself to `memory_limit`, independent of its data; it can briefly exceed the minimum, and surplus shards beyond one per 64 MiB can exceed the limit | sizing, disk-format |
+| L4 | The WAL does not grow; writes slow to the disk's rate | disk-format |
+| L5 | Only written blocks take space | space |
+| L6† | Freed space is returned within 4 s of idleness, and files normally stay within 1.1 times the data plus a WAL | disk-format |
+| L7 | A purged volume's files are removed, except for what clones read. **Weaker:** a deletion did that; it now keeps the data for 24 hours unless `--purge` is given | volumes, disk-format |
+| L8 | A connection has at most 1,024 requests or 32 MiB in flight, and 30 s for each option | guests |
+| L9 | The limits are listed. **Unstated:** each refusal names its limit | guarantees |
+| L10† | *New.* Requests wait at a gateway's `memory_limit`, and at 66 MiB each for a volume's writers and readers; throttled volumes leave 32 MiB to the others, and a reserve admits one request per read-only connection | guests, flow-control |
+| L11 | *New.* A client that stalls 4 to 8 s within a write is closed if it blocks others | guests |
+| L12 | *New.* The socket and the TLS port take 1,024 connections each | guarantees |
+| L13 | *New.* The five parts of the space report sum to `du` | space |
+| L14 | *New.* A server purges and sheds above 85%, gets no replica above 90% and no rebuild data above 95%; a rebuild without room shows as blocked | space |
+| L15 | *New.* Creations, clones and resizes respect `--max-provisioned-percent` | space |
+| L16 | *New.* While a volume's writes fail with ENOSPC, its catch-up may use a little over half of a full server's reserve | space |
+| L17 | *New.* A creation or clone waits for the space of retained data that is being purged | volumes |
+
+## NBD
+
+| ID | Promise | Page |
+|---|---|---|
+| N1 | Reads and writes of up to 32 MiB need no alignment | guests |
+| N2 | Trimmed and zeroed ranges read as zeros, and free their whole blocks except with `NO_HOLE` | guests |
+| N3 | `BLOCK_STATUS` reports the allocation | guests |
+| N4 | Invalid requests get the listed errors and leave the connection usable | guests |
+| N5 | **Unstated:** a truncated request has no effect, and malformed input harms no other connection | |
+| N6 | `VOLUME+TOKEN` admits only that token, and is refused beside another client | guests |
+| N7 | **Unstated:** a gateway replaces only a dead socket at `socket_path` | |
+| N8 | *New.* `+read-only` claims no right to write; `+force` with `force_attach` lifts a fence | guests |
+| N9 | *New.* A refused attachment gets `ERR_POLICY`, an unknown volume `ERR_UNKNOWN`, and a controller timeout of 10 s `ERR_SHUTDOWN` | guests |
+| N10 | *New.* An export name with IDs opens only that cluster's volume, snapshot or attachment, and never takes a volume through `force_attach` | guests, configuration |
+| N11 | *New.* A reader that has lost its connection is refused a later volume or snapshot of that name, and gets EIO from a dirty bitmap with a newer base | guests |
+
+## Volumes
+
+| ID | Promise | Page |
+|---|---|---|
+| V1 | Volumes grow online by zeros, and never shrink | volumes |
+| V2 | A resize that times out completes later; only new connections see the size, and they fail after 10 s if nothing confirms it | volumes, guests |
+| V3 | Imports and exports copy exactly, skip holes and exclude guests | volumes |
+| V4 | A failed or interrupted copy removes its result | volumes |
+| V5 | An import refuses pipes, changing files and, without `--raw`, other formats; an export of an attached volume needs `--allow-attached` | volumes |
+| V6 | I/O limits apply at once and only delay | volumes |
+| V7 | Fair sharing holds a busy volume's backlog in the gateway. **Unstated:** a floor of 8,192 requests or 64 MiB per second, and no effect without a neighbor | volumes |
+| V8 | An attachment or reservation prevents deletion, and snapshots require `--with-snapshots` | volumes |
+| V9 | `replica export` reads a stopped server without a cluster | volumes |
+| V10 | *New.* Deletions, with snapshots and grants, and rollbacks are reversible for 24 hours of leader time, unless space or a snapshot slot is needed; a wrong clock purges nothing | volumes |
+| V11 | *New.* Protection prevents deletion and rollback | volumes |
+| V12 | *New.* A killed import's volume refuses clients | volumes |
+| V13 | *New.* Flattening is online and keeps the content; `replica export --salvage` lists the ranges that it zeroes | snapshots, volumes |
+| V14 | *New.* A copy fails on another cluster's gateway, or if its volume or snapshot is replaced | volumes |
+
+## Attachment and migration
+
+| ID | Promise | Page |
+|---|---|---|
+| M1 | One gateway holds a volume at a time | guests |
+| M2 | A forced change gives the previous gateway EIO, even if it is unreachable; the command fails after 10 s if the servers have not confirmed the stored change | guests, CHANGELOG |
+| M3 | A reservation needs no client, and only force overrides a holder | guests |
+| M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway or a killed TLS writer now keeps the volume. **Unstated:** listings do not attach | guests, security |
+| M5 | A handoff's destination reads while its source writes | guests |
+| M6 | The destination takes the volume and its reservation at its first write, or when the source has no client | guests |
+| M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
+| M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |
+| M9† | *New.* Only the first process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent, and each TLS connection as a process | guests |
+| M10 | *New.* `multi-writer on` admits several on one gateway; `off` needs a detached volume | guests |
+| M11 | *New.* A restarted gateway releases a volume 10 s after finding its writer gone, never while that runs or uses TLS, and after 5 minutes, with a fence, if it cannot tell | guests |
+| M12 | *New.* Credentials, machine ID, host name and `socket_path` identify a gateway; a cloned machine fences its original | guests |
+
+## Forced recovery
+
+| ID | Promise | Page |
+|---|---|---|
+| F1 | A plan has no effect, selects the most current replica and states every loss | volumes |
+| F2 | Only that plan runs, within an hour, and not after a newer plan, a new leader, changed replicas or a lost server's return | volumes |
+| F3 | A volume that heals unaided is refused, and a half-built replica needs `--from` | volumes |
+| F4 | The outcome equals a power loss at the stated position, with the listed ranges zeroed | volumes |
+| F5 | The guest is fenced, and I/O waits for a second replica | volumes |
+| F6 | A dropped replica is deleted when its server returns | volumes |
+| F7 | *New.* It cancels a running import, and a snapshot or rollback that the replica has not received | volumes |
+
+## Controller recovery
+
+All are new, and on the page controller-recovery.
+
+| ID | Promise |
+|---|---|
+| CR1† | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
+| CR2 | Epochs and IDs stay unique, servers delete only what the controllers have removed, and old directories cannot join |
+| CR3 | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names |
+| CR4 | A directory of any age supplies snapshot names, grants, revocations, modes, protection and limits |
+| CR5 | Only `retention purge` ends the retention of a volume that was deleted earlier |
+| CR6 | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID` |
+| CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved |
+| CR8 | An unfinished import stays incomplete |
+
+## Snapshots and clones
+
+| ID | Promise | Page |
+|---|---|---|
+| S1 | Snapshot operations are acknowledged only once saved | guarantees |
+| S2 | A snapshot has all writes acknowledged before its command, and none sent after it | snapshots |
+| S3 | Its content is immutable | guarantees |
+| S4† | The commands tolerate a rebuild or one absent replica, up to 250 snapshots. **Weaker:** a rollback now needs a free slot or `--purge`, and a clone two active servers of its source | snapshots, CHANGELOG |
+| S5 | Reading one takes a grant and one member, but no attachment. **Weaker:** a snapshot created just before that member's crash needs a second one | snapshots |
+| S6† | Open exports get EIO after the deletion of their snapshot. **Weaker:** the manual now excepts a gateway that is partitioned together with its replica. **Unstated:** the error after the removal of their grant | snapshots |
+| S7 | A rollback restores the content, and keeps the size and every snapshot | snapshots |
+| S8 | It is refused beside a client, and fences all earlier attachments; new clients wait for it. **Weaker:** all of them waited; beyond 16 per gateway, the oldest now fail after 10 s | snapshots, architecture |
+| S9 | A clone has only the snapshot's size and content, and no operation on the source changes it | snapshots |
+| S10† | Unread blocks are freed; an image remains until one clone is left or half of it is overwritten | snapshots, space |
+
+## Backup streams
+
+| ID | Promise | Page |
+|---|---|---|
+| K1 | A full or incremental stream reproduces its snapshot in any cluster | snapshots |
+| K2 | Any snapshot that is no larger can be the base, and only changes are read | snapshots |
+| K3 | A truncated, damaged or other-version stream, or a missing base, changes nothing | snapshots |
+| K4 | Nor does a target that is modified, attached, larger, at its snapshot limit, has that snapshot name, or exists for a full stream | snapshots |
+| K5 | A running import excludes clients, snapshots and resizes; a failed one reverts only its own work | snapshots |
+| K6 | A repeated import does nothing, and `--roll-back` completes a killed one | snapshots |
+| K7 | Dirty bitmaps show all blocks written or trimmed between two snapshots | snapshots |
+
+## Operations
+
+| ID | Promise | Page |
+|---|---|---|
+| O1 | Planned moves never go below three members | operations |
+| O2 | Modes outlast the command and the leader; `drain` and `remove` return at zero replicas, or fail after 10 s and name the cause if a replica has no target, is `unconfirmed` or `diverged`, or its volume has no primary or quorum; they name an offline server that they wait for. A `remove` also succeeds if it has made waiting volumes available | operations |
+| O3 | `maintenance` returns once every volume has its primary and two members elsewhere | operations |
+| O4 | `remove` refuses an online server with replicas, and replaces no lost quorum. **Weaker:** it never affected an election; it now ends the wait of D4 | operations |
+| O5 | A node refuses another's directory, and the controllers a second server of one name | operations |
+| O6 | A new disk is rebuilt, and a moved one catches up. **Weaker:** if its peers have just restarted too, the server with the new disk needs `server remove` first | operations |
+| O7 | Guests do not notice the restart or replacement of one controller at a time | operations |
+| O8 | A reload preserves the socket, its connections and the attachments, needs no controller, and is harmless if it fails | operations |
+| O9 | A server fails on an unmounted disk whose mount point belongs to root | deployment |
+| O10 | *New.* A restart or reload may change `shard_count` | sizing, configuration |
+| O11 | *New.* A disk is accepted after a start without it; one of two servers on copies of a directory is refused | operations |
+| O12 | *New.* SIGHUP reloads a gateway, and other nodes ignore it; a reload that cannot bind fails, and the gateway keeps serving | operations |
+
+## Upgrade and package
+
+| ID | Promise | Page |
+|---|---|---|
+| U1 | Data of any earlier release opens | operations |
+| U2 | Differing protocol versions are refused and logged; a newer directory is left unchanged | operations |
+| U3 | The package starts no service, and only reloads a running gateway; the installation fails if that has not reloaded within 100 s | deployment, operations |
+| U4 | Its removal leaves data and credentials | operations |
+| U5 | *New.* Guests stay connected through the upgrade from 0.1.0, and wait until servers and controllers have restarted; TLS clients must disconnect, and every gateway must reload first | CHANGELOG |
+| U6 | *New.* Each role has its own user, and `systemctl start` returns when the node is ready | deployment |
+
+## API, command line and configuration
+
+| ID | Promise | Page |
+|---|---|---|
+| A1 | Followers return 503 `not_leader`, and errors have the listed statuses | api |
+| A2 | A request with an `idempotency_token` runs once, within 64 snapshot operations and 64 other changes of a volume, and 1,024 deletions | api |
+| A3 | `volume_id` keeps a retry off a later volume of that name, and IDs are unique | api, openapi.json |
+| A4 | A change ends or returns `timeout` within 20 s | api |
+| A5 | A creation, clone or `set-primary` returns once its primary is elected | openapi.json |
+| A6 | A failure has a non-zero exit code and a cause on stderr | cli |
+| A7 | Unknown keys and variables are named in an error; so are empty paths, shell syntax and the duration unit `M` | configuration |
+| A8 | `cluster up` starts the missing nodes, `cluster down` stops all and keeps their data, and `demo` checks every block and cleans up | cli |
+| A9 | *New.* A limit that a request omits is unchanged | api |
+| A10 | *New.* IDs are below 2^53, except for some values of `content_id` | api |
+| A11 | *New.* Host names are resolved at each dial, with the last result as a fallback after 100 ms | configuration |
+
+## Security
+
+| ID | Promise | Page |
+|---|---|---|
+| G1 | Everything on the network but metrics is mutual TLS 1.3 | security |
+| G2 | A port admits only its roles, and `read-only` only GET | security |
+| G3 | Controllers and servers confine a gateway to its grants | security |
+| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; the removal waits for all replicas if the gateway has read a snapshot | security |
+| G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
+| G6 | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
+| G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
+| G8 | A TLS client is confined to its patterns, and shares a volume with no other name or the socket | security |
+| G9 | Credentials, guest data and by default the socket have mode 0600, and data directories 0700. **Unstated:** the mode of exports and streams | security, configuration |
+| G10 | Metrics are optional, read-only, and free of addresses and guest data. **Weaker:** they had no names; they now name slow or full servers and volumes | security |
+| G11 | `tervol web` is read-only, on 127.0.0.1 and behind a random token. **Weaker:** the page had no script | monitoring |
+| G12 | No NBD, peer or stored input causes a panic | fault-tests |
+| G13 | *New.* `socket_isolates_users` confines the user `NAME` to `NAME` and `NAME.*` | security |
+| G14 | *New.* Breaking a guest by `grant remove` or `credentials revoke` needs `--force`, as does revoking an unknown name | security |
+| G15 | *New.* NBD over TLS uses only ChaCha20-Poly1305, which needs no key update | security |
+| G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start | security |
+| G17 | *New.* A revoked gateway is detached and fenced, unless it has newer credentials | security |
+
+## Status and events
+
+| ID | Promise | Page |
+|---|---|---|
+| H1† | `healthy` is three members on three hosts, `degraded` two or a shared host, and `unavailable` fewer or no serving primary | api |
+| H2 | Plain `Safe` means three reachable members everywhere, and `AT RISK` fewer than two somewhere | monitoring |
+| H3 | `volume verify` compares the disks online, lists damage and differences, and then fails | volumes |
+| H4 | The controllers keep 10,000 events, and 10,000 older ones of admins, with their actors | monitoring |
+| H5 | The number of metric series is bounded. **Weaker:** it was fixed. **Unstated:** every stale message is counted | monitoring |
+| H6 | `USED` covers one replica and its snapshots. **Unstated:** it lags at most 1 s | volumes |
+| H7 | `is_caught_up` tells when the next controller may restart, and `placement_error` why no target exists | operations, openapi.json |
+| H8 | Every alert has a runbook entry, and a blocked stderr only drops log lines | runbook, monitoring |
+| H9 | *New.* Throttling and evictions name their causes | failures |
+| H10 | *New.* The web page turns gray after 4 s without data, and `status` warns 30 days before credentials expire | monitoring |
+| H11 | *New.* `status` names the server that an election waits for | failures |
+
+## Stated exceptions
+
+| ID | Exception | Affects | Page |
+|---|---|---|---|
+| X1 | A write is lost with both of its disks | P1 | guarantees |
+| X2 | A deposed primary may still acknowledge a write that the sole member has | P4 | architecture |
+| X3 | One holder's lost log tail can go unnoticed if the other is damaged or rolled back. **Weaker:** now also if the other is removed with `server remove` | P2, D13 | guarantees |
+| X5 | Corruption of a sole member can need a forced recovery | D7, D18 | guarantees |
+| X6 | A restored controller with two partitioned peers can lose changes | D15 | guarantees |
+| X7 | Each cluster needs its own authority | D16 | guarantees |
+| X8 | Flushes and sector writes must be reliable, and CRC32C misses one corruption in 2^32 | P1, D7 | guarantees |
+| X9 | An unacknowledged write may apply, partly if it exceeds 1 MiB | C7 | guarantees |
+| X10 | Authenticated nodes are trusted | P4, G3 | guarantees |
+| X11 | A clock past the credentials' expiry stops a node's connections | D2 | security |
+| X12 | I/O needs two members; failover, rebuild and attachment need a controller majority | B1, D14 | guarantees |
+| X13 | Snapshots reserve no space, and oversized block maps refuse writes | D19 | snapshots, sizing |
+| X15 | After a crash, damage to the last four WAL batches looks like a torn write | D6 | disk-format |
+| X16 | Damaged table pages and free-slot frames leak space | L6 | disk-format |
+| X17 | The kernel does not enforce `memory_limit` | L3 | sizing |
+| X20 | A volume runs at its slowest replica's rate, learners included, and rebuilds miss the p99 goal | B5, D17 | failures, performance |
+| X21 | With `force_attach`, a connection takes its volume from another gateway | M3 | configuration |
+| X22 | `--allow-attached` reads changing data; snapshots are crash-consistent and per volume | V3, S2 | volumes, snapshots |
+| X23 | SIGKILL leaves an incomplete volume, a temporary file or a check snapshot; a failed import keeps the stream's size | V4, K5 | volumes, snapshots |
+| X24 | A change may apply after `timeout` or 503 | A4 | api |
+| X25 | A rollback discards saved writes once it is purged | P2 | volumes |
+| X26 | A half-built survivor mixes block ages, and a plan covers 4,096 damaged ranges | F1, F4 | volumes |
+| X27 | Some 4,000 rollbacks in its history end a volume's snapshots | S4 | guarantees |
+| X28 | A node or client that has not reached the leader since a revocation still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
+| X29 | A partitioned replica enforces a grant's removal only when it reconnects | G4 | security |
+| X30 | Disks and streams are unencrypted, and metrics unauthenticated | G1 | security, snapshots |
+| X31 | A TLS client or a request of 60 s fails a reload, which only the log and a package installation show; a new protocol prevents a rolling restart | O8, U5 | operations |
+| X32 | The name of a removed, empty or long-offline server can be reused | O5 | operations |
+| X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
+| X34 | I/O limits exclude snapshot reads | V6 | volumes |
+| X35 | The kernel's client and libvirt's migration are untested; controller and gateway messages are not fuzzed | M5, G12 | guests, fault-tests |
+| X36 | *New.* A process with a disconnected TLS writer's name and IP address can replace it | M9 | guarantees |
+| X37 | *New.* A controller recovery loses events, reservations, handoffs and pending operations, and without a kept directory a purge that two replicas have missed | M3, L7 | controller-recovery |
+| X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
+| X39 | *New.* Earlier builds cannot open upgraded directories | U1 | CHANGELOG |
+| X40 | *New.* Restored controllers are not detected if no replica has stored the change that they lack | D16 | controller-recovery |
+| X41 | *New.* A gateway cannot see a process of another PID namespace exit, and before Linux 6.9 any such process can replace a disconnected writer | M9, M11 | guests |
+| X42 | *New.* While the socket's directory is full, readers without IDs are refused and writers need the controllers; while it is read-only, writers are refused too | D14, N11 | guests |
+| X43 | *New.* Release 0.1.0 recorded no writers, so a new process can take a volume that it left attached after 17 s | M9, U5 | guests |
+| X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
+
+The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).
