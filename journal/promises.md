@@ -1,6 +1,6 @@
 # Promises
 
-A model compiled this list from the brief and the manual at commit 95a5889. Pages are named without `docs/`, `development/` and `.md`.
+A model compiled this list from the brief and the manual at commit 5727f81. Pages are named without `docs/`, `development/` and `.md`.
 A member is an in-sync replica, and a learner is one that is being rebuilt. Durations are those of the default settings.
 
 | Mark | Compared with release 0.1.0 |
@@ -270,7 +270,7 @@ All are new, and on the page controller-recovery.
 | G1 | Everything on the network but metrics is mutual TLS 1.3 | security |
 | G2 | A port admits only its roles, and `read-only` only GET | security |
 | G3 | Controllers and servers confine a gateway to its grants | security |
-| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; the removal waits for all replicas if the gateway has read a snapshot | security |
+| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. One failed pattern does not prevent the removal of the others | security |
 | G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
 | G6 | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
 | G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
@@ -283,7 +283,7 @@ All are new, and on the page controller-recovery.
 | G14 | *New.* Breaking a guest by `grant remove` or `credentials revoke` needs `--force`, as does revoking an unknown name | security |
 | G15 | *New.* NBD over TLS uses only ChaCha20-Poly1305, which needs no key update | security |
 | G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start | security |
-| G17 | *New.* A revoked gateway is detached and fenced, unless it has newer credentials | security |
+| G17 | *New.* A revoked gateway is detached and fenced, unless it has used newer credentials or `--older-than` names some | security |
 
 ## Status and events
 
@@ -345,5 +345,6 @@ All are new, and on the page controller-recovery.
 | X42 | *New.* While the socket's directory is full, readers without IDs are refused and writers need the controllers; while it is read-only, writers are refused too | D14, N11 | guests |
 | X43 | *New.* Release 0.1.0 recorded no writers, so a new process can take a volume that it left attached after 17 s | M9, U5 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
+| X45 | *New.* Stored revocations also apply in a new cluster with the same authority, which does not list them | G16 | security |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).
