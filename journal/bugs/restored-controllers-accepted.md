@@ -18,3 +18,14 @@ registrations already advance the restored counter.
 
 **Tests.** `refuse_restored_controllers_that_lack_a_*`, the simulator's `refuse_controllers_with_greater_ids_that_lack_a_*`, and
 `send_no_config_before_the_first_heartbeat`.
+
+## Reused volume IDs
+
+A later model tester restored controllers that only three of seven servers refused. A new volume got the ID of one that they had lost, and the controller recovery then deleted
+the older volume's replicas as surplus copies of the newer one.
+
+Creations and clones are now refused while any connected server has a newer state of this cluster (`create_no_volume_while_a_server_has_a_newer_state`). One such server can
+therefore stop them. If all servers of the lost volume are offline, its ID is still reused: `reuse_no_volume_id_after_a_restore` is an expected failure.
+
+A random gap in the revisions at each new timeline would make that unlikely, and was not tried. It would use up a generation's revisions sooner. A recovery could instead keep
+replicas apart whose timelines have diverged.

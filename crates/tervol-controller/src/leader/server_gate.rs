@@ -48,6 +48,16 @@ impl ServerGate {
         Ok(())
     }
 
+    /// A refused server of this cluster may have a volume whose ID the state would allocate again.
+    pub(super) fn validate_creation(&self, state: &ClusterState) -> Result<(), ApiError> {
+        let is_own = |(_, holdings): &(&ServerId, &Holdings)| holdings.cluster_id == Some(state.get_cluster_id());
+        let Some((server_id, _)) = self.refused_servers.iter().find(is_own) else { return Ok(()) };
+        let server = state.get_servers().get(server_id).map_or("(unregistered)", |server| &server.registration.name);
+        Err(ApiError::ControllerRecoveryRequired {
+            reason: format!("server {server} has a newer state of this cluster"),
+        })
+    }
+
     pub(super) fn are_volumes_missing(&self, state: &ClusterState) -> bool {
         self.validate_state(state).is_err() || state.count_unresolved_volumes() > 0
     }

@@ -210,6 +210,37 @@ fn advise_no_restart_of_refused_servers() {
 }
 
 #[test]
+fn create_no_volume_while_a_server_has_a_newer_state() {
+    let (mut fixture, [server_id, ..]) = Fixture::with_volume(7);
+    let state = fixture.core.get_state();
+    let revision = Revision(state.get_revision().0 + 1000);
+    let holdings = Holdings { cluster_id: Some(state.get_cluster_id()), revision, ..Holdings::default() };
+    fixture.send(server_id, ControlRequest::Heartbeat(Heartbeat { holdings, ..fixture.build_heartbeat(server_id) }));
+    assert!(matches!(
+        fixture.create_volume("second"),
+        Err(tervol_controller::api::ApiError::ControllerRecoveryRequired { .. })
+    ));
+    fixture.kill_server(server_id);
+    fixture.run_for(TIMEOUT * 2);
+    fixture.create_volume("second").unwrap();
+}
+
+/// The second fixture is a restored copy of the first, and reaches no server of the first one's volume.
+#[test]
+fn reuse_no_volume_id_after_a_restore() -> anyhow::Result<()> {
+    let volume_ids = [(101, "first"), (102, "second")].map(|(timeline_id, name)| {
+        let mut fixture = Fixture::new(3);
+        fixture.commit(Command::StartTimeline { timeline_id: TimelineId(timeline_id) });
+        fixture.create_volume(name).unwrap();
+        fixture.core.get_state().find_volume(name).unwrap().config.volume_id
+    });
+    tervol_harness::known_issue::expect_known_failure("two volumes have one ID", || {
+        anyhow::ensure!(volume_ids[0] != volume_ids[1], "two volumes have one ID");
+        Ok(())
+    })
+}
+
+#[test]
 #[ignore = "a measurement: run with --release -- --ignored --nocapture"]
 fn measure_reconstruction_at_fleet_size() {
     let (server_count, volume_count) = (2400, 40_000);

@@ -165,3 +165,20 @@ async fn send_no_retry_and_no_limits_to_controller_of_another_version() {
     let changes = Vec::from_iter(METHODS.lock().drain(..).filter(|method| *method != Method::GET));
     assert_eq!(changes, [Method::POST]);
 }
+
+#[tokio::test]
+async fn keep_grant_removed_after_retried_addition() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await?;
+    client.add_grant("h2", "db").await?;
+    let addition = proxy.take_request();
+    client.remove_grant("h2", "db", false).await?;
+    proxy.send_request(&addition).await;
+    let result = client.attach_volume("db", "h2", false).await;
+    tervol_harness::known_issue::expect_known_failure("the retry has restored the grant", || {
+        anyhow::ensure!(result.is_err(), "the retry has restored the grant");
+        Ok(())
+    })
+}

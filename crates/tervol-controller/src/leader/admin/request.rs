@@ -79,6 +79,11 @@ impl Leader {
             return Err(ApiError::Overloaded);
         }
         self.gate.validate_state(state)?;
+        if matches!(request, AdminRequest::CreateVolume(_) | AdminRequest::CloneVolume { .. }) {
+            // A new leader may only have entries left to apply, so its client retries.
+            let result = self.gate.validate_creation(state);
+            result.map_err(|error| if self.is_ready(now) { error } else { ApiError::NotLeader })?;
+        }
         let request_id = self.ids.allocate_id();
         let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
         let find_volume =
