@@ -9,26 +9,26 @@ Model testers and model fixers noted these. None has a confirmed cause and a tes
 - `lose_volatile_device_caches_under_load` and `change_shard_count_under_load_and_fail_over_on_every_shard` each failed once on two cores, and
   `rebuild_sparse_volume_of_16_tib` once exceeded its space bound in release 0.1.0. All four tests run unchanged.
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
-- With default retention, 239 deleted clones filled small disks, and one new clone was refused while the early purge was running.
+- In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
+- In one simulator seed of an unfinished build, a learner with read errors had wrong content in a region that it had just copied. The proof caught it.
+- In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 
 ## By reading
 
-- Many volumes together can use up a full disk's reserve with partial trims, because their allowance is per primary.
-- A replica file that cannot be opened stops its server's start.
-- Retries of a resize or of a change of limits identify the volume by its name alone.
-- Credentials with a future date that no leader has seen escape `credentials revoke`.
-- A controller recovery loses a rename that most replicas have missed.
-- A recovery plan can omit blocks that the scrub or a guest read has just repaired.
-- A former member that disputes the primary's content is still removed once three other replicas are in sync.
-- The scrub starts at a random position after each restart.
-- A lone restarted replica serves no snapshot if its unapplied log changes the list of snapshots.
-- A retried `credentials revoke` may revoke newer credentials.
-- On a multi-writer volume, two overlapping probes from unidentified processes may clear an absent writer.
-- A reservation outlives its gateway's grant.
+- A node that has not yet received or stored a revocation learns it only from a leader.
+- Credentials with a future date escape `credentials revoke` if no leader has seen them and the authority's serial log is absent.
+- A gateway that was upgraded from 0.1.0 by a restart cannot tell which of two earlier clients was the writer.
+- A controller recovery forgets which members are copies of each other, so two of them can outvote an intact replica.
+- Restored controllers are accepted if they lack only a change that no replica has stored, such as the removal of an unused grant.
+- Retries of `set-primary`, server modes and cluster-wide limits have no token, so they may undo a later change.
+- A `volume attach` that races a `grant remove` can leave a reservation.
+- A revocation does not wait for the servers if the gateway has already used newer credentials.
+- A reconnecting reader that leaves during its handshake may lose its saved IDs.
+- A learner that has verified one region of a group might replace the whole group's unreadable index frame.
+- The leader can start to transfer its role to both followers at once.
+- Existing shards can exceed a `memory_limit` that was lowered below 64 MiB per shard.
+- On disks of a few GB, fast writes may get ENOSPC before retained items are purged.
+- `NBD_OPT_INFO` reports a volume name with IDs as unknown.
 
-## What the simulator still excuses
-
-- A forced recovery, or an unreadable snapshot, after the set has shrunk to one damaged member.
-- Damage at a promotion that is in the WAL, the index log or a manifest, or that follows the learner's first session.
-- It removes a destroyed server for which an election waits, as an operator would.
+The simulator still [accepts three kinds of failure](simulator-excuses.md).
