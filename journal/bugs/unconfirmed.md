@@ -11,6 +11,7 @@ Model testers and model fixers noted these. None has a confirmed cause and a tes
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
 - In one simulator seed of an unfinished build, a learner with read errors had wrong content in a region that it had just copied. The proof caught it.
+- After one recovery of restored controllers, a purged volume kept its name as `unconfirmed`, and the live one became `recovered-ID`.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 
