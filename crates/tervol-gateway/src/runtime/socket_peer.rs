@@ -19,6 +19,7 @@ use tervol_protocol::{GatewayId, NbdPeer};
 use tokio::net::unix::UCred;
 
 use super::export_filter::ExportFilter;
+use super::pid_namespace::find_namespace_change_ticks;
 use crate::attachment::ClientPeer;
 
 /// Returns a constant where `/proc` hides the ID.
@@ -61,6 +62,12 @@ fn identify_foreign_process(socket: BorrowedFd) -> io::Result<NbdPeer> {
 /// Returns true only with proof, so no error counts as an exit.
 pub(super) fn has_process_exited(peer: NbdPeer) -> bool {
     match peer {
+        // Its `pid` may belong to the gateway's previous PID namespace.
+        NbdPeer::Process { .. }
+            if find_namespace_change_ticks().is_some_and(|ticks| !has_started_since(peer, ticks)) =>
+        {
+            false
+        }
         NbdPeer::Process { pid, start_id } => {
             // A `start_id` of 0 means that `/proc` has hidden the process.
             Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH))

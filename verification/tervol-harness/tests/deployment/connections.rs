@@ -1,5 +1,6 @@
 //! What a new connection to a gateway gets, after faults and beside other clients.
 
+mod client_identities;
 mod gateway_restarts;
 
 use std::fs;

@@ -1,0 +1,107 @@
+//! Clients that a gateway cannot identify: those over TLS, and those of its previous PID namespace.
+
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::{ChildGuard, run_command};
+use tervol_harness::{LocalCluster, wait_until};
+use tervol_nbd::client::NbdClient;
+
+use crate::support::*;
+
+#[test]
+fn refuse_second_writer_after_gateway_leaves_initial_pid_namespace() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_writer = volume.connect()?;
+    wait_for_recorded_writer(&cluster, "db")?;
+    cluster.kill_node("gateway-1")?;
+    let mut command = cluster.get_network().create_command("unshare");
+    command
+        .args(["--pid", "--fork", "--kill-child"])
+        .arg(cluster.get_cluster_directory().with_file_name("tervol"))
+        .args(["gateway", "--config"])
+        .arg(cluster.get_cluster_directory().join("config/gateway-1.toml"));
+    let _gateway = ChildGuard::spawn(command.stderr(Stdio::null()))?;
+    let _reader = wait_until(TIMEOUT, || Ok(NbdClient::connect(&volume.uri.replace("/db?", "/db+read-only?"))?))?;
+    let check_refusal = || {
+        let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write 0 4k"]));
+        ensure!(result.is_err(), "a second process has written");
+        assert_error(result, "Permission denied");
+        Ok(())
+    };
+    let is_initial_namespace = std::fs::read_link("/proc/self/ns/pid")?.as_os_str() == "pid:[4026531836]";
+    if is_initial_namespace {
+        check_refusal()?;
+    } else {
+        expect_known_failure("a second process has written", check_refusal)?;
+    }
+    cluster.close();
+    Ok(())
+}
+
+/// Returns a `qemu-io` command that opens `export_name` over TLS, without IDs.
+fn create_tls_command(cluster: &LocalCluster, export_name: &str) -> Result<Command> {
+    let arguments = run_line(cluster, "volume uri db --tls --qemu")?;
+    let (prefix, remainder) = arguments.split_once("export=").context("the options have no export")?;
+    let suffix = remainder.trim_start_matches(|character| character != ',');
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.args(format!("{prefix}export={export_name}{suffix},file.reconnect-delay=10").split(' '));
+    Ok(command)
+}
+
+fn start_tls_reader(cluster: &LocalCluster, export_name: &str) -> Result<ChildGuard> {
+    let mut command = create_tls_command(cluster, export_name)?;
+    let mut reader = ChildGuard::spawn(command.arg("-r").stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    // The first prompt follows the handshake.
+    reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
+    Ok(reader)
+}
+
+#[test]
+fn refuse_replaced_snapshot_to_tls_reader_after_gateway_reboot() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    volume.connect()?.write_at(0, &[2; 4096])?;
+    wait_until_detached(&cluster, "db")?;
+    // An idle `qemu-io` reconnects only at its next request.
+    let mut reader = start_tls_reader(&cluster, "db@nightly")?;
+    cluster.kill_node("gateway-1")?;
+    // A reboot empties the socket's directory.
+    let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
+    std::fs::remove_file(format!("{socket_path}.readers"))?;
+    run_line(&cluster, "snapshot delete db nightly")?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    cluster.start_all_nodes()?;
+    wait_until(TIMEOUT, || cluster.connect_export("db@nightly"))?;
+    reader.stdin.take().context("no stdin")?.write_all(b"read -v 0 16\n")?;
+    let output = std::io::read_to_string(reader.stdout.take().context("no stdout")?)?;
+    expect_known_failure("has read the later snapshot", || {
+        ensure!(!output.contains("02 02 02 02"), "qemu-io has read the later snapshot");
+        ensure!(output.contains("read failed"), "the read has not failed: output={output:?}");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn admit_new_tls_client_to_replaced_volume_after_reader_has_exited() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let reader = start_tls_reader(&cluster, "db+read-only")?;
+    cluster.kill_node("gateway-1")?;
+    drop(reader);
+    cluster.start_all_nodes()?;
+    let write_over_tls = || run_command(create_tls_command(&cluster, "db")?.args(["-c", "write 0 4k"])).map(drop);
+    wait_until(TIMEOUT, write_over_tls)?;
+    wait_until_detached(&cluster, "db")?;
+    run_line(&cluster, "volume delete db")?;
+    run_line(&cluster, "volume create db --size 1MiB")?;
+    expect_known_failure("was replaced", write_over_tls)?;
+    cluster.close();
+    Ok(())
+}
