@@ -4,7 +4,6 @@ One file per design decision: the problem, the options with their figures, and t
 its time; the [manual](../docs/README.md) describes the present one.
 
 - [Grants, rotation and revocation](access-control.md)
-- [Promises](promises.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
 - [Block layout](block-layout.md)
@@ -44,6 +43,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Overload](overload.md)
 - [Paging the block map](paged-block-map.md)
 - [Plain or copyset placement](placement.md)
+- [Promises](promises.md)
 - [Defects that need 100,000 seeds](rare-seeds.md)
 - [One rate controller for links and disks](rate-controller.md)
 - [The read path](read-path.md)
@@ -80,31 +80,56 @@ its time; the [manual](../docs/README.md) describes the present one.
 One file per bug: who found it, how it showed, its cause, its fix and its test.
 
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
+- [Dropping the old authority failed the I/O of NBD clients over TLS](bugs/authority-rotation-closes-nbd-connections.md)
 - [A file system that buffers `O_DIRECT` writes could hide a writeback error](bugs/buffered-direct-writes.md)
 - [A busy disk counted as stalled or slow](bugs/busy-disk-counted-as-failed.md)
+- [A cancelled handoff did not fence a destination that had not connected](bugs/cancelled-handoff-leaves-destination-unfenced.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
+- [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
+- [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
 - [A new leader served a client without recording it](bugs/client-served-before-its-record.md)
+- [A clone was charged for all data of its source](bugs/clone-charged-for-its-source.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
+- [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
+- [A wrong primary and its copy overwrote the only intact replica](bugs/copy-outvoted-intact-replica.md)
+- [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
 - [A dead standby took the volume from its source](bugs/dead-standby-takes-volume.md)
+- [A killed guest's write changed a block that its successor had read](bugs/dead-writer-changes-read-block.md)
+- [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
+- [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
+- [`server drain` waited for an offline server without naming it](bugs/drain-named-no-offline-server.md)
 - [Drains that never ended](bugs/drains-that-never-end.md)
+- [A start without the disk ended an election's wait, and old data was served](bugs/election-ignored-an-absent-disk.md)
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
+- [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
+- [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
+- [`NBD_OPT_INFO` disagreed with `NBD_OPT_GO`](bugs/export-info-disagrees-with-go.md)
 - [`replica export` of a diverged replica wrote another replica's content](bugs/export-selects-other-replica.md)
 - [Concurrent snapshot exports took all connections of a gateway](bugs/exports-exhaust-connections.md)
+- [An installation succeeded although the gateway's reload had failed](bugs/failed-reload-goes-unnoticed-in-upgrade.md)
+- [A fence was reported before the servers enforced it](bugs/fence-reported-before-enforcement.md)
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
+- [A controller accepted another cluster's snapshot](bugs/foreign-controller-snapshot.md)
 - [Small writes and trims put all servers into an endless loop](bugs/free-slot-loop.md)
+- [A gateway kept a volume after losing its credentials or its grant](bugs/gateway-keeps-volume-without-access.md)
 - [`grant remove` succeeded while the gateway kept writing](bugs/grant-removal-not-enforced.md)
+- [`grant remove` left the remaining grants after a timeout](bugs/grant-removal-stops-at-timeout.md)
+- [The grants of a discarded volume passed to a later one](bugs/grants-outlived-a-discarded-volume.md)
+- [A volume is healthy before its restarted backup is confirmed (open)](bugs/healthy-before-confirmation.md)
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)
 - [A sequential writer took twice `memory_limit`](bugs/inline-piece-pins-payload.md)
 - [An interrupted transfer left a volume behind, or could not be repeated](bugs/interrupted-transfer-leaves-remains.md)
 - [A killed guest kept the right to write](bugs/killed-guest-keeps-write-access.md)
+- [A killed client over TLS holds its volume](bugs/killed-tls-client-holds-volume.md)
+- [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
 - [A learner's crash damaged blocks that it had held intact](bugs/learner-crash-damages-old-blocks.md)
 - ["Safe to stop" while the remaining replicas could not reach each other](bugs/maintenance-with-a-cut-link.md)
 - [A growing manifest blocked deletions on a full disk](bugs/manifest-growth-blocks-deletions.md)
@@ -112,31 +137,66 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
+- [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
+- [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
+- [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
+- [The partial trims of many volumes could use up the reserve of a full disk](bugs/partial-trims-of-many-volumes.md)
 - [A short connection released the volume of a guest that had yet to reconnect](bugs/probe-releases-absent-writer.md)
+- [A migrated guest's reads hung without the controllers](bugs/promoted-standby-hung.md)
+- [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
+- [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
+- [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
 - [A rebuild saturates the link of a busy primary (open)](bugs/rebuild-saturates-primary-link.md)
+- [A guest over TLS got a read-only disk at its reconnection](bugs/reconnecting-tls-guest-is-read-only.md)
 - [A guest whose volume had been released reconnected and overwrote newer data](bugs/reconnection-of-released-guest.md)
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)
 - [A correctly recopied region of a clone failed its proof](bugs/recopied-clone-region-fails-proof.md)
+- [A controller recovery counted a server without its disk as a present member](bugs/recovery-counted-server-without-its-disk.md)
+- [A new volume took the name of an unconfirmed one](bugs/recovery-left-name-of-unconfirmed-volume-free.md)
+- [A controller recovery lost a rename that most replicas had missed](bugs/recovery-lost-a-rename.md)
+- [A controller recovery misassigned names, and lost fences, grants and import marks](bugs/recovery-lost-names-and-fences.md)
 - [A forced recovery lost more than its plan stated](bugs/recovery-plan-misstates-loss.md)
+- [A recovery plan omitted a block whose repair was being written](bugs/recovery-plan-omitted-block-under-repair.md)
 - [A recovery plan omitted most blocks of an unreadable disk](bugs/recovery-plan-omitted-unreadable-blocks.md)
 - [A controller recovery swapped names and fenced a running guest](bugs/recovery-trusted-one-source.md)
+- [A refused import purged a retained rollback](bugs/refused-import-purged-rollback.md)
+- [A refused export fenced the running guest](bugs/refused-pinned-export-fences-guest.md)
 - [The controllers could not read the Raft log of the release](bugs/released-raft-log-unreadable.md)
+- [Each reload beside stopped readers added memory](bugs/reload-exceeds-gateway-memory.md)
+- [A reload asked for `reload_closes_tls` although it was set](bugs/reload-ignores-reload-closes-tls.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
+- [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
 - [A retried forced detach fenced the next guest, and a retried cancellation reported a takeover](bugs/repeated-attachment-commands.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
+- [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)
 - [Servers obeyed controllers that had lost changes](bugs/replicas-deleted-by-omission.md)
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)
+- [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
+- [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
 - [Protection and retention did not keep what they promised](bugs/retention-and-protection-gaps.md)
+- [A recovery command reported a refusal after it had taken effect](bugs/retried-recovery-reports-refusal.md)
+- [A retried update changed a later volume of the same name](bugs/retried-update-reaches-later-volume.md)
 - [A retry recreated a deleted volume, or returned a later snapshot](bugs/retry-reaches-later-object.md)
 - [A returning replica that held lost writes was overwritten](bugs/returning-replica-with-lost-writes-was-overwritten.md)
+- [A revocation covered too many or too few serials](bugs/revocation-covers-wrong-serials.md)
+- [Revoking only the older credentials of a gateway fenced it](bugs/revocation-of-older-credentials-fences-gateway.md)
+- [The command line did not store the revocations of a new cluster](bugs/revocation-version-repeats-in-new-cluster.md)
+- [A restarted server or gateway accepted revoked credentials](bugs/revocations-lost-at-restart.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
+- [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
+- [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
+- [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
+- [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
+- [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)
+- [The simulator did not recognize a disk that had lost its ID](bugs/simulator-missed-a-lost-disk-id.md)
 - [A slow backup without a spare server throttles its guest (open)](bugs/slow-backup-without-spare-throttles-guest.md)
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)
+- [One unapplied snapshot operation blocked all snapshot reads of a lone replica](bugs/snapshot-operation-blocked-lone-replica.md)
 - [The only running replica served no snapshot after its restart](bugs/snapshot-read-on-restarted-replica.md)
 - [A restart just after the last clone's deletion leaked its shared blocks](bugs/space-leak-after-clone-deletion.md)
 - [A stale table page made saved blocks read as zeros](bugs/stale-metadata-frames.md)
@@ -144,14 +204,22 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A stalled computation caused no failover](bugs/stalled-computation-caused-no-failover.md)
 - [A migrated guest lost its right to write in a gateway restart](bugs/standby-writer-not-recorded.md)
 - [Stopped read-only clients blocked a guest](bugs/stopped-readers-block-guest.md)
+- [Stopped readers of one snapshot blocked the export of another](bugs/stopped-readers-block-other-snapshots.md)
+- [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)
+- [A guest over TLS could not follow the documented resize](bugs/tls-guest-cannot-follow-resize.md)
 - [An unaligned write within the atomic size was torn](bugs/torn-unaligned-write.md)
 - [A backup or restore exited with 0 and was wrong](bugs/transfer-succeeds-with-wrong-content.md)
+- [Queued trims exceeded the gateway's memory limit](bugs/trims-exceed-gateway-memory.md)
 - [Trims on a full disk had no bound on memory](bugs/trims-without-backpressure.md)
 - [Two replicas stayed on one host, reported as safe](bugs/two-replicas-on-one-host.md)
 - [Repairs flooded the intact replicas](bugs/unbounded-repairs.md)
 - [Suspected bugs without a test](bugs/unconfirmed.md)
+- [A new command line repeated its requests to old controllers](bugs/undecodable-response-is-retried.md)
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)
+- [One replica file that cannot be opened stops the server's start (kept)](bugs/unopenable-replica-file.md)
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A dead connection's write overwrote its successor's](bugs/write-of-dead-connection.md)
+- [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)
+- [A gateway that restarted in its own PID namespace released running writers](bugs/writer-released-after-pid-namespace-change.md)

@@ -18,7 +18,8 @@ first, as for a read. After 2 s the gateway also asks the controllers, and after
 
 **Third fix.** The second one answered no query while a resize was pending. A model tester stopped the controllers during a resize, and the available volume
 refused every new connection. The primary now answers with the pending size once its record is saved (`connect_during_pending_resize_without_controllers`).
-Doing that always failed `finish_resize_after_failover`, so it is limited to a primary whose connection to the leader has ended.
+Doing that always failed `finish_resize_after_failover`, so it is limited to a primary whose connection to the leader has ended. The new test failed in 8 of 32 runs,
+because it created its volume before a restarted server had registered. It now waits for that.
 
 **Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 

@@ -1,6 +1,6 @@
 # Suspected bugs without a test
 
-Model testers and model fixers noted these. None has a confirmed cause and a test.
+Model testers and model fixers noted these. None has a test.
 
 ## Seen, but not reproduced or traced
 
@@ -12,8 +12,15 @@ Model testers and model fixers noted these. None has a confirmed cause and a tes
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
 - In one simulator seed of an unfinished build, a learner with read errors had wrong content in a region that it had just copied. The proof caught it.
 - After one recovery of restored controllers, a purged volume kept its name as `unconfirmed`, and the live one became `recovered-ID`.
+- In simulator seed 9327569 at commit b806e6e, a primary with damaged files evicted both backups after an election. No catch-up ended within 30 s, and a snapshot was unreadable.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
+
+## Reproduced, without a test
+
+- A new cluster that reuses an old one's authority inherits the revocations that gateways and clients have stored, so its guests can hang.
+- While a replica's server is dead, `grant remove` times out for a gateway that once read a snapshot. The removal is stored.
+- If the servers are upgraded although a gateway's reload has failed, its guests stall until that gateway is restarted.
 
 ## By reading
 
@@ -27,6 +34,7 @@ Model testers and model fixers noted these. None has a confirmed cause and a tes
 - A revocation does not wait for the servers if the gateway has already used newer credentials.
 - A reconnecting reader that leaves during its handshake may lose its saved IDs.
 - A learner that has verified one region of a group might replace the whole group's unreadable index frame.
+- While a resize is pending and all controllers are paused, the volume refuses new connections.
 - The leader can start to transfer its role to both followers at once.
 - Existing shards can exceed a `memory_limit` that was lowered below 64 MiB per shard.
 - On disks of a few GB, fast writes may get ENOSPC before retained items are purged.

@@ -206,3 +206,26 @@ fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn write_while_stopped_readers_of_other_volumes_hold_memory() -> Result<()> {
+    let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri;
+    let mut readers = Vec::new();
+    for index in 0..6 {
+        let reader_uri =
+            cluster.create_volume(&format!("other-{index}"), 32 * MIB)?.uri.replacen('?', "+read-only?", 1);
+        let (mut sender, receiver) = NbdClient::connect(&reader_uri)?.split();
+        (0..32).try_for_each(|cookie| sender.send_request(cookie, NbdCommand::Read { offset: 0, length: 4 << 20 }))?;
+        readers.push((sender, receiver));
+    }
+    wait_until(TIMEOUT, || {
+        (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no reader waits for memory")
+    })?;
+    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
+        run_qemu_io(&["-c", "write 0 4M", &uri], Duration::from_secs(10))
+    })?;
+    cluster.close();
+    Ok(())
+}

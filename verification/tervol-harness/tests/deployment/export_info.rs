@@ -47,8 +47,9 @@ fn connect_during_pending_resize_without_controllers() -> Result<()> {
     // The primary must not evict the paused backups.
     for server in cluster.list_node_names("server")? {
         cluster.set_config_value(&server, "failure_timeout", "30s")?;
-        cluster.restart_node(&server)?;
     }
+    cluster.stop_all_nodes()?;
+    cluster.start_all_nodes()?;
     let volume = cluster.create_volume("db", MIB)?;
     let mut guest = volume.connect()?;
     guest.write_at(0, &[1; 4096])?;

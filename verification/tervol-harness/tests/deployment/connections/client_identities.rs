@@ -101,7 +101,9 @@ fn admit_new_tls_client_to_replaced_volume_after_reader_has_exited() -> Result<(
     wait_until_detached(&cluster, "db")?;
     run_line(&cluster, "volume delete db")?;
     run_line(&cluster, "volume create db --size 1MiB")?;
-    expect_known_failure("was replaced", write_over_tls)?;
+    expect_known_failure("was replaced", || {
+        run_command(create_tls_command(&cluster, "db+read-only")?.args(["-r", "-c", "read 0 4k"])).map(drop)
+    })?;
     cluster.close();
     Ok(())
 }
