@@ -11,4 +11,4 @@
 
 **Cost.** The gateway cannot see the exit of a process in another PID namespace, except by a reboot. If such a guest ends while it is disconnected, its successor needs `volume detach --force`.
 
-**Limit.** Before Linux 6.9, pidfds have no unique inode, so the first case remains there.
+Before Linux 6.9, pidfds have no unique inode, so the first case needed [another fix](unproved-writer-identity.md).

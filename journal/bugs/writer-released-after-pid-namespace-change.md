@@ -8,7 +8,6 @@
 
 **Cost.** After such a move, the gateway cannot recognize a running guest. Its reconnection is read-only, and its volume needs `volume detach --force` and `volume attach`.
 
-**Limits.** A move out of any other namespace still counts as an exit. Treating it alike would lock the volumes whenever a container restarts with both the gateway and its guests.
-A move is not detected either if the previous process was of an earlier version, or if the file is lost.
+**Limits.** It missed a move out of any other namespace, during an upgrade, or without the file. [A later fix](unproved-writer-identity.md) replaced it.
 
 **Test.** `refuse_second_writer_after_gateway_leaves_initial_pid_namespace`.

@@ -125,6 +125,11 @@ pub enum ControlError {
         "volume {name:?} is locked for {peer}, which may reconnect: if it is gone, run `tervol volume detach --force`"
     )]
     AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
+    #[error(
+        "volume {name:?} is locked for a disconnected writer that the gateway cannot identify: stop that process, and run \
+         `tervol volume detach --force` and `tervol volume attach`"
+    )]
+    UnidentifiedWriter { name: String },
     #[error("export {name:?} was replaced since {peer} opened it: to use the new one, open {pinned_name:?}")]
     ExportReplaced { name: String, pinned_name: String, peer: tervol_protocol::NbdPeer },
     #[error(

@@ -8,7 +8,6 @@ mod backend;
 mod controller_link;
 mod driver;
 mod export_filter;
-mod pid_namespace;
 mod reader_file;
 mod release;
 mod reporter;
@@ -105,7 +104,6 @@ pub async fn run(
         Some(servers) => servers,
         None => Servers::start(&config, &backend).await?,
     };
-    pid_namespace::record_pid_namespace(&config.socket_path);
     let result = set_socket_mode(&config.socket_path, config.has_group_access);
     tolerate_error(is_successor, result.map_err(|error| ListenError::Io { path: config.socket_path.clone(), error }))?;
     let tls_listener = tolerate_error(is_successor, TlsListener::bind(config.tls.clone()).await)?.unwrap_or_default();

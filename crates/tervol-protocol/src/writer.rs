@@ -17,13 +17,13 @@ pub struct GatewayInstance {
 /// The other end of an NBD connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display)]
 pub enum NbdPeer {
-    /// `start_id` tells apart two uses of one `pid`, also across reboots.
+    /// A [`Self::LocalProcess`] as earlier versions recorded it. The PID namespace of `pid` is unknown.
     #[display("process {pid}")]
     Process { pid: i32, start_id: u64 },
     /// A client over TLS. Its lock token is derived from the name in its credentials.
     #[display("TLS client at {_0}")]
     Host(IpAddr),
-    /// A process outside the gateway's PID namespace, if the kernel gives it no unique ID.
+    /// A process whose identification has failed, or an [`Self::UnidentifiedProcess`] as earlier versions recorded it.
     #[display("unknown process")]
     Unknown,
     /// Any client of version 0.1.0, which recorded no writers.
@@ -32,12 +32,25 @@ pub enum NbdPeer {
     /// A process outside the gateway's PID namespace. `pidfd_inode` is unique during one boot of the kernel.
     #[display("a process in another PID namespace")]
     ForeignProcess { kernel_boot_id: u64, pidfd_inode: u64 },
+    /// A process with `pid` in the gateway's PID namespace, which has `namespace_inode`. `start_id` tells apart two uses of
+    /// one `pid`, and is 0 if `/proc` hides the process.
+    #[display("process {pid}")]
+    LocalProcess { kernel_boot_id: u64, namespace_inode: u64, pid: i32, start_id: u64 },
+    /// A process outside the gateway's PID namespace, if the kernel gives it no unique ID.
+    #[display("an unidentified process in another PID namespace")]
+    UnidentifiedProcess { kernel_boot_id: u64 },
 }
 
 impl NbdPeer {
     /// Whether no other process equals it.
     pub fn is_identified(self) -> bool {
-        matches!(self, Self::Process { .. } | Self::ForeignProcess { .. })
+        matches!(self, Self::Process { .. } | Self::ForeignProcess { .. } | Self::LocalProcess { .. })
+    }
+
+    /// Whether this connecting peer equals `recorded`, or is the process that an earlier version has recorded so.
+    pub fn matches_record(self, recorded: Self) -> bool {
+        self == recorded
+            || matches!(self, Self::LocalProcess { pid, start_id: start_id @ 1.., .. } if recorded == Self::Process { pid, start_id })
     }
 }
 

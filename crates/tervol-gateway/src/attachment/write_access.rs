@@ -40,7 +40,7 @@ fn is_remote(writer: &Writer) -> bool {
 fn is_same_writer(left: Writer, right: Writer) -> bool {
     // Processes on the socket that present one lock token cooperate on purpose.
     let is_cooperating = left.lock_token.is_some() && left.lock_token == right.lock_token;
-    let is_same_process = left == right && left.peer != NbdPeer::Unknown;
+    let is_same_process = left == right && left.peer.is_identified();
     !is_remote(&left) && !is_remote(&right) && (is_cooperating || is_same_process)
 }
 
@@ -49,10 +49,13 @@ impl WriteAccess {
         Self { absent_writers: absent_writers.into_iter().collect(), ..Self::default() }
     }
 
-    /// Earlier versions recorded every process of another PID namespace as unknown, so `peer` may be such a writer.
-    pub fn resolve_peer(&self, peer: NbdPeer) -> NbdPeer {
-        let has_unknown_writer = self.list_writers().iter().any(|writer| writer.peer == NbdPeer::Unknown);
-        if has_unknown_writer && matches!(peer, NbdPeer::ForeignProcess { .. }) { NbdPeer::Unknown } else { peer }
+    /// Replaces an earlier version's record of the absent `writer`, which lacks the PID namespace.
+    pub fn upgrade_record(&mut self, writer: Writer) {
+        let is_match = |other: &Writer| other.lock_token == writer.lock_token && writer.peer.matches_record(other.peer);
+        if self.absent_writers.iter().any(is_match) {
+            self.absent_writers.retain(|other| !is_match(other));
+            self.absent_writers.insert(writer);
+        }
     }
 
     pub fn find_conflicting_writer(
@@ -70,8 +73,9 @@ impl WriteAccess {
             .list_writers()
             .into_iter()
             .any(|other| other.peer.is_identified() && (other == writer || Some(other) == worker));
-        let other_absent_writers =
-            self.iter_absent_writers().filter(|other| !is_recorded && ![writer, Writer::UNRECORDED].contains(other));
+        // A client over TLS is identified by its name and address alone.
+        let is_replaced = |other: &Writer| *other == Writer::UNRECORDED || *other == writer && is_remote(other);
+        let other_absent_writers = self.iter_absent_writers().filter(|other| !is_recorded && !is_replaced(other));
         // A worker whose parent has exited no longer has the identity of its earlier connections.
         let other_clients =
             self.connected_writers.iter().filter(|(id, _)| self.connected_workers.get(id) != Some(&writer));
@@ -231,10 +235,32 @@ mod tests {
     }
 
     #[test]
-    fn readmit_foreign_process_that_an_earlier_version_recorded_as_unknown() {
-        let access = WriteAccess::new([WRITER]);
-        let peer = access.resolve_peer(NbdPeer::ForeignProcess { kernel_boot_id: 1, pidfd_inode: 1 });
-        assert_eq!(access.find_conflicting_writer(Writer { peer, ..WRITER }, None, false), None);
+    fn refuse_process_that_only_resembles_absent_writer() {
+        let unidentified = NbdPeer::UnidentifiedProcess { kernel_boot_id: 1 };
+        let build_hidden =
+            |namespace_inode| NbdPeer::LocalProcess { kernel_boot_id: 1, namespace_inode, pid: 7, start_id: 0 };
+        for peers in [
+            [NbdPeer::Unknown, NbdPeer::ForeignProcess { kernel_boot_id: 1, pidfd_inode: 1 }],
+            [NbdPeer::Unknown, NbdPeer::Unknown],
+            [unidentified, unidentified],
+            [build_hidden(1), build_hidden(2)],
+            [NbdPeer::Process { pid: 7, start_id: 0 }, build_hidden(1)],
+        ] {
+            let [absent, writer] = peers.map(|peer| Writer { peer, lock_token: None });
+            let mut access = WriteAccess::new([absent]);
+            access.upgrade_record(writer);
+            assert_eq!(access.find_conflicting_writer(writer, None, false), Some(absent));
+        }
+    }
+
+    #[test]
+    fn readmit_process_that_an_earlier_version_recorded_without_its_namespace() {
+        let peer = NbdPeer::LocalProcess { kernel_boot_id: 1, namespace_inode: 1, pid: 7, start_id: 1 };
+        let writer = Writer { peer, lock_token: None };
+        let mut access = WriteAccess::new([build_process(7)]);
+        access.upgrade_record(writer);
+        assert_eq!(access.find_conflicting_writer(writer, None, false), None);
+        assert_eq!(access.list_writers(), [writer]);
     }
 
     #[test]

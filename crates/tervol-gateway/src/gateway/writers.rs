@@ -10,7 +10,7 @@ use crate::{ClientId, ControlError};
 /// Returns the writers for `client.peer` and `client.worker`.
 fn build_writers(volume: &AttachedVolume, client: ClientPeer) -> (Writer, Option<Writer>) {
     let build_writer = |peer| Writer { peer, lock_token: volume.lock_token };
-    (build_writer(volume.write_access.resolve_peer(client.peer)), client.worker.map(build_writer))
+    (build_writer(client.peer), client.worker.map(build_writer))
 }
 
 impl GatewayCore {
@@ -31,6 +31,7 @@ impl GatewayCore {
         }
         let Some(client) = client else { return Ok(false) };
         let (writer, worker) = build_writers(volume, client);
+        worker.into_iter().chain([writer]).for_each(|writer| volume.write_access.upgrade_record(writer));
         let peer = writer.peer;
         // A standby cannot lock out the clients of its source. A guest over TLS has a token too, but must be able to migrate.
         if lock_token.is_some() && !volume.is_holder() && !matches!(peer, NbdPeer::Host(_)) {
@@ -39,7 +40,16 @@ impl GatewayCore {
         let conflicting_writer =
             volume.write_access.find_conflicting_writer(writer, worker, volume.config.is_multi_writer);
         if let Some(writer) = conflicting_writer {
-            tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");
+            if volume.write_access.iter_absent_writers().all(|absent| absent != writer) {
+                tracing::warn!(volume = volume.config.name, %peer, writer = %writer.peer, "the connection is read-only: the volume has a writer");
+                return Ok(false);
+            }
+            // The client may be that writer, and QEMU can accept a read-only export for good.
+            if matches!(writer.peer, NbdPeer::Unknown | NbdPeer::UnidentifiedProcess { .. }) {
+                return Err(ControlError::UnidentifiedWriter { name: volume.config.name.clone() });
+            }
+            let error = ControlError::AbsentWriter { name: volume.config.name.clone(), peer: writer.peer };
+            tracing::warn!(volume = volume.config.name, %peer, %error, "the connection is read-only: the volume has a writer");
             return Ok(false);
         }
         self.add_writer(client_id, client);

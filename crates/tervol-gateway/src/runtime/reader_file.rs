@@ -55,12 +55,17 @@ impl ReadingClient {
         &self.pinned_name[strip_pin(&self.pinned_name).len()..]
     }
 
+    /// `self` is the recorded client.
+    fn has_same_peer(&self, other: &Self) -> bool {
+        other.peer.matches_record(self.peer) && self.lock_token == other.lock_token
+    }
+
     fn has_same_peer_and_ids(&self, other: &Self) -> bool {
-        (self.peer, self.lock_token, self.get_pin()) == (other.peer, other.lock_token, other.get_pin())
+        self.has_same_peer(other) && self.get_pin() == other.get_pin()
     }
 
     fn has_other_ids_under_same_name(&self, other: &Self) -> bool {
-        (self.peer, self.lock_token) == (other.peer, other.lock_token)
+        self.has_same_peer(other)
             && strip_pin(&self.pinned_name) == strip_pin(&other.pinned_name)
             && self.pinned_name != other.pinned_name
             && !self.has_stated_ids

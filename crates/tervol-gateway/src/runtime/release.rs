@@ -5,7 +5,7 @@ use std::time::Duration;
 use tervol_protocol::{GatewayInstance, NbdPeer, RecordedAttachment, Release};
 
 use super::driver::SharedCore;
-use super::socket_peer::has_process_exited;
+use super::socket_peer::{ProcessState, has_process_exited, read_process_state};
 
 /// How long a client that the gateway cannot identify has to reconnect.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -29,13 +29,13 @@ pub(super) fn plan_release(
     let RecordedAttachment { volume_id, generation, ref writers, is_multi_writer } = *attachment;
     // A running process and a client over TLS keep their claim.
     let keeps_claim =
-        |peer: &NbdPeer| matches!(peer, NbdPeer::Process { .. } | NbdPeer::Host(_)) && !has_process_exited(*peer);
+        |peer: &NbdPeer| matches!(peer, NbdPeer::Host(_)) || read_process_state(*peer) == ProcessState::Running;
     if writers.iter().any(keeps_claim) {
         return None;
     }
     let is_exit_proved = |peer: &NbdPeer| match peer {
         // A `start_id` of 0 means that `/proc` hides the process.
-        NbdPeer::Process { start_id, .. } => *start_id != 0,
+        NbdPeer::LocalProcess { start_id: 0, .. } => false,
         _ => has_process_exited(*peer),
     };
     let has_writer_exited = !is_multi_writer && !writers.is_empty() && writers.iter().all(is_exit_proved);

@@ -2,13 +2,14 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerPidfd;
 use nix::unistd::{Uid, User};
-use procfs::process::{Process, StatFlags};
+use procfs::process::{Process, StatFlags, all_processes};
 use procfs::{ProcError, ProcResult};
 use rustix::fs::{FsWord, fstat, fstatfs};
 use rustix::io::Errno;
@@ -19,7 +20,6 @@ use tervol_protocol::{GatewayId, NbdPeer};
 use tokio::net::unix::UCred;
 
 use super::export_filter::ExportFilter;
-use super::pid_namespace::find_namespace_change_ticks;
 use crate::attachment::ClientPeer;
 
 /// Returns a constant where `/proc` hides the ID.
@@ -31,6 +31,19 @@ pub fn get_kernel_boot_id() -> u64 {
 
 /// The file system of pidfds since Linux 6.9. Before it, all pidfds have one inode.
 const PIDFS_MAGIC: FsWord = 0x5049_4446;
+/// `PROC_PID_INIT_INO` in the kernel. That namespace contains every process.
+const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+/// Exceeds every uptime, so a greater difference between a `start_id` and the kernel's boot ID shows another boot.
+const MAX_UPTIME_TICKS: u64 = 1 << 36;
+
+/// The kernel reuses the inode of a PID namespace only after all its processes have exited.
+fn read_namespace_inode() -> io::Result<u64> {
+    match std::fs::metadata("/proc/self/ns/pid") {
+        // The kernel was built without PID namespaces.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(INITIAL_NAMESPACE_INODE),
+        result => Ok(result?.ino()),
+    }
+}
 
 /// Fails instead of returning another identity than at the process's other connections, such as for lack of descriptors.
 pub(super) fn identify_process(socket: BorrowedFd, credentials: UCred) -> io::Result<ClientPeer> {
@@ -43,39 +56,89 @@ pub(super) fn identify_process(socket: BorrowedFd, credentials: UCred) -> io::Re
     }
     let build_peer = |pid| -> io::Result<_> {
         let start_id = ignore_hidden_process(read_start_id(pid))?.flatten().unwrap_or_default();
-        Ok(NbdPeer::Process { pid, start_id })
+        let namespace_inode = read_namespace_inode()?;
+        Ok(NbdPeer::LocalProcess { kernel_boot_id: get_kernel_boot_id(), namespace_inode, pid, start_id })
     };
     Ok(ClientPeer { peer: build_peer(root_pid)?, worker: (pid != root_pid).then(|| build_peer(pid)).transpose()? })
 }
 
 fn identify_foreign_process(socket: BorrowedFd) -> io::Result<NbdPeer> {
+    let kernel_boot_id = get_kernel_boot_id();
     let pidfd = match getsockopt(&socket, PeerPidfd) {
-        Err(nix::errno::Errno::ENOPROTOOPT) => return Ok(NbdPeer::Unknown),
-        result => result?,
+        Err(nix::errno::Errno::ENOPROTOOPT) => None,
+        result => Some(result?),
     };
-    if fstatfs(&pidfd)?.f_type != PIDFS_MAGIC {
-        return Ok(NbdPeer::Unknown);
-    }
-    Ok(NbdPeer::ForeignProcess { kernel_boot_id: get_kernel_boot_id(), pidfd_inode: fstat(&pidfd)?.st_ino })
+    Ok(match pidfd {
+        Some(pidfd) if fstatfs(&pidfd)?.f_type == PIDFS_MAGIC => {
+            NbdPeer::ForeignProcess { kernel_boot_id, pidfd_inode: fstat(&pidfd)?.st_ino }
+        }
+        _ => NbdPeer::UnidentifiedProcess { kernel_boot_id },
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ProcessState {
+    /// Its PID is in use, and not shown to belong to another process.
+    Running,
+    Exited,
+    /// This gateway cannot prove its exit.
+    Unobservable,
 }
 
 /// Returns true only with proof, so no error counts as an exit.
 pub(super) fn has_process_exited(peer: NbdPeer) -> bool {
+    read_process_state(peer) == ProcessState::Exited
+}
+
+pub(super) fn read_process_state(peer: NbdPeer) -> ProcessState {
+    if is_from_other_boot(peer) {
+        return ProcessState::Exited;
+    }
+    let (pid, start_id, recorded_inode) = match peer {
+        NbdPeer::LocalProcess { pid, start_id, namespace_inode, .. } => (pid, start_id, Some(namespace_inode)),
+        NbdPeer::Process { pid, start_id } => (pid, start_id, None),
+        _ => return ProcessState::Unobservable,
+    };
+    let is_pid_released = Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH))
+        || start_id != 0 && read_start_id(pid).is_ok_and(|current_id| current_id != Some(start_id));
+    match read_namespace_inode() {
+        Ok(inode) if !is_pid_released && recorded_inode.unwrap_or(inode) == inode => ProcessState::Running,
+        Ok(inode) if recorded_inode == Some(inode) => ProcessState::Exited,
+        Ok(INITIAL_NAMESPACE_INODE) if start_id != 0 && matches!(is_in_any_namespace(pid, start_id), Ok(false)) => {
+            ProcessState::Exited
+        }
+        _ => ProcessState::Unobservable,
+    }
+}
+
+fn is_from_other_boot(peer: NbdPeer) -> bool {
     match peer {
-        // Its `pid` may belong to the gateway's previous PID namespace.
-        NbdPeer::Process { .. }
-            if find_namespace_change_ticks().is_some_and(|ticks| !has_started_since(peer, ticks)) =>
-        {
-            false
+        NbdPeer::LocalProcess { kernel_boot_id, .. }
+        | NbdPeer::ForeignProcess { kernel_boot_id, .. }
+        | NbdPeer::UnidentifiedProcess { kernel_boot_id } => kernel_boot_id != get_kernel_boot_id(),
+        NbdPeer::Process { start_id, .. } => {
+            start_id != 0 && start_id.wrapping_sub(get_kernel_boot_id()) > MAX_UPTIME_TICKS
         }
-        NbdPeer::Process { pid, start_id } => {
-            // A `start_id` of 0 means that `/proc` has hidden the process.
-            Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH))
-                || start_id != 0 && read_start_id(pid).is_ok_and(|current_id| current_id != Some(start_id))
-        }
-        NbdPeer::ForeignProcess { kernel_boot_id, .. } => kernel_boot_id != get_kernel_boot_id(),
         NbdPeer::Host(_) | NbdPeer::Unknown | NbdPeer::Unrecorded => false,
     }
+}
+
+/// Returns whether a process with `start_id` has `pid` in this PID namespace or a nested one. Fails if `/proc` hides processes.
+fn is_in_any_namespace(pid: i32, start_id: u64) -> ProcResult<bool> {
+    // With `hidepid`, the listing omits other users' processes without an error.
+    read_start_id(1)?;
+    for process in all_processes()? {
+        let is_match = process.and_then(|process| {
+            Ok(read_start_id(process.pid)? == Some(start_id)
+                && process.status()?.nspid.is_none_or(|pids| pids.contains(&pid)))
+        });
+        match is_match {
+            Ok(false) => {}
+            Err(error) if is_missing_process(&error) => {}
+            result => return result,
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the present time on the clock of a process's start time.
@@ -86,29 +149,43 @@ pub(super) fn get_uptime_ticks() -> u64 {
 
 /// Returns false if the start time of `peer` is unknown.
 pub(super) fn has_started_since(peer: NbdPeer, uptime_ticks: u64) -> bool {
-    let NbdPeer::Process { start_id: start_id @ 1.., .. } = peer else { return false };
+    let NbdPeer::LocalProcess { start_id: start_id @ 1.., .. } = peer else { return false };
     start_id.wrapping_sub(get_kernel_boot_id()) >= uptime_ticks
 }
 
 /// Returns `None` if `/proc` hides the process, or if it no longer exists.
 fn ignore_hidden_process<T>(result: ProcResult<T>) -> io::Result<Option<T>> {
     match result {
-        Err(ProcError::NotFound(_) | ProcError::PermissionDenied(_)) => Ok(None),
-        Err(ProcError::Io(error, _)) if Errno::from_io_error(&error) == Some(Errno::SRCH) => Ok(None),
+        Err(error) if is_missing_process(&error) || matches!(error, ProcError::PermissionDenied(_)) => Ok(None),
         result => result.map(Some).map_err(io::Error::other),
     }
 }
 
+fn is_missing_process(error: &ProcError) -> bool {
+    match error {
+        ProcError::Io(error, _) => Errno::from_io_error(error) == Some(Errno::SRCH),
+        error => matches!(error, ProcError::NotFound(_)),
+    }
+}
+
+/// A `/proc` that was mounted in an outer PID namespace shows another process under `pid`, so it counts as hiding this one.
+fn open_process(pid: i32) -> ProcResult<Process> {
+    if Process::myself()?.status()?.nspid.is_some_and(|pids| pids.len() > 1) {
+        return Err(ProcError::PermissionDenied(None));
+    }
+    Process::new(pid)
+}
+
 /// Returns `None` if all threads of the process have exited.
 fn read_start_id(pid: i32) -> ProcResult<Option<u64>> {
-    let stat = Process::new(pid)?.stat()?;
+    let stat = open_process(pid)?.stat()?;
     Ok((stat.state != 'Z' || stat.num_threads > 1).then(|| get_kernel_boot_id().wrapping_add(stat.starttime)))
 }
 
 /// Returns the parent if it forked `pid` as a worker of the same program, as fio does for each job. A daemon has not
 /// executed a program since its fork either, but its command line is not that of the process that has adopted it.
 fn find_worker_parent(pid: i32) -> ProcResult<Option<i32>> {
-    let process = Process::new(pid)?;
+    let process = open_process(pid)?;
     let stat = process.stat()?;
     let is_forked = stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
     Ok((is_forked && process.cmdline()? == Process::new(stat.ppid)?.cmdline()?).then_some(stat.ppid))
@@ -125,4 +202,40 @@ pub(super) fn build_user_filter(credentials: UCred) -> Option<ExportFilter> {
         Ok(Some(User { name, .. })) => ExportFilter::new(format!("user {name:?}"), vec![format!("{name}.*"), name]),
         _ => ExportFilter::new(format!("uid={uid}, which has no user name,"), Vec::new()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prove_exit_only_in_recorded_or_initial_namespace_or_after_reboot() {
+        use ProcessState::{Exited, Running, Unobservable};
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let pid = child.id() as i32;
+        let start_id = read_start_id(pid).ok().flatten().unwrap_or_default();
+        let (kernel_boot_id, inode) = (get_kernel_boot_id(), read_namespace_inode().unwrap());
+        let peers = [
+            NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: inode, pid, start_id },
+            NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: !inode, pid, start_id },
+            NbdPeer::Process { pid, start_id },
+            NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: !inode, pid, start_id: 0 },
+            NbdPeer::UnidentifiedProcess { kernel_boot_id },
+        ];
+        let states_before_exit = peers.map(read_process_state);
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(states_before_exit, [Running, Unobservable, Running, Unobservable, Unobservable]);
+        let can_list_all = inode == INITIAL_NAMESPACE_INODE && read_start_id(1).is_ok();
+        let listed_state = if can_list_all { Exited } else { Unobservable };
+        assert_eq!(peers.map(read_process_state), [Exited, listed_state, listed_state, Unobservable, Unobservable]);
+
+        let kernel_boot_id = kernel_boot_id ^ 1 << 63;
+        let peers = [
+            NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: !inode, pid: 1, start_id: 0 },
+            NbdPeer::Process { pid: 1, start_id: kernel_boot_id },
+            NbdPeer::UnidentifiedProcess { kernel_boot_id },
+        ];
+        assert_eq!(peers.map(read_process_state), [Exited; 3]);
+    }
 }

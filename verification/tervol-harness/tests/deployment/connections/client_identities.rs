@@ -26,18 +26,8 @@ fn refuse_second_writer_after_gateway_leaves_initial_pid_namespace() -> Result<(
         .arg(cluster.get_cluster_directory().join("config/gateway-1.toml"));
     let _gateway = ChildGuard::spawn(command.stderr(Stdio::null()))?;
     let _reader = wait_until(TIMEOUT, || Ok(NbdClient::connect(&volume.uri.replace("/db?", "/db+read-only?"))?))?;
-    let check_refusal = || {
-        let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write 0 4k"]));
-        ensure!(result.is_err(), "a second process has written");
-        assert_error(result, "Permission denied");
-        Ok(())
-    };
-    let is_initial_namespace = std::fs::read_link("/proc/self/ns/pid")?.as_os_str() == "pid:[4026531836]";
-    if is_initial_namespace {
-        check_refusal()?;
-    } else {
-        expect_known_failure("a second process has written", check_refusal)?;
-    }
+    let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write 0 4k"]));
+    assert_error(result, "Permission denied");
     cluster.close();
     Ok(())
 }

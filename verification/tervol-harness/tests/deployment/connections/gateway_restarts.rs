@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -15,11 +14,11 @@ use tervol_nbd::client::NbdClient;
 use crate::nbd_tls::NBD_PORT;
 use crate::support::*;
 
-fn write_from_other_process(uri: &str) -> Result<String> {
+pub(super) fn write_from_other_process(uri: &str) -> Result<String> {
     run_command(Command::new("qemu-io").args(["-f", "raw", uri, "-c", "write -P 2 0 4k"]))
 }
 
-fn connect_reader(uri: &str) -> Result<NbdClient> {
+pub(super) fn connect_reader(uri: &str) -> Result<NbdClient> {
     wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?))
 }
 
@@ -186,14 +185,12 @@ fn refuse_second_process_of_another_pid_namespace() -> Result<()> {
     drop(gateway);
     let _gateway = start_gateway()?;
     let _reader = connect_reader(&volume.uri)?;
-    let check_refusal =
-        || write_from_other_process(&volume.uri).err().map(drop).context("a second process has written");
     if has_unique_inodes {
-        check_refusal()?;
+        assert_error(write_from_other_process(&volume.uri), "Permission denied");
+        volume.connect()?.write_at(0, &[1; 4096])?;
     } else {
-        expect_known_failure("a second process has written", check_refusal)?;
+        assert_error(write_from_other_process(&volume.uri), "cannot identify");
     }
-    volume.connect()?.write_at(0, &[1; 4096])?;
     cluster.close();
     Ok(())
 }
