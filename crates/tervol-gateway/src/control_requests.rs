@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     AttachmentGeneration, BootId, ClusterId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeConfig,
-    VolumeId, VolumeSummary,
+    VolumeId, VolumeSummary, Writer,
 };
 
 use crate::outputs::Outputs;
@@ -40,12 +40,21 @@ pub(crate) struct PendingAttach {
     /// The controller may have checked the token of clients that have left, so its answer does not admit these.
     pub has_token_changed: bool,
     pub clients: Vec<WaitingClient>,
+    /// The absent writers of an attachment that has ended while this request was unanswered.
+    pub absent_writers: Vec<(VolumeId, Writer)>,
     next_send: Timestamp,
 }
 
 impl PendingAttach {
     pub fn new(now: Timestamp, name: String, lock_token: Option<u64>) -> Self {
-        Self { name, lock_token, has_token_changed: false, clients: Vec::new(), next_send: now }
+        Self {
+            name,
+            lock_token,
+            has_token_changed: false,
+            clients: Vec::new(),
+            absent_writers: Vec::new(),
+            next_send: now,
+        }
     }
 }
 
@@ -126,6 +135,13 @@ impl ControlRequests {
             self.attaches.insert(client_id.0, attach);
         } else {
             outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(TOO_MANY_REQUESTS) });
+        }
+    }
+
+    /// Passes the absent `writers` of an ending attachment to the pending attach of its volume, which may have ended it.
+    pub fn pass_absent_writers(&mut self, config: &VolumeConfig, writers: impl Iterator<Item = Writer>) {
+        if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == config.name) {
+            attach.absent_writers.extend(writers.map(|writer| (config.volume_id, writer)));
         }
     }
 

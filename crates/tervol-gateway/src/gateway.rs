@@ -166,6 +166,9 @@ impl GatewayCore {
     /// For a shutdown: forgets the volumes that have clients, without detaching them or answering their requests. Those
     /// clients may reconnect after a restart and resend writes, so their volumes must not look free in between.
     pub fn abandon_clients(&mut self) {
+        for volume in self.volumes.values() {
+            self.control_requests.pass_absent_writers(&volume.config, volume.write_access.iter_absent_writers());
+        }
         self.volumes.retain(|_, volume| volume.client_count == 0 && !volume.write_access.has_absent_writers());
         self.clients.clear();
     }
@@ -273,6 +276,7 @@ impl GatewayCore {
     /// Fails all current and future requests of the volume's clients.
     fn end_attachment(&mut self, volume_id: VolumeId, error: IoError) {
         let Some(mut volume) = self.volumes.remove(&volume_id) else { return };
+        self.control_requests.pass_absent_writers(&volume.config, volume.write_access.iter_absent_writers());
         let name = volume.config.name.clone();
         for query in volume.drain_size_queries() {
             self.control_requests.start_query(query.start_time, query.query_id, Some(name.clone()), &mut self.outputs);

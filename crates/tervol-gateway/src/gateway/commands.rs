@@ -86,7 +86,7 @@ impl GatewayCore {
         });
         let result = result.map_err(ControlError::from).map(|(config, generation)| {
             let volume_id = config.volume_id;
-            let absent_writers = self.find_inherited_writers(&config).unwrap_or_default();
+            let absent_writers = self.list_inherited_writers(&config, &attach.absent_writers);
             self.end_attachment(volume_id, IoError::Fenced);
             self.control_requests.set_cluster_id(config.cluster_id);
             self.control_requests.finish_detach_if(config.cluster_id, volume_id, |_| true);

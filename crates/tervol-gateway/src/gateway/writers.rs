@@ -1,6 +1,6 @@
 //! Admits one writer per volume among the clients that share this gateway's attachment.
 
-use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, Writer};
+use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, VolumeId, Writer};
 
 use super::GatewayCore;
 use crate::attachment::{AttachedVolume, ClientPeer};
@@ -120,14 +120,21 @@ impl GatewayCore {
     }
 
     /// Returns the writers that a new attachment with `config` takes over from the one that it replaces.
-    pub(super) fn find_inherited_writers(&self, config: &VolumeConfig) -> Option<Vec<Writer>> {
-        let record = config.find_writer_record(self.gateway_id)?;
-        let is_absent = match self.volumes.get(&config.volume_id) {
-            Some(volume) => volume.write_access.has_absent_writers(),
-            // A writer of this process has closed its connections, but the new attachment has preceded the detach.
-            None => record.boot_id != self.boot_id,
-        };
-        is_absent.then(|| record.writers.clone())
+    pub(super) fn list_inherited_writers(
+        &self,
+        config: &VolumeConfig,
+        passed_writers: &[(VolumeId, Writer)],
+    ) -> Vec<Writer> {
+        let volume = self.volumes.get(&config.volume_id);
+        let passed_writers = passed_writers.iter().filter(|(id, _)| *id == config.volume_id).map(|(_, writer)| *writer);
+        let absent_writers = volume.into_iter().flat_map(|volume| volume.write_access.iter_absent_writers());
+        // A record of this process may list a writer that has closed its connections, if the new attachment has preceded the detach.
+        let record = config.find_writer_record(self.gateway_id);
+        let record = record.filter(|record| volume.is_none() && record.boot_id != self.boot_id);
+        passed_writers
+            .chain(absent_writers)
+            .chain(record.into_iter().flat_map(|record| record.writers.clone()))
+            .collect()
     }
 
     pub(crate) fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {

@@ -178,3 +178,28 @@ fn keep_newest_clients_waiting_while_controller_delays_attach() {
         assert_eq!((client_id, result.is_ok()), (expected_id, index > 0));
     }
 }
+
+#[test]
+fn keep_absent_writer_if_attachment_ends_before_its_replacement_is_granted() {
+    for is_stopping in [false, true] {
+        let mut scenario = Scenario::new();
+        let writer = Writer { peer: NbdPeer::Process { pid: 1, start_id: 1 }, lock_token: None };
+        let build_record = |boot_id| Some(WriterRecord { writers: vec![writer], boot_id: BootId(boot_id) });
+        scenario.cluster.config.writer = build_record(6);
+        let client_id = scenario.attach_volume("db", false).unwrap();
+        scenario.gateway.release_client(client_id);
+        scenario.cluster.config.writer = build_record(7);
+
+        let client_id = scenario.gateway.attach_volume(scenario.now, "db+1", false);
+        let replies = scenario.take_replies();
+        if is_stopping {
+            scenario.gateway.abandon_clients();
+        } else {
+            scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
+        }
+        scenario.deliver_replies(replies);
+        scenario.gateway.release_client(client_id);
+        scenario.run_for(FAILURE_TIMEOUT);
+        assert!(scenario.cluster.config.attachment.is_some(), "is_stopping={is_stopping}");
+    }
+}
