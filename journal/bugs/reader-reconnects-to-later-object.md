@@ -11,6 +11,6 @@ which reported changed blocks as clean.
 
 **Failed attempt.** Omitting that base from the handshake made QEMU retry without end.
 
-**Cost.** One small file write per read-only connection. **Limit.** The file does not outlive a reboot of the gateway's machine, although a client over TLS does.
+**Cost.** One small file write per read-only connection. A reboot needed [another fix](tls-reader-forgotten-after-reboot.md).
 
 **Tests.** `refuse_reconnection_of_reader_to_replaced_volume` and `fail_query_of_replaced_bitmap_base_after_reconnection`.

@@ -16,7 +16,7 @@ its connection, its host needs `snapshot uri` for all later snapshots of that na
 **Regressions.** A model tester showed that another process of that host cleared the entry, so only an identified process does now. A reload also left the entry of a
 deleted snapshot's open connection behind. Such a connection now takes over its process's remaining entry.
 
-**Limit.** The file does not outlive a reboot of the gateway's machine, although a client over TLS does.
+A reboot needed [another fix](tls-reader-forgotten-after-reboot.md).
 
 **Tests.** `refuse_uri_of_replaced_snapshot`, `refuse_reconnection_by_name_to_replaced_snapshot`,
 `refuse_replaced_snapshot_only_to_process_that_lost_its_connection` and `refuse_replaced_snapshot_to_absent_host_unless_it_states_the_ids`.

@@ -89,7 +89,9 @@ pub async fn run(
     let drain_timeout = config.options.failure_timeout * 2;
     let timeouts = Timeouts::new(config.options.failure_timeout);
     let writer_file = WriterFile::load(&config.socket_path, shards.clone(), timeouts);
-    let reader_file = ReaderFile::load(&config.socket_path);
+    let remote_file_name = format!("readers.{:016x}", tervol_protocol::GatewayId::from_name(&config.options.name).0);
+    let remote_path = config.tls.as_ref().map(|tls| tls.state_directory.join(remote_file_name));
+    let reader_file = ReaderFile::load(&config.socket_path, remote_path);
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
         writer_file.clone(),

@@ -139,12 +139,16 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let credentials = initialize_node(&credentials_path, Role::Gateway)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
     let name = credentials.get_identity().name.clone();
+    // systemd sets the variable to the paths of the unit's `StateDirectory`.
+    let state_directory = std::env::var_os("STATE_DIRECTORY").and_then(|paths| std::env::split_paths(&paths).next());
+    let state_directory = state_directory.unwrap_or_else(|| select_revocation_directory(&credentials_path));
     let tls = config.tls_listen_address.as_deref().map(resolve_address).transpose()?.map(|listen_address| {
         tervol_gateway::runtime::TlsConfig {
             listen_address,
             credentials: credentials.clone(),
             clients: config.tls_clients,
             is_closed_by_reload: config.reload_closes_tls,
+            state_directory: state_directory.clone(),
         }
     });
     let memory_limit = validate_memory_limit(config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT))?;
@@ -173,9 +177,6 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
     let Some(restarter) = tervol_gateway::runtime::Restarter::initialize(&runtime_config, credentials.clone())? else {
         return Ok(());
     };
-    // systemd sets the variable to the paths of the unit's `StateDirectory`.
-    let state_directory = std::env::var_os("STATE_DIRECTORY").and_then(|paths| std::env::split_paths(&paths).next());
-    let state_directory = state_directory.unwrap_or_else(|| select_revocation_directory(&credentials_path));
     RevocationStore::open(credentials.clone(), state_directory).start_saving()?;
     let network = Network::start(NetworkOptions {
         credentials: credentials.clone(),

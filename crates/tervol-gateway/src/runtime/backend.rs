@@ -218,8 +218,13 @@ impl Backend for VolumeBackend {
         if is_snapshot_name(name) {
             return Ok(self.open_snapshot(name).await?.get_size_bytes());
         }
-        self.check_export(name)?;
-        let locked_name = self.build_locked_name(name);
+        self.check_export(strip_pin(name))?;
+        let locked_name = self.build_locked_name(strip_pin(name));
+        if name != strip_pin(name) {
+            // Only an attachment states the IDs.
+            let export = self.attach_client(&locked_name, false).await.map_err(convert_control_error)?;
+            return Ok(export.check_pin(name)?.get_size_bytes());
+        }
         let volumes =
             self.query_volumes(Some(split_locked_name(&locked_name).0)).await.map_err(convert_control_error)?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
@@ -229,7 +234,8 @@ impl Backend for VolumeBackend {
         let name = strip_pin(pinned_name);
         self.check_export(name)?;
         if is_snapshot_name(name) {
-            let export = self.open_snapshot(pinned_name).await?;
+            let mut export = self.open_snapshot(pinned_name).await?;
+            export.is_first_request_awaited = true;
             let client = self.describe_client(&export, pinned_name)?;
             self.reader_file.check_client(&client).map_err(convert_control_error)?;
             self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
@@ -273,6 +279,7 @@ impl Backend for VolumeBackend {
         };
         export.is_read_only = !may_write.map_err(convert_control_error)?;
         if export.is_read_only {
+            export.is_first_request_awaited = true;
             self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
         }
         self.retain_tls_client(&export);
@@ -300,6 +307,8 @@ pub(super) struct VolumeExport {
     pub client_id: ClientId,
     pub size_bytes: u64,
     is_read_only: bool,
+    /// Set for a read-only client whose handshake this process has performed.
+    is_first_request_awaited: bool,
     memory: OnceLock<Arc<ExportMemory>>,
 }
 
@@ -308,7 +317,15 @@ impl VolumeExport {
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard =
             Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
-        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true, memory: OnceLock::new() }
+        Self {
+            guard,
+            shared: shared.clone(),
+            client_id,
+            size_bytes: 0,
+            is_read_only: true,
+            is_first_request_awaited: false,
+            memory: OnceLock::new(),
+        }
     }
 
     /// `client_id` is one that the core has restored.
@@ -362,6 +379,9 @@ impl Export for VolumeExport {
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
+        if std::mem::take(&mut self.is_first_request_awaited) {
+            self.guard.reader_file.record_first_request(self.client_id);
+        }
         let request = match command {
             Command::Read { offset, length } => IoRequest::Read { offset, length: length.into() },
             Command::Write { offset, data } => IoRequest::Write { offset, data },
@@ -457,6 +477,7 @@ fn convert_control_error(error: ControlError) -> ExportError {
         | ControlError::Locked { .. }
         | ControlError::ExportReplaced { .. }
         | ControlError::InUse { .. }
+        | ControlError::UnidentifiedWriter { .. }
         | ControlError::AbsentWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }

@@ -2,6 +2,7 @@
 //! volume, snapshot or bitmap base of the same name.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,10 @@ impl ReadingClient {
         })
     }
 
+    fn is_remote(&self) -> bool {
+        matches!(self.peer, NbdPeer::Host(_))
+    }
+
     fn get_pin(&self) -> &str {
         &self.pinned_name[strip_pin(&self.pinned_name).len()..]
     }
@@ -81,14 +86,14 @@ struct ReaderState {
 
 impl ReaderState {
     /// An absent client with an older `last_base_id` remains, so that it also limits the next reconnection.
-    fn add_client(&mut self, client_id: ClientId, client: ReadingClient) {
+    fn remove_absent_entry(&mut self, client_id: ClientId) -> Option<ReadingClient> {
         // Another process with the same name and address looks like the client's return, so only an identified one counts.
-        if client.peer.is_identified()
-            && let Some(index) = self.absent_clients.iter().position(|absent| *absent == client)
-        {
-            self.absent_clients.remove(index);
-        }
-        self.connected_clients.insert(client_id, client);
+        let client = self.connected_clients.get(&client_id).filter(|client| client.peer.is_identified())?;
+        let is_match = |absent: &ReadingClient| {
+            absent.has_same_peer(client) && *absent == ReadingClient { peer: absent.peer, ..client.clone() }
+        };
+        let index = self.absent_clients.iter().position(is_match)?;
+        self.absent_clients.remove(index)
     }
 
     /// The file lists the connected clients last, so after a reload the newest match is an inherited connection.
@@ -104,7 +109,7 @@ impl ReaderState {
 
     fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
         // The gateway may not have noticed yet that a TCP connection is lost.
-        let remote_clients = self.connected_clients.values().filter(|other| matches!(other.peer, NbdPeer::Host(_)));
+        let remote_clients = self.connected_clients.values().filter(|other| other.is_remote());
         if self.absent_clients.iter().chain(remote_clients).any(|other| other.has_other_ids_under_same_name(client)) {
             let name = strip_pin(&client.pinned_name).to_owned();
             return Err(ControlError::ExportReplaced {
@@ -119,16 +124,22 @@ impl ReaderState {
 
 pub(super) struct ReaderFile {
     file: StateFile,
+    /// Repeats the clients over TLS, which outlive a reboot of this machine. `None` without a TLS listener.
+    remote_file: Option<StateFile>,
     state: Mutex<ReaderState>,
     removals: Notify,
 }
 
 impl ReaderFile {
-    pub fn load(socket_path: &std::path::Path) -> Arc<Self> {
+    pub fn load(socket_path: &Path, remote_path: Option<PathBuf>) -> Arc<Self> {
         let file = StateFile::new(socket_path, "readers");
+        let remote_file = remote_path.map(StateFile::create_durable);
+        let clients: Vec<ReadingClient> = file.load_state().unwrap_or_default();
+        let remote_clients: Vec<_> = remote_file.as_ref().and_then(StateFile::load_state).unwrap_or_default();
         let mut state = ReaderState::default();
-        state.add_absent_clients(file.load_state::<Vec<_>>().unwrap_or_default());
-        Arc::new(Self { file, state: Mutex::new(state), removals: Notify::new() })
+        state.add_absent_clients(remote_clients.into_iter().filter(|client| !clients.contains(client)));
+        state.add_absent_clients(clients);
+        Arc::new(Self { file, remote_file, state: Mutex::new(state), removals: Notify::new() })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ReaderState> {
@@ -157,11 +168,18 @@ impl ReaderFile {
         client_id: ClientId,
         client: ReadingClient,
     ) -> Result<(), ControlError> {
-        let has_stated_ids = client.has_stated_ids;
-        self.lock_state().add_client(client_id, client);
-        match self.save_clients().await {
+        let (has_stated_ids, is_remote) = (client.has_stated_ids, client.is_remote());
+        self.lock_state().connected_clients.insert(client_id, client);
+        match self.save_clients(is_remote).await {
             Err(error) if !has_stated_ids => Err(ControlError::StateNotSaved { reason: error.to_string() }),
             _ => Ok(()),
+        }
+    }
+
+    /// A returning client stays absent until its first request, because it may abandon a handshake and try again.
+    pub fn record_first_request(&self, client_id: ClientId) {
+        if self.lock_state().remove_absent_entry(client_id).is_some() {
+            self.removals.notify_one();
         }
     }
 
@@ -175,7 +193,7 @@ impl ReaderFile {
     /// For an inherited connection whose export has ended, so that its IDs are unknown. Must follow every [`Self::restore_client`].
     pub fn restore_failed_client(&self, client_id: ClientId, peer: NbdPeer) {
         let mut state = self.lock_state();
-        if let Some(client) = state.take_newest_entry(|saved| saved.peer == peer) {
+        if let Some(client) = state.take_newest_entry(|saved| peer.matches_record(saved.peer)) {
             state.connected_clients.insert(client_id, client);
         }
     }
@@ -196,16 +214,25 @@ impl ReaderFile {
     /// Saves the restored clients, and then every removal. Never returns.
     pub async fn synchronize_clients(self: Arc<Self>) {
         loop {
-            if let Err(error) = self.save_clients().await {
+            if let Err(error) = self.save_clients(true).await {
                 tracing::error!(%error, "cannot record the clients of snapshots");
             }
             self.removals.notified().await;
         }
     }
 
-    async fn save_clients(self: &Arc<Self>) -> Result<(), SaveError> {
+    async fn save_clients(self: &Arc<Self>, includes_remote_file: bool) -> Result<(), SaveError> {
         let reader_file = self.clone();
-        run_blocking(move || reader_file.file.save_state(|| Some(reader_file.list_running_clients()))).await
+        let save_files = move || {
+            let result = reader_file.file.save_state(|| Some(reader_file.list_running_clients()));
+            let Some(remote_file) = reader_file.remote_file.as_ref().filter(|_| includes_remote_file) else {
+                return result;
+            };
+            let list_remote_clients =
+                || reader_file.list_running_clients().into_iter().filter(ReadingClient::is_remote);
+            remote_file.save_state(|| Some(Vec::from_iter(list_remote_clients()))).and(result)
+        };
+        run_blocking(save_files).await
     }
 
     /// Forgets the absent clients that have exited. Blocks on `/proc`.
@@ -247,7 +274,7 @@ mod tests {
     #[tokio::test]
     async fn refuse_replaced_snapshot_to_absent_host_unless_it_states_the_ids() {
         let directory = tempfile::tempdir().unwrap();
-        let file = ReaderFile::load(&directory.path().join("nbd.sock"));
+        let file = ReaderFile::load(&directory.path().join("nbd.sock"), None);
         admit_client(&file, ClientId(1), build_remote_client(1)).await.unwrap();
         file.remove_client(ClientId(1));
         admit_client(&file, ClientId(2), build_remote_client(2)).await.unwrap();

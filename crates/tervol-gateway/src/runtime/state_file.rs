@@ -1,6 +1,6 @@
-//! A file beside the NBD socket that passes state to the gateway's next process, also after a crash. Its methods block.
+//! A file that passes state to the gateway's next process, also after a crash. Its methods block.
 //!
-//! The file is never flushed, so it is valid only during the kernel boot that wrote it.
+//! A file beside the NBD socket is never flushed, so it is valid only during the kernel boot that wrote it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -19,6 +19,7 @@ const FORMAT_VERSION: u32 = 1;
 
 pub(super) struct StateFile {
     path: PathBuf,
+    is_durable: bool,
     /// The file's content, or empty if that is unknown.
     saved_bytes: Mutex<Vec<u8>>,
 }
@@ -32,10 +33,15 @@ pub(super) struct SaveError {
 
 impl StateFile {
     pub fn new(socket_path: &Path, extension: &str) -> Self {
-        Self { path: socket_path.with_added_extension(extension), saved_bytes: Mutex::default() }
+        Self { path: socket_path.with_added_extension(extension), is_durable: false, saved_bytes: Mutex::default() }
     }
 
-    /// Returns `None` unless a process of this kernel boot has saved a state.
+    /// Returns a file that is flushed, and valid after a reboot.
+    pub fn create_durable(path: PathBuf) -> Self {
+        Self { path, is_durable: true, saved_bytes: Mutex::default() }
+    }
+
+    /// Returns `None` unless the file has a valid state.
     pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
         let read_state = || -> Result<_, Box<dyn std::error::Error>> {
             let bytes = match fs::read(&self.path) {
@@ -47,7 +53,7 @@ impl StateFile {
                 return Err("its checksum is wrong".into());
             }
             match postcard::take_from_bytes::<(u32, u64)>(bytes)? {
-                ((_, kernel_boot_id), _) if kernel_boot_id != get_kernel_boot_id() => Ok(None),
+                ((_, kernel_boot_id), _) if !self.is_durable && kernel_boot_id != get_kernel_boot_id() => Ok(None),
                 ((FORMAT_VERSION, _), remainder) => Ok(Some(postcard::from_bytes(remainder)?)),
                 ((version, _), _) => Err(format!("format_version={version} is not {FORMAT_VERSION}").into()),
             }
@@ -82,8 +88,14 @@ impl StateFile {
         // The name is constant, so that crashes leave at most one such file.
         let temporary_path = self.path.with_added_extension("new");
         let _ = fs::remove_file(&temporary_path);
-        File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?.write_all(bytes)?;
-        fs::rename(temporary_path, &self.path)
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(bytes)?;
+        if !self.is_durable {
+            return fs::rename(temporary_path, &self.path);
+        }
+        file.sync_all()?;
+        fs::rename(temporary_path, &self.path)?;
+        File::open(self.path.with_file_name("."))?.sync_all()
     }
 }
 
@@ -110,6 +122,9 @@ mod tests {
         assert_eq!(file.load_state(), Some(7u64));
         let mut bytes_of_other_boot = postcard::to_stdvec(&(FORMAT_VERSION, !get_kernel_boot_id(), 7u64)).unwrap();
         bytes_of_other_boot.extend(compute_checksum(&bytes_of_other_boot).to_le_bytes());
+        let durable_file = StateFile::create_durable(directory.path().join("durable"));
+        fs::write(&durable_file.path, &bytes_of_other_boot).unwrap();
+        assert_eq!(durable_file.load_state(), Some(7u64));
         let mut damaged_bytes = fs::read(&file.path).unwrap();
         *damaged_bytes.iter_mut().nth_back(size_of::<u32>()).unwrap() ^= 1;
         for bytes in [Vec::new(), bytes_of_other_boot, damaged_bytes] {

@@ -37,6 +37,8 @@ pub struct TlsConfig {
     pub clients: BTreeMap<String, Vec<String>>,
     /// Whether a graceful restart closes the connections, instead of being refused. It cannot pass on TLS state.
     pub is_closed_by_reload: bool,
+    /// Where the read-only clients are recorded. It must survive a reboot, as they do.
+    pub state_directory: std::path::PathBuf,
 }
 
 /// Counts the open connections of configured clients. Each holds a weak reference.

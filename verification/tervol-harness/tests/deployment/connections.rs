@@ -230,3 +230,28 @@ fn write_while_stopped_readers_of_other_volumes_hold_memory() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn describe_volume_only_with_its_own_ids() -> Result<()> {
+    const REP_INFO: u32 = 3;
+    const REP_ERR_POLICY: u32 = 0x8000_0002;
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let uri = run_line(&cluster, "snapshot uri db first")?.replace("%3A", ":");
+    let (export, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
+    let (ids, _) = export.rsplit(':').next().and_then(|ids| ids.rsplit_once('.')).context("the URI has no IDs")?;
+    for (name, expected) in [(format!("db:{ids}"), REP_INFO), (format!("db:{ids}0"), REP_ERR_POLICY)] {
+        let mut socket = std::os::unix::net::UnixStream::connect(socket_path)?;
+        let lengths = [name.len() as u32 + 6, name.len() as u32].map(u32::to_be_bytes);
+        socket
+            .write_all(&[b"\0\0\0\x03IHAVEOPT\0\0\0\x06", lengths.as_flattened(), name.as_bytes(), &[0; 2]].concat())?;
+        // The greeting, and the reply's magic, option and type.
+        let mut output = [0; 18 + 16];
+        socket.read_exact(&mut output)?;
+        assert_eq!(output[30..], expected.to_be_bytes(), "name={name}");
+    }
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}

@@ -69,11 +69,8 @@ fn refuse_replaced_snapshot_to_tls_reader_after_gateway_reboot() -> Result<()> {
     wait_until(TIMEOUT, || cluster.connect_export("db@nightly"))?;
     reader.stdin.take().context("no stdin")?.write_all(b"read -v 0 16\n")?;
     let output = std::io::read_to_string(reader.stdout.take().context("no stdout")?)?;
-    expect_known_failure("has read the later snapshot", || {
-        ensure!(!output.contains("02 02 02 02"), "qemu-io has read the later snapshot");
-        ensure!(output.contains("read failed"), "the read has not failed: output={output:?}");
-        Ok(())
-    })?;
+    ensure!(!output.contains("02 02 02 02"), "qemu-io has read the later snapshot");
+    ensure!(output.contains("read failed"), "the read has not failed: output={output:?}");
     cluster.close();
     Ok(())
 }

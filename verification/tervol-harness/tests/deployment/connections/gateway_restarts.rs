@@ -279,3 +279,17 @@ fn reload_gateway_after_client_has_left_during_rollback() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_replaced_snapshot_after_abandoned_reconnection() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
+    run_line(&cluster, "snapshot create db nightly")?;
+    let _lost_reader = NbdClient::connect(&uri)?;
+    cluster.restart_node("gateway-1")?;
+    drop(wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri)?))?);
+    replace_snapshot(&cluster)?;
+    assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "was replaced");
+    cluster.close();
+    Ok(())
+}

@@ -85,7 +85,7 @@ fn refuse_second_writer_after_gateway_leaves_container_without_its_state_files()
     cluster.kill_node("gateway-1")?;
     // `qemu-io` becomes the container's first process, so it outlives the gateway.
     let script = r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; exec qemu-io -f raw "$URI""#;
-    let wrapper = [UNSHARE_COMMAND, ["sh", "-c", script, "sh"]].concat();
+    let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", script, "sh"]].concat();
     let mut command = create_gateway_command(&cluster, socket_path, &wrapper)?;
     command.env("URI", &uri).env("READER_URI", uri.replace("/db?", "/db+read-only?"));
     let mut container = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
