@@ -14,9 +14,6 @@ created after it. Log entries of controller format 3 replay with the earlier rul
 **Cost.** A volume needs `recovery accept` if two of its members were replaced since the kept directory was copied, no running server has a
 newer config, and only two replicas report.
 
-**Limit.** Without a kept directory or a running server, nothing names the members, so a server without its disk cannot be told from one that
-never had the volume. The recovery then still confirms the stale volume, which `confirm_no_stale_volume_without_known_config` shows as an
-expected failure. No fix was implemented. Storing the members in each replica's header would name them, but changes the disk format and the
-inventory. Requiring three replicas would demand `recovery accept` for every volume of one dead server after a power loss.
+**Limit.** Without a kept directory or a running server, nothing named the members. [Replicas now store them](recovery-knew-no-members.md).
 
 **Tests.** `controller_recovery::absent_members` in the controller's `core` tests.

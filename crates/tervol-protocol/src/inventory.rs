@@ -4,8 +4,11 @@
 //! value recurs, whatever the lost controllers had allocated. A cluster runs in even generations. The odd one before
 //! each only seals the replicas while their inventory is taken.
 
+mod membership;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::membership::StoredMembership;
 use crate::{
     AttachmentGeneration, BootId, ClusterId, Coverage, Epoch, Position, ReplicaHeader, ReplicaId, Revision,
     VolumeConfig, VolumeId, VolumeState,
@@ -93,6 +96,9 @@ pub struct InventoryEntry {
     /// As of `config_revision`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub has_unfinished_import: bool,
+    /// As of `config_revision`. `None` if the replica has applied no config since server format 3.
+    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    pub membership: Option<Box<StoredMembership>>,
 }
 
 impl InventoryEntry {
@@ -118,6 +124,7 @@ impl InventoryEntry {
             config: None,
             config_revision: header.config_position.revision,
             has_unfinished_import: header.has_unfinished_import,
+            membership: header.membership.clone(),
         }
     }
 }

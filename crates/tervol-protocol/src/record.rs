@@ -132,6 +132,9 @@ pub struct ReplicaHeader {
     /// As of `config_position`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub has_unfinished_import: bool,
+    /// As of `config_position`. `None` if the replica has applied no config since server format 3.
+    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    pub membership: Option<Box<crate::StoredMembership>>,
 }
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the

@@ -40,6 +40,15 @@ where
     if DECODED_VERSION.get() < 4 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// Like [`decode_since_version_3`], for a field that version 5 added.
+pub fn decode_since_version_5<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if DECODED_VERSION.get() < 5 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -112,7 +112,8 @@ impl Replica {
     fn apply_config(&mut self, context: &mut Context) {
         self.local.accept_recovery(context);
         let LocalState { header, config, log, .. } = &mut self.local;
-        if header.config_position != config.get_timeline_position() {
+        if header.config_position != config.get_timeline_position() || header.membership.is_none() {
+            header.membership = Some(Box::new((&*config).into()));
             header.config_position = config.get_timeline_position();
             header.has_unfinished_import = config.has_unfinished_import;
             // A deletion or a restoration renames the volume, and tools without a controller read the name from the header.

@@ -9,7 +9,7 @@ use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
 
 /// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 /// Its frames lack the [`FrameChecksum`]s, and otherwise equal those of version 2.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
@@ -99,8 +99,8 @@ impl FrameKey {
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<(T, usize), FormatError> {
         let body = self.parse_body(bytes)?;
         let format_version = (&bytes[4..]).get_u32_le();
-        // A replica header gained its `config_position` together with version 4 of the controller's directory.
-        let controller_version = if format_version < 3 { 3 } else { 4 };
+        // A replica header gained fields in versions 3 and 4, together with versions 4 and 5 of the controller's directory.
+        let controller_version = format_version.max(2) + 1;
         let value = tervol_protocol::decode_stored(body, controller_version).map_err(|_| FormatError::Malformed)?;
         Ok((value, get_padded_size(body.len())))
     }

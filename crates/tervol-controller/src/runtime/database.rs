@@ -15,7 +15,7 @@ use super::RuntimeError;
 
 pub(super) const FILE_NAME: &str = "controller.redb";
 /// Covers the tables, the JSON of log entries and the postcard encoding of snapshots.
-pub(super) const FORMAT_VERSION: u32 = 4;
+pub(super) const FORMAT_VERSION: u32 = 5;
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const WRITE_QUEUE_CAPACITY: usize = 256;

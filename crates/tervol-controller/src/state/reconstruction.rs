@@ -4,6 +4,7 @@
 //! only supplies names and settings. A reported replica that no config names is *unclaimed*: its server keeps it until
 //! the operator discards it.
 
+mod membership;
 mod names;
 mod resolution;
 mod survivor;

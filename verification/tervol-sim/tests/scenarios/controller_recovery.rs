@@ -1,5 +1,7 @@
 //! The controllers lose their state, and reconstruct it from the servers.
 
+mod absent_members;
+
 use rand::prelude::*;
 use tervol_controller::RecoveryCommand;
 use tervol_controller::api::{UnclaimedState, UnclaimedVolume};

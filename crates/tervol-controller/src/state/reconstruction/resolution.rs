@@ -1,6 +1,6 @@
 //! Turns the reported replicas of one volume into a config.
 //!
-//! The former in-sync set is unknown, so no quorum of it can be formed. But a saved write is on two replicas, and a log
+//! The former in-sync set may be unknown, so no quorum of it can be formed. But a saved write is on two replicas, and a log
 //! with a higher position contains every committed record of one with a lower position. So the highest sealed log has
 //! every saved write unless both of its holders are absent. Only replicas with exactly that log become members.
 
@@ -73,7 +73,7 @@ impl<'a> Evidence<'a> {
         (is_reported && config.epoch.get_election_count() >= self.count_elections()).then_some(config)
     }
 
-    fn count_elections(&self) -> u64 {
+    pub fn count_elections(&self) -> u64 {
         self.replicas.iter().map(|replica| replica.entry.sealed_epoch.get_election_count()).max().unwrap_or(0)
     }
 
@@ -113,10 +113,15 @@ impl<'a> Evidence<'a> {
     fn is_confirmed(&self, state: &ClusterState) -> bool {
         let Some(best) = self.replicas.first() else { return false };
         let voter_count = self.list_related_replicas().iter().filter(|replica| replica.entry.can_vote).count();
-        let config = self.find_newest_config().filter(|config| config.epoch >= best.entry.last_position.epoch);
+        let stored = self.find_stored_membership();
+        let config = self.find_newest_config().filter(|config| {
+            config.epoch >= best.entry.last_position.epoch
+                && stored.is_none_or(|(stored_revision, _)| config.revision >= stored_revision)
+        });
         let absent_member_count = config.map_or(0, |config| self.count_absent_members(state, config));
         voter_count >= 2
             && absent_member_count < 2
+            && stored.is_none_or(|(_, membership)| self.has_saved_writes(state, membership))
             && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
     }

@@ -1,7 +1,5 @@
 //! A member of the newest known config whose server has reported without it.
 
-use tervol_harness::known_issue::expect_known_failure;
-
 use super::*;
 
 /// The surviving config has `member_ids`, and the highest of them as its revision. Reported replicas have IDs from 10 on.
@@ -61,15 +59,45 @@ fn replay_confirmation_of_format_3() {
 /// and the other's server reports without it. No directory is imported, and all servers have restarted.
 #[test]
 fn confirm_no_stale_volume_without_known_config() {
-    let replaced_entry = InventoryEntry { config_revision: Revision(20), ..build_entry(1, 5) };
-    let evicted_entry = InventoryEntry { config_revision: Revision(30), ..build_entry(1, 6) };
+    let replaced_entry = add_membership(build_entry(1, 5), 20, &[9, 10, 11], &[]);
+    let evicted_entry = add_membership(build_entry(1, 6), 30, &[9, 11, 21], &[]);
     let mut fixture = Fixture::new(3);
     fixture.commit(Command::StartTimeline { timeline_id: TimelineId(1) });
     let fixture = recover_fixture(fixture, &[replaced_entry, evicted_entry, build_other_entry()], Vec::new());
-    let check_unconfirmed = || {
-        assert!(fixture.core.get_state().find_volume("db").is_none(), "the stale volume is confirmed");
-        assert_eq!(find_unclaimed_state(&fixture), Some(UnclaimedState::Unconfirmed));
-        Ok(())
-    };
-    expect_known_failure("the stale volume is confirmed", check_unconfirmed).unwrap();
+    assert!(fixture.core.get_state().find_volume("db").is_none(), "the stale volume is confirmed");
+    assert_eq!(find_unclaimed_state(&fixture), Some(UnclaimedState::Unconfirmed));
+}
+
+/// The first of `member_ids` is the primary of epoch 1.
+fn add_membership(entry: InventoryEntry, revision: u64, member_ids: &[u64], learner_ids: &[u64]) -> InventoryEntry {
+    let [member_ids, learner_ids] =
+        [member_ids, learner_ids].map(|ids| Vec::from_iter(ids.iter().copied().map(ReplicaId)));
+    let membership = StoredMembership { epoch: Epoch(1), primary_id: Some(member_ids[0]), member_ids, learner_ids };
+    InventoryEntry { config_revision: Revision(revision), membership: Some(membership.into()), ..entry }
+}
+
+#[test]
+fn wait_for_absent_learner_only_without_the_current_primary() {
+    for (epoch, member_ids, learner_ids, is_confirmed) in [
+        (1, &[9, 10, 11][..], &[][..], true),
+        (1, &[9, 10, 11], &[21], false),
+        (1, &[10, 9, 11], &[21], true),
+        (2, &[10, 9, 11], &[21], false),
+        (2, &[10, 11], &[9, 21], true),
+        (1, &[9], &[10, 11, 21], false),
+    ] {
+        let entry = add_membership(build_entry(epoch, 5), 30, member_ids, learner_ids);
+        let state = find_unclaimed_state(&recover_from_entries(&[entry.clone(), entry]));
+        assert_eq!(
+            state.is_none(),
+            is_confirmed,
+            "epoch={epoch} member_ids={member_ids:?} learner_ids={learner_ids:?}"
+        );
+    }
+}
+
+#[test]
+fn prefer_stored_members_to_those_of_an_older_directory() {
+    let entry = add_membership(build_entry(1, 5), 30, &[10, 11], &[]);
+    assert_eq!(find_unclaimed_state(&recover_with_members([8, 9, 10], &[entry.clone(), entry])), None);
 }

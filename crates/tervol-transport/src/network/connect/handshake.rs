@@ -17,7 +17,7 @@ use crate::tls::TlsStream;
 
 const MAGIC: u32 = u32::from_be_bytes(*b"TRVL");
 /// Increment with every incompatible change of the frames or messages.
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 /// One byte of a hello has the lane in these low bits, and the shard key above them.
 const LANE_BIT_COUNT: u32 = 3;
 
