@@ -183,7 +183,7 @@ All are new, and on the page controller-recovery.
 
 | ID | Promise |
 |---|---|
-| CR1† | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
+| CR1 | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
 | CR2 | Epochs and IDs stay unique, servers delete only what the controllers have removed, and old directories cannot join |
 | CR3 | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names |
 | CR4 | A directory of any age supplies snapshot names, grants, revocations, modes, protection and limits |

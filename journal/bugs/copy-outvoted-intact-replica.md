@@ -19,7 +19,7 @@ replicas of any other do not move.
 minority keep its vote would let a wrong primary go on serving, which takes one fault fewer than a wrong majority.
 
 **Remains.** The copy is still promoted, and the guest reads the primary's wrong block until the operator acts. A former member that is replaced before it returns is
-never compared. A controller recovery forgets which members are copies. A catch-up after the former member's last return counts as independent, although it
+never compared. A catch-up after the former member's last return counts as independent, although it
 may have copied a recently written block. A scenario for that showed no overwrite, because the returning replica was promoted before any full comparison.
 
 **Tests.** The scenario `keep_backup_that_an_unwitnessed_copy_outvotes`, and the controller's `keep_disputing_former_member_until_its_server_is_drained` and

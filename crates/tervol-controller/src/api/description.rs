@@ -49,6 +49,7 @@ impl ClusterStatus {
             Health::Unavailable if findings.is_empty() => return "UNKNOWN: the controllers lack volumes".into(),
             _ if repair.no_replica_volume_count + repair.one_replica_volume_count > 0 => "AT RISK",
             _ if repair.shared_host_volume_count > 0 => "AT RISK",
+            Health::Unavailable if self.state_problem.is_some() => "UNKNOWN",
             Health::Unavailable => "Safe, but unavailable",
             Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",
             Health::Degraded => "Safe, with reduced redundancy",

@@ -48,7 +48,7 @@ impl ServerGate {
         Ok(())
     }
 
-    /// A refused server of this cluster may have a volume whose ID the state would allocate again.
+    /// A refused server of this cluster may have a volume whose name the state would assign again.
     pub(super) fn validate_creation(&self, state: &ClusterState) -> Result<(), ApiError> {
         let is_own = |(_, holdings): &(&ServerId, &Holdings)| holdings.cluster_id == Some(state.get_cluster_id());
         let Some((server_id, _)) = self.refused_servers.iter().find(is_own) else { return Ok(()) };
@@ -59,7 +59,7 @@ impl ServerGate {
     }
 
     pub(super) fn are_volumes_missing(&self, state: &ClusterState) -> bool {
-        self.validate_state(state).is_err() || state.count_unresolved_volumes() > 0
+        self.validate_state(state).and(self.validate_creation(state)).is_err() || state.count_unresolved_volumes() > 0
     }
 
     /// Returns why servers or volumes are missing from the state, if any are.

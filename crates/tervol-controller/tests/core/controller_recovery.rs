@@ -1,7 +1,9 @@
 //! The reconstruction of a volume from inventories.
 
 mod absent_members;
+mod disputes;
 mod names;
+mod restored_controllers;
 mod unresolved_volumes;
 
 use tervol_controller::api::{RetentionSettings, UnclaimedState};

@@ -21,12 +21,14 @@ impl ReplicaRecord {
 
 impl VolumeRecord {
     /// Returns whether the member was rebuilt after the learner's creation, or caught up between that and the learner's own
-    /// last promotion. Sessions and replicas get their IDs from one counter.
+    /// last promotion. Sessions and replicas get their IDs from one counter. Also returns true if a controller recovery has
+    /// lost that history.
     fn is_later_copy(&self, member_id: ReplicaId, learner_id: ReplicaId) -> bool {
         let (member, learner) = (&self.replicas[&member_id], &self.replicas[&learner_id]);
         let is_replacement = Some(Revision(member_id.0)) > learner.joined_revision;
-        member.proof.is_some_and(|proof| proof.session.id.0 > learner_id.0)
-            && (is_replacement || member.joined_revision < learner.joined_revision)
+        Revision(learner_id.0).get_generation() < self.config.revision.get_generation()
+            || member.proof.is_some_and(|proof| proof.session.id.0 > learner_id.0)
+                && (is_replacement || member.joined_revision < learner.joined_revision)
     }
 
     /// Returns the reason to commit for the session of `replica_id`, for which the primary has reported `reason`.
