@@ -9,6 +9,6 @@ no write completed.
 
 **Failed attempt.** Requiring an answer before every eviction delayed each one, and prevented it when only the path from the controllers was cut. Two scenarios failed.
 
-**Remains.** If an eviction is proposed before the server notices the loss of the leader, the primary cannot know whether it was committed, and must keep both conditions.
+[Paused controllers](eviction-with-paused-controllers-blocked-writes.md), whose connections stay open, needed a second fix.
 
 **Test.** The simulator's `count_recovered_backup_without_controllers`.

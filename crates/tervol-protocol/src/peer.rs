@@ -51,6 +51,11 @@ pub enum PrimaryMessage {
     HedgedRead(HedgedRead),
     /// To a backup whose content a comparison has shown to be wrong. It surrenders its vote.
     MarkSuspect,
+    /// From a damaged primary to a learner without a session. It applies its committed records, so that it can serve repairs.
+    CommitLog {
+        history: Vec<Position>,
+        commit_lsn: Lsn,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

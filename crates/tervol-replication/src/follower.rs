@@ -127,6 +127,9 @@ impl Follower {
                 }
                 return;
             }
+            PrimaryMessage::CommitLog { history, commit_lsn } => {
+                return commit_former_member_log(local, context, &history, commit_lsn);
+            }
             PrimaryMessage::MatchLog { history, last_lsn } if session.epoch > current_session.epoch => {
                 if !match_log(local, context, session, &history, last_lsn) {
                     self.liveness = Liveness::new(context.server.now);
@@ -401,4 +404,19 @@ fn match_log(
     local.header.matched_epoch = session.epoch;
     local.log.write_header(context, &local.header);
     true
+}
+
+/// Applies the records that the primary has committed. Unlike the reset for a session, this leaves the replica complete.
+fn commit_former_member_log(local: &mut LocalState, context: &mut Context, history: &[Position], commit_lsn: Lsn) {
+    let is_idle_learner =
+        local.config.find_learner(local.replica_id).is_some_and(|learner| learner.session_id.is_none());
+    let common_lsn = local.log.find_common_lsn(history, commit_lsn);
+    let Some(common_lsn) = common_lsn.filter(|_| is_idle_learner && local.can_vote()) else { return };
+    // Another record is committed at the next LSN.
+    if common_lsn < local.log.get_last_lsn().min(commit_lsn) {
+        context.server.counters.log_truncations += 1;
+        local.log.truncate(context, common_lsn);
+    }
+    local.log.commit_through(common_lsn);
+    while local.log.apply_until_digest(context).is_some() {}
 }

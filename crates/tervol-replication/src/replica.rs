@@ -184,7 +184,7 @@ impl Replica {
             return;
         }
         self.seal_epoch(context, message.session.epoch);
-        if matches!(message.body, PrimaryMessage::StartRebuild(_))
+        if matches!(message.body, PrimaryMessage::StartRebuild(_) | PrimaryMessage::CommitLog { .. })
             && self.inspection.as_ref().is_some_and(|inspection| inspection.is_config_current(&self.local))
         {
             return;

@@ -75,7 +75,10 @@ impl MessageKind {
                 }
                 PrimaryMessage::StartRebuild(_) => Self::StartRebuild,
                 PrimaryMessage::BaseChunk { .. } => Self::BaseChunk,
-                PrimaryMessage::ServeBase(_) | PrimaryMessage::StopBase | PrimaryMessage::MarkSuspect => Self::Other,
+                PrimaryMessage::ServeBase(_)
+                | PrimaryMessage::StopBase
+                | PrimaryMessage::MarkSuspect
+                | PrimaryMessage::CommitLog { .. } => Self::Other,
                 PrimaryMessage::HedgedRead(_) => Self::HedgedRead,
                 PrimaryMessage::Verified { .. } | PrimaryMessage::SaveProgress { .. } => Self::Verified,
                 PrimaryMessage::CompleteRebuild => Self::CompleteRebuild,

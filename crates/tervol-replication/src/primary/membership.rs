@@ -23,8 +23,8 @@ struct Change {
     is_proposed: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Membership {
+    election_time: Timestamp,
     members: Vec<ReplicaId>,
     change: Option<Change>,
 }
@@ -60,6 +60,10 @@ fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
 }
 
 impl Membership {
+    pub fn new(election_time: Timestamp) -> Self {
+        Self { election_time, members: Vec::new(), change: None }
+    }
+
     pub fn apply_config(&mut self, config: &VolumeConfig) {
         self.members = config.members.iter().map(|member| member.location.replica_id).collect();
         self.change.take_if(|change| config.config_version > change.config_version);
@@ -101,6 +105,10 @@ impl Membership {
         epoch_start_lsn: Lsn,
         is_heartbeat: bool,
     ) {
+        // The leader's answer then precedes the failure timeout, so it delays no eviction.
+        if is_heartbeat && peers.iter().any(|peer| context.server.is_peer_late(peer.link.endpoint.server_id)) {
+            context.server.probe_controller(context.io);
+        }
         let server = &*context.server;
         self.change.take_if(|change| {
             !change.is_proposed && server.now - change.start_time > server.timeouts.membership_change
@@ -190,7 +198,10 @@ impl Membership {
         let is_rebuild_blocked =
             iter_rebuilds().any(|rebuild| rebuild.is_commit_required()) || iter_backups().any(awaits_rebuild);
         // A backup that can still rejoin may have the only intact copy of what this replica cannot read.
-        let is_voter_needed = server.now < local.damage_deadline && !iter_backups().all(awaits_rebuild);
+        let is_damaged = server.now < local.damage_deadline;
+        // Its silence may also predate the election, for which it has just restarted.
+        let is_newly_elected = server.now - self.election_time < server.timeouts.failure;
+        let is_voter_needed = (is_damaged || is_newly_elected) && !iter_backups().all(awaits_rebuild);
         members.push(local.replica_id);
         (members.len() > 1 || is_rebuild_blocked && !is_voter_needed).then_some((members, None))
     }

@@ -32,7 +32,7 @@ use self::probes::ProbeRouter;
 use self::throttle::ThrottleMonitor;
 use self::verify::Verification;
 pub(crate) use self::writes::get_touched_blocks;
-use crate::link::{Announcement, FollowerLink, LinkState};
+use crate::link::{Announcement, FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::rebuild::delegation::BackupSource;
 use crate::rebuild::proof::Prover;
@@ -112,7 +112,7 @@ impl Primary {
             peers: backups
                 .map(|member| Peer { link: create_link(&member.location), has_vote: true, rebuild: None })
                 .collect(),
-            membership: Membership::default(),
+            membership: Membership::new(context.server.now),
             bypass: None,
             isolation_report: None,
             space_gate: space::SpaceGate::default(),
@@ -330,6 +330,9 @@ impl Primary {
         let is_probe_waiting =
             self.probe_router.route_probe(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);
         self.send_to_followers(local, context, is_heartbeat);
+        if is_heartbeat && context.server.now < local.damage_deadline {
+            send_commit_to_idle_learners(local, context);
+        }
         let is_hedge_waiting = self.frontend.reads.hedge_late_reads(local, context, &self.peers);
         let is_isolated = self.report_isolation(local, context);
         self.release_log(local);
@@ -500,5 +503,21 @@ impl Primary {
             throttle: self.throttle_monitor.get_throttle(),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
+    }
+}
+
+/// A former member may hold the only intact copy of a damaged block in records that it does not know to be committed.
+fn send_commit_to_idle_learners(local: &LocalState, context: &mut Context) {
+    let session = Session { epoch: local.header.sealed_epoch, id: SessionId(0) };
+    for learner in local.config.learners.iter().filter(|learner| learner.session_id.is_none()) {
+        let message = PrimaryMessage::CommitLog {
+            history: local.log.list_full_history(),
+            commit_lsn: local.log.get_commit_lsn(),
+        };
+        FollowerEndpoint::new(local.header.volume_id, &learner.location, session).send(
+            context,
+            Lane::Foreground,
+            message,
+        );
     }
 }

@@ -1,4 +1,4 @@
-//! Tracks whether a controller leader is known to be unreachable.
+//! Tracks whether a controller leader is known to be responsive.
 
 use tervol_protocol::{Lane, Message, NodeId, Timestamp};
 
@@ -7,20 +7,21 @@ use crate::ReplicaIo;
 
 #[derive(Default)]
 pub(crate) struct ControllerProbe {
-    /// The connection to the leader has ended, and no leader has sent a message since.
-    pub is_disconnected: bool,
+    /// When the last message from a leader arrived. `None` once that connection has ended.
+    pub receive_time: Option<Timestamp>,
     next_ping_time: Timestamp,
 }
 
 impl ServerState {
-    /// Returns false while no leader is connected, and then pings one at most once per heartbeat interval.
+    /// Returns whether a connected leader has sent a message within `Timeouts::heartbeat`. Pings it before that ends.
     pub(crate) fn probe_controller(&mut self, io: &mut dyn ReplicaIo) -> bool {
-        let (now, interval) = (self.now, self.timeouts.heartbeat_interval);
+        let (now, timeouts) = (self.now, self.timeouts);
         let probe = &mut self.controller_probe;
-        if probe.is_disconnected && now >= probe.next_ping_time {
-            probe.next_ping_time = now + interval;
+        let silence = probe.receive_time.map(|time| now - time);
+        if silence.is_none_or(|silence| silence >= timeouts.heartbeat_interval) && now >= probe.next_ping_time {
+            probe.next_ping_time = now + timeouts.heartbeat_interval;
             io.send_message(NodeId::Controller, Lane::Control, Message::Ping);
         }
-        !probe.is_disconnected
+        silence.is_some_and(|silence| silence < timeouts.heartbeat)
     }
 }

@@ -129,12 +129,14 @@ impl ServerState {
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
     /// Returns the reply if `message` is a probe.
     pub fn record_received_message(&mut self, source: NodeId, message: &Message) -> Option<NetworkOutput> {
-        self.controller_probe.is_disconnected &= source != NodeId::Controller;
+        if source == NodeId::Controller {
+            self.controller_probe.receive_time = Some(self.now);
+        }
         self.link_shaper.handle_message(self.now, source, message)
     }
 
     pub fn record_controller_disconnect(&mut self) {
-        self.controller_probe.is_disconnected = true;
+        self.controller_probe.receive_time = None;
     }
 
     pub fn record_sent_message(&mut self, message: &Message) {
@@ -169,6 +171,10 @@ impl ServerState {
 
     pub(crate) fn has_guest_traffic(&self) -> bool {
         self.activity.has_guest_traffic(self.now)
+    }
+
+    pub(crate) fn is_peer_late(&self, peer: ServerId) -> bool {
+        self.peers.get_state(NodeId::Server(peer)) == PeerState::Late
     }
 
     pub(crate) fn is_peer_silent(&self, peer: ServerId) -> bool {

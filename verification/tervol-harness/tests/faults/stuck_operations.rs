@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tervol_harness::faults::{EventKind, FaultOptions};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_harness::wait_until;
 use tervol_protocol::{ControlRequest, Message};
@@ -92,10 +91,6 @@ fn count_a_recovered_backup_while_the_controllers_are_paused() -> Result<()> {
     std::thread::sleep(Duration::from_secs(3));
     scenario.kill_node(&scenario.backups[1])?;
     let read = std::thread::spawn(move || client.read_at(0, 4096));
-    expect_known_failure("no reply with two running members", || {
-        wait_until(OBSERVATION_DURATION, || {
-            read.is_finished().then_some(()).context("no reply with two running members")
-        })?;
-        Ok(read.join().expect("the read does not panic").map(drop)?)
-    })
+    wait_until(OBSERVATION_DURATION, || read.is_finished().then_some(()).context("no reply with two running members"))?;
+    Ok(read.join().expect("the read does not panic").map(drop)?)
 }

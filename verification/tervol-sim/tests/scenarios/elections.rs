@@ -9,6 +9,7 @@ use crate::support::*;
 define_tests!(
     rebuild_from_sole_survivor,
     count_recovered_backup_without_controllers,
+    count_recovered_backup_while_controllers_are_paused,
     rebuild_backup_behind_retained_log,
     reelect_primary_without_backups,
     end_epoch_when_primary_restarts,
@@ -137,6 +138,20 @@ fn count_recovered_backup_without_controllers(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
     simulation.remove_controller_quorum(&[]);
     simulation.reset_connection(Address::Controller, Address::Server(a));
+    simulation.pause_node(Address::Server(b));
+    simulation.write_block(client, 1)?;
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.resume_node(Address::Server(b));
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.write_block(client, 2)?;
+    simulation.finish().map(drop)
+}
+
+/// As above, but no connection ends.
+fn count_recovered_backup_while_controllers_are_paused(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.pause_node(Address::Controller);
     simulation.pause_node(Address::Server(b));
     simulation.write_block(client, 1)?;
     simulation.run_for(10 * SETTLE_DURATION)?;

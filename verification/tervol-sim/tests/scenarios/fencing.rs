@@ -45,8 +45,11 @@ pub fn withhold_read_of_deposed_primary(seed: u64) -> Outcome {
 pub fn ignore_probe_reply_from_evicted_backup(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
     simulation.cut_both_directions(Gateway(0), Controller);
-    simulation.cut_link(Controller, Server(a), LinkFault::Drop);
     simulation.isolate_node(Server(c));
+    simulation.wait_until(TIMEOUT, "A proposes the eviction", |simulation| {
+        simulation.get_server_counters(a).evictions_proposed > 0
+    })?;
+    simulation.cut_link(Controller, Server(a), LinkFault::Drop);
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
     simulation.cut_link(Server(a), Controller, LinkFault::Drop);
     simulation.cut_both_directions(Server(a), Server(b));

@@ -21,6 +21,7 @@ macro_rules! define_tests {
 mod clones;
 mod controller_recovery;
 mod damaged_survivors;
+mod damaged_winners;
 mod diverged_controllers;
 mod elections;
 mod failure_detection;
