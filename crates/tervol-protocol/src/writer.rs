@@ -47,10 +47,15 @@ impl NbdPeer {
         matches!(self, Self::Process { .. } | Self::ForeignProcess { .. } | Self::LocalProcess { .. })
     }
 
-    /// Whether this connecting peer equals `recorded`, or is the process that an earlier version has recorded so.
+    /// Whether this connecting peer equals `recorded`, or is the peer that an earlier version has recorded so.
     pub fn matches_record(self, recorded: Self) -> bool {
-        self == recorded
-            || matches!(self, Self::LocalProcess { pid, start_id: start_id @ 1.., .. } if recorded == Self::Process { pid, start_id })
+        match (self, recorded) {
+            (Self::LocalProcess { pid, start_id: start_id @ 1.., .. }, Self::Process { .. }) => {
+                recorded == Self::Process { pid, start_id }
+            }
+            (Self::Host(address), Self::Host(recorded_address)) => address == recorded_address.to_canonical(),
+            _ => self == recorded,
+        }
     }
 }
 

@@ -107,10 +107,13 @@ impl ReaderState {
         self.absent_clients.drain(..self.absent_clients.len().saturating_sub(MAX_ABSENT_COUNT));
     }
 
+    /// The gateway may not have noticed yet that a TCP connection is lost.
+    fn iter_possibly_absent_clients(&self) -> impl Iterator<Item = &ReadingClient> {
+        self.absent_clients.iter().chain(self.connected_clients.values().filter(|client| client.is_remote()))
+    }
+
     fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
-        // The gateway may not have noticed yet that a TCP connection is lost.
-        let remote_clients = self.connected_clients.values().filter(|other| other.is_remote());
-        if self.absent_clients.iter().chain(remote_clients).any(|other| other.has_other_ids_under_same_name(client)) {
+        if self.iter_possibly_absent_clients().any(|other| other.has_other_ids_under_same_name(client)) {
             let name = strip_pin(&client.pinned_name).to_owned();
             return Err(ControlError::ExportReplaced {
                 name,
@@ -155,8 +158,7 @@ impl ReaderFile {
     pub fn find_last_base_id(&self, client: &ReadingClient) -> Option<SnapshotId> {
         let state = self.lock_state();
         state
-            .absent_clients
-            .iter()
+            .iter_possibly_absent_clients()
             .filter(|absent| absent.has_same_peer_and_ids(client))
             .filter_map(|absent| absent.last_base_id)
             .min()
@@ -269,6 +271,17 @@ mod tests {
     ) -> Result<(), ControlError> {
         file.check_client(&client)?;
         file.record_client(client_id, client).await
+    }
+
+    #[tokio::test]
+    async fn limit_bitmap_base_while_earlier_connection_of_host_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = ReaderFile::load(&directory.path().join("nbd.sock"), None);
+        let build_client = |id| ReadingClient { last_base_id: Some(SnapshotId(id)), ..build_remote_client(1) };
+        admit_client(&file, ClientId(1), build_client(2)).await.unwrap();
+        assert_eq!(file.find_last_base_id(&build_client(3)), Some(SnapshotId(2)));
+        file.remove_client(ClientId(1));
+        assert_eq!(file.find_last_base_id(&build_client(3)), None);
     }
 
     #[tokio::test]

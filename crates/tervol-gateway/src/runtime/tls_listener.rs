@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls, cancel_at_hangup};
 use tervol_protocol::{GatewayId, NbdPeer};
-use tervol_transport::{CertificateInfo, Credentials, Role, TrustError, serve_tcp_connections};
+use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -111,7 +111,8 @@ async fn serve_socket(
     // Clients run on different machines, so they exclude each other as gateways do.
     let lock_token = GatewayId::from_name(&peer.identity.name).0;
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
-    let backend = backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip()), lock_token, filter);
+    let backend =
+        backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip().to_canonical()), lock_token, filter);
     let serve_stream = async {
         let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
         let result = cancel_at_hangup(socket, true, handshake.negotiate_export(&mut stream, &backend)).await;
@@ -128,10 +129,8 @@ async fn serve_socket(
     let result = tokio::select! {
         biased;
         error = config.credentials.wait_for_revocation(&peer) => {
-            // Only a revocation is permanent.
-            if !matches!(error, TrustError::Revoked { .. }) {
-                backend.mark_peer_unreachable();
-            }
+            // Also after a revocation, the client may return with later credentials.
+            backend.mark_peer_unreachable();
             return Err(error.into());
         }
         result = serve_stream => result,

@@ -148,9 +148,11 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
     copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
     assert!(!copy.wait()?.success());
     assert!(get_size("web", "web-1").is_err());
+    run_line(&cluster, "volume detach web-1 --force")?;
+    run_line(&cluster, "volume attach web-1 --gateway gateway-1")?;
 
     // The successor of a graceful restart serves an attached volume before it has heard from a controller.
-    let _guest = tervol_nbd::client::NbdClient::connect(&run_line(&cluster, "volume uri web-1")?)?;
+    let _guest = wait_until(TIMEOUT, || cluster.connect_export("web-1"))?;
     cluster.list_node_names("controller")?.iter().try_for_each(|controller| cluster.kill_node(controller))?;
     cluster.signal_node("gateway-1", Signal::USR2)?;
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
@@ -303,6 +305,32 @@ fn apply_reload_closes_tls_to_client_that_connects_during_reload() -> Result<()>
     let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
     drop(socket);
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_for_writer_with_revoked_credentials() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
+    wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
+    assert_error(volume.connect().map(drop), "may reconnect");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn readmit_ipv4_writer_on_ipv6_socket() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    let ip = cluster.get_node("gateway-1")?.ip.to_ipv6_mapped();
+    cluster.set_config_value("gateway-1", "tls_listen_address", format!("[{ip}]:{NBD_PORT}"))?;
+    cluster.restart_node("gateway-1")?;
+    qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+    assert!(qemu.wait()?.success());
     cluster.close();
     Ok(())
 }
