@@ -25,13 +25,16 @@ pub(crate) struct ClientSocket {
     registration: Option<AsyncFd<Arc<UnixStream>>>,
     /// The writes until the backlog ends. `registration` includes writability unless this is zero.
     backlog_write_count: u32,
+    /// Set when [`Self::poll_hangup`] has cleared the readiness of input that is still unread.
+    has_unread_input: bool,
 }
 
 impl ClientSocket {
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
         let peer_credentials = stream.peer_cred()?;
         let stream = Arc::new(stream.into_std()?);
-        let mut socket = Self { stream, peer_credentials, registration: None, backlog_write_count: 0 };
+        let mut socket =
+            Self { stream, peer_credentials, registration: None, backlog_write_count: 0, has_unread_input: false };
         socket.register_interest(Interest::READABLE)?;
         Ok(socket)
     }
@@ -45,6 +48,21 @@ impl ClientSocket {
         let mut descriptors = [PollFd::new(self, PollFlags::empty())];
         rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
         Ok(descriptors[0].revents().contains(PollFlags::HUP))
+    }
+
+    /// Ready once the client has ended its output, even if some of that is unread.
+    pub fn poll_hangup(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        loop {
+            let mut guard = ready!(self.get_registration()?.poll_read_ready(context))?;
+            if guard.ready().is_read_closed() {
+                return Poll::Ready(Ok(()));
+            }
+            guard.clear_ready();
+            // The input may have arrived since the task's last read was pending.
+            if !std::mem::replace(&mut self.has_unread_input, true) {
+                context.waker().wake_by_ref();
+            }
+        }
     }
 
     /// Drops the registered wakers. The new registration reports the socket's current readiness.
@@ -84,23 +102,32 @@ impl AsFd for ClientSocket {
 }
 
 impl AsyncRead for ClientSocket {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if std::mem::take(&mut self.has_unread_input) {
+            match read_input(&self.stream, buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(|is_drained| self.has_unread_input = !is_drained)),
+            }
+        }
         loop {
             let mut guard = ready!(self.get_registration()?.poll_read_ready(context))?;
-            // SAFETY: `read` only initializes bytes.
-            let unfilled = unsafe { buffer.unfilled_mut() };
-            let Ok(result) = guard.try_io(|stream| Ok(rustix::io::read(stream, unfilled)?.0.len())) else { continue };
-            let read_bytes = result?;
-            // A short read has drained the socket, so no second system call need confirm that.
-            if (1..buffer.remaining()).contains(&read_bytes) {
+            let Ok(result) = guard.try_io(|_| read_input(&self.stream, buffer)) else { continue };
+            if result? {
                 guard.clear_ready();
             }
-            // SAFETY: `read` has initialized `read_bytes` of the unfilled part.
-            unsafe { buffer.assume_init(read_bytes) };
-            buffer.advance(read_bytes);
             return Poll::Ready(Ok(()));
         }
     }
+}
+
+/// Returns whether the read was short. It has then drained the socket, so no second system call need confirm that.
+fn read_input(stream: &UnixStream, buffer: &mut ReadBuf) -> io::Result<bool> {
+    // SAFETY: `read` only initializes bytes.
+    let read_bytes = rustix::io::read(stream, unsafe { buffer.unfilled_mut() })?.0.len();
+    // SAFETY: `read` has initialized `read_bytes` of the unfilled part.
+    unsafe { buffer.assume_init(read_bytes) };
+    buffer.advance(read_bytes);
+    Ok(read_bytes > 0 && buffer.remaining() > 0)
 }
 
 /// Must be polled by the task that reads.

@@ -17,7 +17,7 @@ use crate::socket::ClientSocket;
 use crate::wire::Negotiated;
 use crate::{Backend, Export};
 
-/// A connection is not read under backpressure, but a client that has exited must give up its right to write.
+/// No event reports that a client has closed a socket whose output it had already ended.
 const HANGUP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -149,7 +149,9 @@ impl<E: Export> IdleConnection<E> {
                     return Poll::Ready(Ok::<_, ConnectionError>(false));
                 }
                 let has_requests = transmission.get_request_count() > 0 || transmission.admission.is_waiting();
-                while has_requests && hangup_checks.poll_tick(context).is_ready() {
+                // A connection is not read under backpressure, but a client that has exited must give up its right to write.
+                if has_requests && transmission.stream.poll_hangup(context)?.is_ready() {
+                    while hangup_checks.poll_tick(context).is_ready() {}
                     if transmission.stream.is_peer_closed()? {
                         return Poll::Ready(Ok(false));
                     }

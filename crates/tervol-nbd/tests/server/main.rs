@@ -1,5 +1,6 @@
 //! Tests of the NBD server over a Unix socket, against an in-memory backend.
 
+mod backpressure;
 mod handshake;
 mod listener;
 mod memory_backend;
