@@ -208,6 +208,8 @@ struct Transmission<S, E> {
     memory_bytes: u64,
     request_limit: usize,
     is_disconnecting: bool,
+    /// The only request in flight is the prefix of a read, whose remainder is the parser's next request.
+    is_read_split: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
@@ -224,6 +226,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             memory_bytes: 0,
             request_limit: MAX_CONNECTION_REQUESTS,
             is_disconnecting: false,
+            is_read_split: false,
         }
     }
 
@@ -252,6 +255,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
 
     fn complete_command(&mut self, tag: usize, result: CommandResult) {
         let StartedRequest { header, context_index, reservation } = self.in_flight.remove(tag);
+        if std::mem::take(&mut self.is_read_split) {
+            match result {
+                Ok(CommandOutput::Data(segments)) => return self.replies.push_partial_reply(header, segments),
+                _ => self.parser.discard_remainder(),
+            }
+        }
         if let Ok(CommandOutput::Allocation(extents)) = &result {
             let contexts = &self.parser.get_negotiated().contexts;
             self.replies.push_status_chunk(header, contexts, context_index, extents);
@@ -272,6 +281,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         self.memory_bytes += header.get_memory_bytes();
         let request = StartedRequest { header, context_index: 0, reservation: self.reservation.take() };
         self.export.submit_command(self.in_flight.insert(request), command);
+    }
+
+    /// Stopped clients can hold the memory of read-only connections without a timeout.
+    fn split_delayed_read(&mut self, context: &mut Context<'_>, header: Header) {
+        let can_split = self.parser.get_negotiated().is_read_only && self.parser.can_split_read(header);
+        if can_split && self.admission.poll_split(context).is_ready() {
+            let prefix = self.parser.split_read(header);
+            self.is_read_split = true;
+            self.start_command(prefix, Command::Read { offset: prefix.offset, length: prefix.length });
+        }
     }
 
     fn get_request_count(&self) -> usize {
@@ -309,7 +328,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
         {
             if let Some(header) = self.parser.peek_valid_header() {
                 let is_idle = self.get_request_count() == 0;
-                let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else { break };
+                let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {
+                    self.split_delayed_read(context, header);
+                    break;
+                };
                 self.reservation = reservation;
             }
             match self.parser.parse_request()? {

@@ -1,7 +1,7 @@
 //! Bounds the memory of the requests of all connections. A request that does not fit stays in its socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
 const EXPORT_TIER_BYTES: [usize; 3] = [128 << 10, 2 << 20, 2 * MAX_PAYLOAD_BYTES as usize];
 const POOL_TIER_EIGHTHS: [usize; 3] = [1, 1, 6];
 /// A connection's only request needs no reservation up to this size, so no other client can block it.
-const UNRESERVED_BYTES: u32 = 16 << 10;
+pub(crate) const UNRESERVED_BYTES: u32 = 16 << 10;
 
 /// `is_idle` means that the connection has no unanswered request.
 pub fn needs_reservation(byte_count: u32, is_idle: bool) -> bool {
@@ -25,6 +25,8 @@ pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
     /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
     rate_limited_share: Arc<Budget>,
+    /// The same for the other read-only exports, whose stopped clients hold memory without a timeout.
+    read_only_share: Arc<Budget>,
     /// In addition to the tiers. A read-only connection without an unanswered request may use it for one request, so it
     /// progresses while stopped clients hold the tiers with their unsent replies.
     reader_reserve: Arc<Budget>,
@@ -40,10 +42,11 @@ impl MemoryPool {
             "limit_bytes={limit_bytes} does not fit the largest request"
         );
         let max_payload_bytes = MAX_PAYLOAD_BYTES as usize;
-        let rate_limited_share = Budget::new((tier_bytes[2] - max_payload_bytes).max(max_payload_bytes));
+        let share_bytes = (tier_bytes[2] - max_payload_bytes).max(max_payload_bytes);
         Self {
             tiers: tier_bytes.map(Budget::new),
-            rate_limited_share,
+            rate_limited_share: Budget::new(share_bytes),
+            read_only_share: Budget::new(share_bytes),
             reader_reserve: Budget::new((limit_bytes / 3).clamp(max_payload_bytes, Semaphore::MAX_PERMITS)),
             exports: Mutex::default(),
             wait_count: Arc::default(),
@@ -59,6 +62,8 @@ impl MemoryPool {
         let create_tier = |index: usize| Tier {
             export: Budget::new(EXPORT_TIER_BYTES[index]),
             rate_limited_share: (index == 2).then(|| self.rate_limited_share.clone()),
+            read_only_share: (index == 2).then(|| self.read_only_share.clone()),
+            is_read_only: AtomicBool::new(false),
             pool: self.tiers[index].clone(),
         };
         let memory = Arc::new(ExportMemory {
@@ -137,6 +142,11 @@ impl ExportMemory {
         self.max_bytes_per_second.store(max_bytes_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
     }
 
+    /// Keeps the export's requests out of the memory that the largest request of a writable export needs.
+    pub(crate) fn set_read_only(&self, is_read_only: bool) {
+        self.tiers.iter().for_each(|tier| tier.is_read_only.store(is_read_only, Ordering::Relaxed));
+    }
+
     /// Returns whether the limits need over a second for `byte_count` and the export's other requests in the last tier.
     /// It assumes that those have the same size.
     fn is_rate_limited(&self, byte_count: u32) -> bool {
@@ -192,6 +202,8 @@ impl ExportMemory {
 struct Tier {
     export: Arc<Budget>,
     rate_limited_share: Option<Arc<Budget>>,
+    read_only_share: Option<Arc<Budget>>,
+    is_read_only: AtomicBool,
     pool: Arc<Budget>,
 }
 
@@ -199,6 +211,7 @@ impl Tier {
     /// In the order of acquisition.
     fn iter_budgets(&self, is_rate_limited: bool) -> impl Iterator<Item = &Arc<Budget>> {
         let share = self.rate_limited_share.as_ref().filter(|_| is_rate_limited);
+        let share = share.or(self.read_only_share.as_ref().filter(|_| self.is_read_only.load(Ordering::Relaxed)));
         std::iter::once(&self.export).chain(share).chain([&self.pool])
     }
 

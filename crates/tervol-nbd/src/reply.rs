@@ -22,7 +22,7 @@ struct UnsentReply {
     _reservation: Option<Reservation>,
 }
 
-/// Every read reply is a single chunk, so DF always holds. Read data is referenced, not copied.
+/// Read data is referenced, not copied.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     is_structured: bool,
@@ -61,18 +61,7 @@ impl ReplyQueue {
         }
         match result {
             Ok(CommandOutput::Done) => self.put_simple_header(header, 0),
-            Ok(CommandOutput::Data(segments)) => {
-                let length: usize = segments.iter().map(Bytes::len).sum();
-                assert_eq!(length, header.length as usize, "the backend returned data of another length");
-                if self.is_structured {
-                    self.put_chunk_header(header, FLAG_DONE, TYPE_OFFSET_DATA, 8 + length);
-                    self.tail.put_u64(header.offset);
-                } else {
-                    self.put_simple_header(header, 0);
-                }
-                self.push_tail();
-                segments.into_iter().for_each(|segment| self.push_segment(segment));
-            }
+            Ok(CommandOutput::Data(segments)) => self.put_data(header, FLAG_DONE, segments),
             // `push_status_chunk` has encoded it.
             Ok(CommandOutput::Allocation(_)) => {}
             Err(error) if self.is_structured => {
@@ -86,6 +75,30 @@ impl ReplyQueue {
         }
         let end_position = self.queued_bytes + self.tail.len() as u64;
         self.unsent_replies.push_back(UnsentReply { end_position, memory_bytes, _reservation: reservation });
+    }
+
+    /// Queues the data for a prefix of a read, whose reply continues. It needs structured replies.
+    pub fn push_partial_reply(&mut self, header: Header, segments: Vec<Bytes>) {
+        self.put_data(header, 0, segments);
+        let memory_bytes = header.get_memory_bytes();
+        self.unsent_replies.push_back(UnsentReply {
+            end_position: self.queued_bytes,
+            memory_bytes,
+            _reservation: None,
+        });
+    }
+
+    fn put_data(&mut self, header: Header, flags: u16, segments: Vec<Bytes>) {
+        let length: usize = segments.iter().map(Bytes::len).sum();
+        assert_eq!(length, header.length as usize, "the backend returned data of another length");
+        if self.is_structured {
+            self.put_chunk_header(header, flags, TYPE_OFFSET_DATA, 8 + length);
+            self.tail.put_u64(header.offset);
+        } else {
+            self.put_simple_header(header, 0);
+        }
+        self.push_tail();
+        segments.into_iter().for_each(|segment| self.push_segment(segment));
     }
 
     /// Encodes the status in `contexts[index]`. [`Self::push_reply`] must follow the last context's chunk.

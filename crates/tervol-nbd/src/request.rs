@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, BytesMut};
 
 use crate::constants::*;
 use crate::context::MAX_SELECTED_CONTEXT_COUNT;
-use crate::memory::MAX_PAYLOAD_BYTES;
+use crate::memory::{MAX_PAYLOAD_BYTES, UNRESERVED_BYTES};
 use crate::wire::{Negotiated, ProtocolError};
 use crate::{Command, CommandError, ErrorCode};
 
@@ -162,6 +162,26 @@ impl RequestParser {
         let State::Header = self.state else { return None };
         let header = self.decode_header().ok()??;
         (header.command_type != CMD_DISC && self.validate_header(header).is_ok()).then_some(header)
+    }
+
+    /// Returns whether the reply to `header` may have several chunks, and needs more than one without a reservation.
+    pub fn can_split_read(&self, header: Header) -> bool {
+        let is_fragmentable = self.negotiated.has_structured_replies && header.flags & FLAG_DF == 0;
+        header.command_type == CMD_READ && is_fragmentable && header.length > UNRESERVED_BYTES
+    }
+
+    /// Removes and returns a prefix of the peeked read `header`. The remainder stays in the input as a shorter request.
+    pub fn split_read(&mut self, header: Header) -> Header {
+        let length = UNRESERVED_BYTES - (header.offset % u64::from(UNRESERVED_BYTES)) as u32;
+        let mut range_fields = &mut self.input[REQUEST_HEADER_BYTES - size_of::<u64>() - size_of::<u32>()..];
+        range_fields.put_u64(header.offset + u64::from(length));
+        range_fields.put_u32(header.length - length);
+        Header { length, ..header }
+    }
+
+    /// Drops the request that [`Self::split_read`] has left.
+    pub fn discard_remainder(&mut self) {
+        self.input.advance(REQUEST_HEADER_BYTES);
     }
 
     fn decode_header(&self) -> Result<Option<Header>, ProtocolError> {

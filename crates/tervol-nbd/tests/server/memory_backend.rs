@@ -21,6 +21,8 @@ pub struct Disk {
     /// While set, completions are withheld.
     pub is_stalled: bool,
     pub is_read_only: bool,
+    /// A read that starts here fails.
+    pub failing_offset: Option<u64>,
     stalled_wakers: Vec<Waker>,
     memory_pool: Option<MemoryPool>,
 }
@@ -41,7 +43,7 @@ impl Disk {
         data.skip((offset % BLOCK_BYTES) as usize).take(length as usize).copied().collect()
     }
 
-    fn write_bytes(&mut self, mut offset: u64, mut data: &[u8]) {
+    pub fn write_bytes(&mut self, mut offset: u64, mut data: &[u8]) {
         while !data.is_empty() {
             let block = self.blocks.entry(offset / BLOCK_BYTES).or_insert([0; _]);
             offset += std::io::Read::read(&mut data, &mut block[(offset % BLOCK_BYTES) as usize..]).unwrap() as u64;
@@ -147,7 +149,14 @@ impl Export for MemoryExport {
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
-        self.completions.push_back((tag, Ok(self.disk.lock().unwrap().execute_command(command))));
+        let mut disk = self.disk.lock().unwrap();
+        let result = match command {
+            Command::Read { offset, .. } if disk.failing_offset == Some(offset) => {
+                Err(tervol_nbd::CommandError { code: tervol_nbd::ErrorCode::Io, message: String::new() })
+            }
+            command => Ok(disk.execute_command(command)),
+        };
+        self.completions.push_back((tag, result));
         self.waker.take().into_iter().for_each(Waker::wake);
     }
 

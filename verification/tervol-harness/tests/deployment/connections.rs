@@ -187,10 +187,9 @@ fn read_snapshot_from_only_restarted_replica() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
-    let cluster = start_cluster()?;
-    minimize_gateway_memory(&cluster)?;
+/// Returns the URI of `db+read-only`, and its stopped clients.
+fn fill_reader_reserve(cluster: &tervol_harness::LocalCluster) -> Result<(String, impl Sized + use<>)> {
+    minimize_gateway_memory(cluster)?;
     let uri = cluster.create_volume("db", 32 * MIB)?.uri.replace("/db?", "/db+read-only?");
     let mut readers = Vec::new();
     for _ in 0..3 {
@@ -201,9 +200,27 @@ fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
     wait_until(TIMEOUT, || {
         (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read has needed the reserve")
     })?;
-    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
-        run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))
+    Ok((uri, readers))
+}
+
+#[test]
+fn read_with_simple_reply_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (uri, _readers) = fill_reader_reserve(&cluster)?;
+    let mut client = NbdClient::connect(&uri)?;
+    client.get_socket().set_timeout(Some(Duration::from_secs(5)))?;
+    tervol_harness::known_issue::expect_known_failure("the read has no reply", || {
+        client.read_at(0, 4 << 20).map(drop).context("the read has no reply")
     })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (uri, _readers) = fill_reader_reserve(&cluster)?;
+    run_qemu_io(&["-r", "-c", "read 0 4M", &uri], TIMEOUT)?;
     cluster.close();
     Ok(())
 }
@@ -224,9 +241,7 @@ fn write_while_stopped_readers_of_other_volumes_hold_memory() -> Result<()> {
     wait_until(TIMEOUT, || {
         (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no reader waits for memory")
     })?;
-    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
-        run_qemu_io(&["-c", "write 0 4M", &uri], Duration::from_secs(10))
-    })?;
+    run_qemu_io(&["-c", "write 0 4M", &uri], TIMEOUT)?;
     cluster.close();
     Ok(())
 }
