@@ -330,7 +330,7 @@ fn readmit_ipv4_writer_on_ipv6_socket() -> Result<()> {
     cluster.set_config_value("gateway-1", "tls_listen_address", format!("[{ip}]:{NBD_PORT}"))?;
     cluster.restart_node("gateway-1")?;
     qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
-    assert!(qemu.wait()?.success());
+    assert!(wait_until(TIMEOUT, || qemu.try_wait()?.context("qemu-io is still running"))?.success());
     cluster.close();
     Ok(())
 }
