@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 use rustls::{ClientConfig, ServerConfig};
-use tervol_protocol::Revocation;
+use tervol_protocol::{NodeId, Revocation};
 
 use super::material::TlsMaterial;
 use super::trust::Trust;
@@ -228,6 +228,11 @@ impl Credentials {
 
     pub fn get_revocation_version(&self) -> u64 {
         self.trust.get_revocation_version()
+    }
+
+    /// Returns the version of the revocations that `node_id` has last reported to this controller, or 0.
+    pub fn get_acknowledged_version(&self, node_id: NodeId) -> u64 {
+        self.trust.get_acknowledged_version(node_id)
     }
 
     /// Returns the arguments of [`Self::merge_revocations`] that pass the whole list to another process.

@@ -3,11 +3,11 @@
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use rustc_hash::FxHashMap;
-use tervol_protocol::Revocation;
+use tervol_protocol::{NodeId, Revocation};
 use tokio::sync::watch;
 
 use super::material::TlsMaterial;
-use super::{CertificateInfo, TrustError};
+use super::{CertificateInfo, Role, TrustError};
 
 /// By holder.
 type MinSerials = FxHashMap<String, u64>;
@@ -23,6 +23,8 @@ struct State {
     revocations: FxHashMap<String, Revocation>,
     /// The version of the controllers' list through which `revocations` is complete.
     revocation_version: u64,
+    /// On a controller: the `revocation_version` that each node has last reported. The authority signed each name.
+    acknowledged_versions: FxHashMap<NodeId, u64>,
     /// From this process's own storage. They are enforced, but not passed on, because they may be uncommitted.
     restored_min_serials: MinSerials,
     /// Replacements that were seen and whose predecessors are not revoked yet. The authority signed each entry.
@@ -46,6 +48,7 @@ impl Trust {
             material: Arc::new(material),
             revocations: FxHashMap::default(),
             revocation_version: 0,
+            acknowledged_versions: FxHashMap::default(),
             restored_min_serials: MinSerials::default(),
             replacements: MinSerials::default(),
             certificates: FxHashMap::default(),
@@ -143,6 +146,19 @@ impl Trust {
     pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
         let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
         self.update_state(|state| state.restored_min_serials = min_serials.collect());
+    }
+
+    pub fn discard_restored_revocations(&self, role: Role) {
+        let suffix = format!(".{role}");
+        self.update_state(|state| state.restored_min_serials.retain(|holder, _| !holder.ends_with(&suffix)));
+    }
+
+    pub fn record_acknowledged_version(&self, node_id: NodeId, version: u64) {
+        self.update_state(|state| _ = state.acknowledged_versions.insert(node_id, version));
+    }
+
+    pub fn get_acknowledged_version(&self, node_id: NodeId) -> u64 {
+        self.read_state().acknowledged_versions.get(&node_id).copied().unwrap_or(0)
     }
 
     /// Never lowers a minimum, so a stale list is harmless.

@@ -1,6 +1,6 @@
 //! `tervol grant`
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use tervol_protocol::matches_volume_pattern;
 
 use super::Client;
@@ -57,8 +57,11 @@ impl GrantCommand {
 async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_forced: bool) -> Result<()> {
     let grants = client.api.list_grants().await?.into_iter().find(|grants| grants.gateway == gateway);
     let mut granted = grants.map(|grants| grants.patterns).unwrap_or_default();
-    for pattern in patterns {
-        ensure!(granted.contains(pattern), "gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
+    if let Some(pattern) = patterns.iter().find(|pattern| !granted.contains(pattern)) {
+        let message = format!("gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
+        // An earlier command may have stored the removal and then failed. This request completes it.
+        client.api.remove_grant(gateway, pattern, false).await.context(message.clone())?;
+        bail!(message);
     }
     granted.retain(|pattern| !patterns.contains(pattern));
     let mut failures = Vec::new();

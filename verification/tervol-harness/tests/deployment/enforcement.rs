@@ -1,6 +1,6 @@
 //! A gateway loses its access exactly when a command says so.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tervol_harness::process::map_in_parallel;
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -149,6 +149,55 @@ fn keep_attachment_when_replacement_credentials_exist() -> Result<()> {
     }
     std::fs::rename(replacement, directory.join("gateway-1.pem"))?;
     writer.write_at(0, &[2; 4096])?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_revocation_of_older_credentials_that_a_replica_accepts() -> Result<()> {
+    let cluster = start_cluster()?;
+    let [authority, current, replacement] =
+        ["authority", "gateway-1", "new"].map(|name| locate_credentials(&cluster, name).display().to_string());
+    run_line(
+        &cluster,
+        &format!("credentials issue gateway-1 --role gateway --authority {authority} --output {replacement}"),
+    )?;
+    std::fs::rename(replacement, &current)?;
+    cluster.restart_node("gateway-1")?;
+    let volume = cluster.create_volume("db", MIB)?;
+    wait_until(TIMEOUT, || volume.connect())?;
+    let _reader = connect_partitioned_reader(&cluster)?;
+    let line = format!("credentials revoke gateway-1 --role gateway --older-than {current} --force");
+    assert_error(run_line(&cluster, &line), "of volume=db to enforce the revocation");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_revocation_of_nbd_client_that_its_gateway_has_not_received() -> Result<()> {
+    let cluster = start_cluster()?;
+    let _client = cluster.create_volume("db", MIB)?.connect()?;
+    let line = "credentials revoke nbd-client --role nbd-client --force";
+    run_line(&cluster, line)?;
+    partition_from_controllers(&cluster, 0)?;
+    assert_error(run_line(&cluster, line), "gateway=gateway-1 to enforce the revocation");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn report_pending_enforcement_in_repeated_grant_removal() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let _reader = connect_partitioned_reader(&cluster)?;
+    map_in_parallel(&[false, true], |is_repetition| {
+        wait_until(TIMEOUT, || {
+            ensure!(!is_repetition || !run_line(&cluster, "grant list")?.contains("gateway-1"), "the grant remains");
+            Ok(())
+        })?;
+        assert_error(run_line(&cluster, "grant remove gateway-1 * --force"), "all replicas of volume=db");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }

@@ -1,10 +1,12 @@
 //! A revocation holds without a connection to the controllers, and for credentials that they have never seen.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::run_command;
 use tervol_harness::{LocalCluster, wait_until};
+use tervol_protocol::Revocation;
 use tervol_transport::{RevocationStore, Role, get_current_serial};
 
 use crate::support::*;
@@ -65,13 +67,19 @@ fn refuse_revoked_controller_in_later_command() -> Result<()> {
     Ok(())
 }
 
+/// Issues the admin `alice` with a future date, and returns the path of the authority's serial log.
+fn issue_future_credentials(cluster: &LocalCluster) -> Result<PathBuf> {
+    let future_serial = get_current_serial() + std::time::Duration::from_secs(8 * 3600).as_micros() as u64;
+    let log_path = locate_credentials(cluster, "authority").with_added_extension("serials");
+    std::fs::write(&log_path, format!("alice.admin {future_serial}\n"))?;
+    issue_credentials(cluster, "alice", Role::Admin)?;
+    Ok(log_path)
+}
+
 #[test]
 fn revoke_unused_credentials_from_a_fast_clock() -> Result<()> {
     let cluster = start_cluster()?;
-    let future_serial = get_current_serial() + std::time::Duration::from_secs(8 * 3600).as_micros() as u64;
-    let log_path = locate_credentials(&cluster, "authority").with_added_extension("serials");
-    std::fs::write(log_path, format!("alice.admin {future_serial}\n"))?;
-    issue_credentials(&cluster, "alice", Role::Admin)?;
+    issue_future_credentials(&cluster)?;
     run_line(&cluster, "credentials revoke alice --role admin --force")?;
     let path = locate_credentials(&cluster, "alice");
     ensure!(run_with_credentials(&cluster, &path, "status").is_err(), "the revoked credentials are accepted");
@@ -93,4 +101,49 @@ fn store_revocations_despite_equal_version_from_previous_cluster() -> Result<()>
     wait_for_stored_revocation(&cluster, "admin", &directory, "nbd-client")?;
     cluster.close();
     Ok(())
+}
+
+#[test]
+fn serve_guest_despite_server_revocations_from_previous_cluster() -> Result<()> {
+    let cluster = start_cluster()?;
+    let directory = cluster.get_cluster_directory().join("credentials");
+    let store = RevocationStore::open(load_credentials(&cluster, "gateway-1")?, directory);
+    let build_revocation = |name| Revocation { holder: format!("{name}.server"), min_serial: u64::MAX, version: 1 };
+    store.get_credentials().merge_revocations(cluster.list_node_names("server")?.iter().map(build_revocation), 1);
+    store.save_revocations()?;
+    cluster.restart_node("gateway-1")?;
+    cluster.create_volume("db", MIB)?;
+    let uri = run_line(&cluster, "volume uri db")?;
+    wait_until(TIMEOUT, || {
+        run_command(cluster.get_network().create_command("timeout").args(["10", "nbdcopy", &uri, "null:"]))
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn revoke_future_credentials_without_serial_log() -> Result<()> {
+    let cluster = start_cluster()?;
+    std::fs::remove_file(issue_future_credentials(&cluster)?)?;
+    run_line(&cluster, "credentials revoke alice --role admin --force")?;
+    let result = run_with_credentials(&cluster, &locate_credentials(&cluster, "alice"), "status");
+    cluster.close();
+    expect_known_failure("the revoked credentials are accepted", || {
+        ensure!(result.is_err(), "the revoked credentials are accepted");
+        Ok(())
+    })
+}
+
+#[test]
+fn refuse_revoked_server_on_partitioned_server() -> Result<()> {
+    let cluster = start_cluster()?;
+    let leaked = issue_credentials(&cluster, "leaked", Role::Server)?;
+    cluster.partition_nodes(&cluster.list_node_names("server")?[..1], &cluster.list_node_names("controller")?)?;
+    run_line(&cluster, "credentials revoke leaked --role server --force")?;
+    let result = TlsClient::open_node_connection(&cluster, "server-1", leaked.build_client_config(Role::Server));
+    cluster.close();
+    expect_known_failure("the revoked credentials are accepted", || {
+        ensure!(result.is_err(), "the revoked credentials are accepted");
+        Ok(())
+    })
 }

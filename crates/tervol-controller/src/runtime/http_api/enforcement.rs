@@ -1,8 +1,8 @@
-//! A request that takes access from a gateway succeeds only once the servers refuse that gateway.
+//! A request that takes access from a gateway or an NBD client succeeds only once the nodes that serve it enforce that.
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::GatewayId;
+use tervol_protocol::{GatewayId, NodeId};
 
 use super::{Context, read_state};
 use crate::api::ApiError;
@@ -16,30 +16,42 @@ pub(super) struct AffectedVolumes {
     pub attached: Vec<String>,
     /// Every replica serves snapshots.
     pub with_snapshot_reader: Vec<String>,
+    /// The gateways that hold or read volumes. They enforce the revocation of an NBD client.
+    pub gateway_ids: BTreeSet<GatewayId>,
+    /// The version of the revocations that each of these nodes must acknowledge.
+    pub revocation_version: u64,
 }
 
 impl AffectedVolumes {
     /// `change` names it in the error.
     pub async fn wait_for_enforcement(mut self, context: &Context, change: &str) -> Result<(), ApiError> {
         let commit_time = context.shared.lock().1;
+        let lacks_revocation =
+            |node_id| context.credentials.get_acknowledged_version(node_id) < self.revocation_version;
         loop {
             {
                 let (locked, now) = context.shared.lock();
                 if let Ok(reader) = locked.core.read_status(now) {
-                    self.attached.retain(|name| !reader.is_config_delivered(name, commit_time));
-                    self.with_snapshot_reader.retain(|name| !reader.list_stale_servers(name, commit_time).is_empty());
+                    let list_stale_ids = |name: &str| reader.list_stale_servers(name, commit_time, lacks_revocation);
+                    self.attached.retain(|name| !reader.is_config_delivered(name, &list_stale_ids(name)));
+                    self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
                 }
-                let (servers, name) = match (self.attached.first(), self.with_snapshot_reader.first()) {
-                    (Some(name), _) => ("the primary", name),
-                    (None, Some(name)) => ("all replicas", name),
-                    (None, None) => return Ok(()),
+                self.gateway_ids.retain(|id| lacks_revocation(NodeId::Gateway(*id)));
+                let nodes = match (self.attached.first(), self.with_snapshot_reader.first(), self.gateway_ids.first()) {
+                    (Some(name), ..) => format!("the primary of volume={name}"),
+                    (None, Some(name), _) => format!("all replicas of volume={name}"),
+                    (None, None, Some(id)) => match locked.core.get_state().find_gateway_name(*id) {
+                        Some(name) => format!("gateway={name}"),
+                        None => format!("gateway_id={id}"),
+                    },
+                    (None, None, None) => return Ok(()),
                 };
                 if !locked.core.is_leading() {
                     // The retry waits at the next leader.
                     return Err(ApiError::NotLeader);
                 }
                 if now - commit_time >= context.timeouts.admin_operation / 2 {
-                    let condition = format!("{servers} of volume={name} to enforce the {change}, which is stored");
+                    let condition = format!("{nodes} to enforce the {change}, which is stored");
                     return Err(ApiError::Timeout { condition });
                 }
             }

@@ -81,7 +81,8 @@ async fn remove_grant(
     // The client then takes `UnknownGrant` for success.
     let may_be_reader = |record: &VolumeRecord| match has_grant {
         true => read_volumes.binary_search(&record.config.name).is_ok(),
-        false => !record.registry.snapshots.is_empty(),
+        // A partitioned replica may still have a deleted snapshot.
+        false => !record.registry.snapshots.is_empty() || record.registry.last_operation_id != Default::default(),
     };
     let list_affected_volumes = |state: &ClusterState| {
         let has_lost_grant = |record: &VolumeRecord| {
@@ -90,6 +91,7 @@ async fn remove_grant(
         AffectedVolumes {
             attached: list_volume_names(state, |record| has_lost_grant(record) && may_be_attached(record, gateway_id)),
             with_snapshot_reader: list_volume_names(state, |record| has_lost_grant(record) && may_be_reader(record)),
+            ..AffectedVolumes::default()
         }
     };
     read_state(&context, list_affected_volumes).await?.wait_for_enforcement(&context, "removal").await?;

@@ -111,6 +111,30 @@ fn list_affected_volumes(context: &Context, identity: &Identity, min_serial: u64
     })
 }
 
+/// Returns what the revoked credentials of `identity` can reach, even while its newer credentials are in use.
+fn list_accessible_volumes(state: &ClusterState, identity: &Identity) -> AffectedVolumes {
+    let holder = identity.get_holder();
+    let revocation = state.iter_revocations().find(|revocation| revocation.holder == holder);
+    let revocation_version = revocation.map_or(0, |revocation| revocation.version);
+    let mut volumes = AffectedVolumes { revocation_version, ..AffectedVolumes::default() };
+    match identity.role {
+        Role::Gateway => {
+            let gateway_id = GatewayId::from_name(&identity.name);
+            volumes.attached = list_volume_names(state, |record| may_be_attached(record, gateway_id));
+            volumes.with_snapshot_reader =
+                list_volume_names(state, |record| record.config.readers.contains(&gateway_id));
+        }
+        Role::NbdClient => {
+            for config in state.iter_volumes_after("").map(|record| &record.config) {
+                volumes.gateway_ids.extend(config.iter_attachments().map(|attachment| attachment.gateway_id));
+                volumes.gateway_ids.extend(&config.readers);
+            }
+        }
+        _ => {}
+    }
+    volumes
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_revocations, revoke_credentials))
 }
@@ -163,19 +187,10 @@ async fn revoke_credentials(
     commit_commands(&context, vec![command]).await?;
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
-    if identity.role == Role::Gateway {
-        if !query.has_replacement {
-            release_volumes(&context, &identity.name, ReleaseScope::All).await?;
-        }
-        let gateway_id = GatewayId::from_name(&identity.name);
-        let list_volumes = |state: &ClusterState| match state.is_holder_revoked(&identity.get_holder()) {
-            true => AffectedVolumes {
-                attached: list_volume_names(state, |record| may_be_attached(record, gateway_id)),
-                with_snapshot_reader: list_volume_names(state, |record| record.config.readers.contains(&gateway_id)),
-            },
-            false => AffectedVolumes::default(),
-        };
-        read_state(&context, list_volumes).await?.wait_for_enforcement(&context, "revocation").await?;
+    if identity.role == Role::Gateway && !query.has_replacement {
+        release_volumes(&context, &identity.name, ReleaseScope::All).await?;
     }
+    let volumes = read_state(&context, |state| list_accessible_volumes(state, &identity)).await?;
+    volumes.wait_for_enforcement(&context, "revocation").await?;
     Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }
