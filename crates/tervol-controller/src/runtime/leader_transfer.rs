@@ -5,9 +5,11 @@ use std::convert::Infallible;
 
 use futures::future::join_all;
 use tervol_protocol::NodeId;
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::{Context, Raft, compute_member_id};
+use crate::Timeouts;
 
 /// Ordered by `server_count` first, because failovers need the servers.
 #[derive(Debug, Default, PartialEq, PartialOrd)]
@@ -64,28 +66,76 @@ async fn is_better_leader(context: &Context, member_id: u64) -> bool {
 }
 
 pub(super) async fn watch_standby_nodes(context: &Context, raft: &Raft) -> Infallible {
+    let start_transfer = |member_id: u64| async move {
+        let (target, _) = &context.peers.members[&member_id];
+        tracing::warn!(target, "transferring the leadership to a controller that more nodes reach");
+        // The driver reports it if Raft has stopped.
+        let _ = raft.trigger().transfer_leader(member_id).await;
+    };
+    let own_id = compute_member_id(&context.name);
+    let member_ids = context.peers.members.keys().copied().filter(|id| *id != own_id).collect();
+    poll_followers(&context.timeouts, member_ids, |member_id| is_better_leader(context, member_id), start_transfer)
+        .await
+}
+
+/// Polls concurrently, so that an unreachable follower delays no other, but runs one transfer at a time.
+async fn poll_followers<Check: Future<Output = bool>, Transfer: Future<Output = ()>>(
+    timeouts: &Timeouts,
+    member_ids: Vec<u64>,
+    is_candidate: impl Fn(u64) -> Check,
+    start_transfer: impl Fn(u64) -> Transfer,
+) -> Infallible {
+    let transfer_lock = Mutex::new(());
     let watch_peer = async |member_id: u64| {
         loop {
-            sleep(context.timeouts.history_poll_interval).await;
-            if is_better_leader(context, member_id).await {
-                let (target, _) = &context.peers.members[&member_id];
-                tracing::warn!(target, "transferring the leadership to a controller that more nodes reach");
-                // The driver reports it if Raft has stopped.
-                let _ = raft.trigger().transfer_leader(member_id).await;
-                sleep(context.timeouts.transfer_backoff).await;
+            sleep(timeouts.history_poll_interval).await;
+            if is_candidate(member_id).await
+                && let Ok(guard) = transfer_lock.try_lock()
+            {
+                start_transfer(member_id).await;
+                // Two targets would campaign in the same term. This is the time for the first one's election.
+                sleep(timeouts.min_leadership).await;
+                drop(guard);
+                sleep(timeouts.transfer_backoff.saturating_sub(timeouts.min_leadership)).await;
             }
         }
     };
-    let own_id = compute_member_id(&context.name);
-    join_all(context.peers.members.keys().filter(|id| **id != own_id).map(|id| watch_peer(*id))).await;
+    join_all(member_ids.iter().map(|id| watch_peer(*id))).await;
     std::future::pending().await
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
     use tervol_protocol::{GatewayId, ServerId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn start_one_transfer_if_both_followers_are_candidates() {
+        let timeouts = Timeouts {
+            history_poll_interval: Duration::from_millis(1),
+            min_leadership: Duration::from_secs(3600),
+            ..crate::ControllerOptions::default().compute_timeouts()
+        };
+        let [poll_count, transfer_count] = [Cell::new(0), Cell::new(0)];
+        let is_candidate = |_| async {
+            poll_count.set(poll_count.get() + 1);
+            true
+        };
+        let start_transfer = |_| async { transfer_count.set(transfer_count.get() + 1) };
+        let wait_for_polls = async {
+            while poll_count.get() < 10 && transfer_count.get() < 2 {
+                sleep(timeouts.history_poll_interval).await;
+            }
+        };
+        tokio::select! {
+            never = poll_followers(&timeouts, vec![1, 2], is_candidate, start_transfer) => match never {},
+            () = wait_for_polls => assert_eq!(transfer_count.get(), 1),
+        }
+    }
 
     #[test]
     fn transfer_only_if_more_nodes_gain_a_leader_than_lose_one() {
