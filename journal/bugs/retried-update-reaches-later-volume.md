@@ -6,7 +6,7 @@
 its name alone. Only attachments and handoffs had a token, so a retry of `volume unprotect` could also undo a later `volume protect`.
 
 **Fix.** These routes accept `volume_id`, and the updates also `idempotency_token`. The client sends both. Grants, `set-primary`, server modes and
-cluster-wide limits have no token: their retry sets the same value of the same object again.
+cluster-wide limits [got a token later](retry-undoes-later-change.md).
 
 **Cost.** One more read request per command.
 

@@ -69,7 +69,7 @@ impl ControllerCore {
     pub fn apply(&mut self, now: Timestamp, command: &Command) {
         let applied = self.state.apply(command);
         if let Some(leader) = &mut self.leader {
-            leader.handle_applied(now, &self.state, command.split_actor().1, applied);
+            leader.handle_applied(now, &self.state, command.strip_wrappers(), applied);
         }
     }
 

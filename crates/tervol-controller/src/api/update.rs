@@ -5,9 +5,9 @@ use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
-pub struct VolumeIdQuery {
-    /// If the volume has another ID, it counts as unknown. A retry then cannot reach a later volume of that name.
-    pub volume_id: Option<u64>,
+pub struct IdempotencyQuery {
+    /// A request that repeats the token of one that succeeded has no effect, and succeeds too.
+    pub idempotency_token: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -186,6 +186,8 @@ pub struct DeleteVolumeQuery {
     pub is_purged: bool,
     /// Treats a volume with another ID as unknown, so that a retry cannot delete a later volume of the same name.
     pub volume_id: Option<u64>,
+    /// A request that repeats the token of one that succeeded has no effect, even if the volume was restored since.
+    pub idempotency_token: Option<u64>,
 }
 
 /// Selects the first `limit` volumes, by name, that meet all given conditions.

@@ -6,7 +6,7 @@ use reqwest::Method;
 use tervol_protocol::Revocation;
 
 use super::{ApiClient, ClientError, READ_TIMEOUT};
-use crate::api::{ApiError, GatewayGrants, RevocationEntry, VolumeIdQuery};
+use crate::api::{ApiError, GatewayGrants, RevocationEntry};
 use crate::state::validate_grant;
 
 impl ApiClient {
@@ -17,18 +17,14 @@ impl ApiClient {
 
     pub async fn add_grant(&self, gateway: &str, pattern: &str) -> Result<(), ClientError> {
         let path = format_grant_path(gateway, pattern)?;
-        let query = if pattern.ends_with('*') {
-            VolumeIdQuery { volume_id: None }
-        } else {
-            self.resolve_volume(pattern).await?
-        };
-        self.send_request(Method::PUT, &path, |request| request.query(&query)).await
+        let query = if pattern.ends_with('*') { Vec::new() } else { self.resolve_volume(pattern).await?.into() };
+        self.send_with_token(Method::PUT, &path, |request| request.query(&query)).await
     }
 
     /// Succeeds also if there is no such grant, because an attempt whose response was lost may have removed it.
     pub async fn remove_grant(&self, gateway: &str, pattern: &str, is_forced: bool) -> Result<(), ClientError> {
         let path = format_grant_path(gateway, pattern)?;
-        match self.send_request(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await {
+        match self.send_with_token(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await {
             Err(ClientError::Api(ApiError::UnknownGrant { .. })) => Ok(()),
             result => result,
         }

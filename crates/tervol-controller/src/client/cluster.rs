@@ -55,7 +55,7 @@ impl ApiClient {
     pub async fn set_rebuild_limits(&self, limits: impl serde::Serialize) -> Result<(), ClientError> {
         // This fails with controllers of version 0.1.0, which would remove the omitted limits.
         self.get_status().await?;
-        self.send_request(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
+        self.send_with_token(Method::PUT, "rebuild-limits", |request| request.json(&limits)).await
     }
 
     pub async fn get_space_limits(&self) -> Result<SpaceLimits, ClientError> {
@@ -63,6 +63,6 @@ impl ApiClient {
     }
 
     pub async fn set_space_limits(&self, limits: SpaceLimits) -> Result<(), ClientError> {
-        self.send_request(Method::PUT, "space-limits", |request| request.json(&limits)).await
+        self.send_with_token(Method::PUT, "space-limits", |request| request.json(&limits)).await
     }
 }

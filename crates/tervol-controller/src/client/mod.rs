@@ -20,7 +20,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{Credentials, RevocationStore, Role};
 
-use crate::api::{ApiError, REVOCATION_VERSION_HEADER, VolumeIdQuery};
+use crate::api::{ApiError, IdempotencyQuery, REVOCATION_VERSION_HEADER};
 use crate::state::validate_name;
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -85,8 +85,19 @@ impl ApiClient {
     }
 
     /// Returns the query that confines the retries of a request to the current volume called `name`.
-    async fn resolve_volume(&self, name: &str) -> Result<VolumeIdQuery, ClientError> {
-        Ok(VolumeIdQuery { volume_id: Some(self.get_volume(name).await?.volume_id.0) })
+    async fn resolve_volume(&self, name: &str) -> Result<[(&'static str, u64); 1], ClientError> {
+        Ok([("volume_id", self.get_volume(name).await?.volume_id.0)])
+    }
+
+    /// Like `send_request`, but all attempts share one `idempotency_token`, so a retry cannot undo a later change.
+    async fn send_with_token<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let query = IdempotencyQuery { idempotency_token: Some(rand::random()) };
+        self.send_request(method, path, |request| add_parameters(request).query(&query)).await
     }
 
     async fn send_request<T: DeserializeOwned>(

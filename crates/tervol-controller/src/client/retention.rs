@@ -13,7 +13,7 @@ impl ApiClient {
     }
 
     pub async fn set_retention_settings(&self, settings: RetentionSettings) -> Result<(), ClientError> {
-        self.send_request(Method::PUT, "retention", |request| request.json(&settings)).await
+        self.send_with_token(Method::PUT, "retention", |request| request.json(&settings)).await
     }
 
     /// Returns the items of all volumes, or of those called `volume`, oldest first.

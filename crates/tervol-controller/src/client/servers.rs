@@ -27,7 +27,7 @@ impl ApiClient {
     /// Returns when the mode is committed. Poll [`Self::get_server`] for its effects.
     pub async fn set_server_mode(&self, name: &str, mode: ServerMode) -> Result<(), ClientError> {
         let body = SetModeRequest { mode };
-        self.send_request(Method::PUT, &format_server_path(name, "/mode")?, |request| request.json(&body)).await
+        self.send_with_token(Method::PUT, &format_server_path(name, "/mode")?, |request| request.json(&body)).await
     }
 
     /// Starts more moves or handovers if there is room. Repeat it until both counts are zero.

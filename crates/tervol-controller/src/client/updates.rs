@@ -6,7 +6,7 @@ use serde::Serialize;
 use super::{ApiClient, ClientError, format_volume_path};
 use crate::api::{
     AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest, RecoverRequest,
-    RecoveryStatus, ResizeRequest, TokenQuery, VolumeStatus, WritersRequest,
+    RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
 };
 
 type UpdateResult = Result<VolumeStatus, ClientError>;
@@ -25,9 +25,8 @@ impl ApiClient {
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> UpdateResult {
         let path = format_volume_path(name, suffix)?;
-        let volume_id = self.resolve_volume(name).await?.volume_id;
-        let query = TokenQuery { volume_id, idempotency_token: Some(rand::random()) };
-        self.send_request(method, &path, |request| add_parameters(request).query(&query)).await
+        let query = self.resolve_volume(name).await?;
+        self.send_with_token(method, &path, |request| add_parameters(request).query(&query)).await
     }
 
     /// Returns when the new size is saved.

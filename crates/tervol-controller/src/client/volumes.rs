@@ -68,9 +68,12 @@ impl ApiClient {
 
     /// Refused if the volume has snapshots, unless `with_snapshots` is set. With `is_purged`, it cannot be undone.
     pub async fn delete_volume(&self, name: &str, with_snapshots: bool, is_purged: bool) -> Result<(), ClientError> {
-        let query =
-            DeleteVolumeQuery { with_snapshots, is_purged, volume_id: Some(self.get_volume(name).await?.volume_id.0) };
-        match self.send_request(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query)).await {
+        let volume_id = Some(self.get_volume(name).await?.volume_id.0);
+        let query = DeleteVolumeQuery { with_snapshots, is_purged, volume_id, ..DeleteVolumeQuery::default() };
+        match self
+            .send_with_token(Method::DELETE, &format_volume_path(name, "")?, |request| request.query(&query))
+            .await
+        {
             // An attempt whose response was lost has deleted it.
             Err(ClientError::Api(ApiError::UnknownVolume { .. })) => Ok(()),
             result => result,
@@ -82,7 +85,7 @@ impl ApiClient {
         let body = SetPrimaryRequest { server: server.into() };
         let path = format_volume_path(name, "/primary")?;
         let query = self.resolve_volume(name).await?;
-        self.send_request(Method::PUT, &path, |request| request.query(&query).json(&body)).await
+        self.send_with_token(Method::PUT, &path, |request| request.query(&query).json(&body)).await
     }
 
     /// Starts a comparison of the volume's replicas. Poll [`Self::get_verification`] until it has an outcome.

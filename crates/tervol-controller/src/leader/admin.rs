@@ -22,6 +22,8 @@ struct Operation {
     /// The name of the volume or the server.
     name: String,
     actor: Option<String>,
+    /// That of `AdminRequest::ExecuteOnce`.
+    token: Option<u64>,
     deadline: Timestamp,
     next_attempt_at: Timestamp,
     pending: Option<PendingCommand>,
@@ -90,6 +92,7 @@ impl OperationTable {
                 | Command::UpdateVolume { .. }
                 | Command::SetRebuildLimits { .. }
                 | Command::SetSpaceLimits { .. }
+                | Command::RecordToken { .. }
         );
         if is_from_operation {
             for operation in self.operations.values_mut() {
@@ -130,15 +133,18 @@ impl Operation {
             return Ok(None);
         }
         // The reconciler has run earlier in this turn, and proposes the election once the primary is ready.
-        if let Goal::Handover { volume_id: requested_id, .. } = self.goal {
-            context.outbox.attribute_commands(0, self.actor.as_deref(), |command| match command {
-                Command::StartElection { volume_id, cause: ElectionCause::Handover { .. }, .. } => {
-                    *volume_id == requested_id
+        if let Goal::Handover { volume_id: requested_id, server_id, .. } = self.goal
+            && let Some(record) = context.state.get_volumes().get(&requested_id)
+            && !context.state.is_request_completed(self.token)
+        {
+            context.outbox.attribute_commands(0, self.actor.as_deref(), self.token, |command| match *command {
+                Command::StartElection { volume_id, cause: ElectionCause::Handover { target }, .. } => {
+                    volume_id == requested_id && record.find_server(target) == Some(server_id)
                 }
                 _ => false,
             });
         }
-        match self.goal.choose_step(context.observe_cluster(), &self.name)? {
+        match self.goal.choose_step_once(context.observe_cluster(), &self.name, self.token)? {
             Step::Finish(reply) => return Ok(Some(Outcome::Reply(reply))),
             Step::FinishWithVolume(volume_id) => return Ok(Some(Outcome::Volume(volume_id))),
             _ if context.now >= self.deadline => {
@@ -153,7 +159,7 @@ impl Operation {
             Step::Propose(command, reservations) => {
                 let first_index = context.outbox.count_commands();
                 self.pending = Some(volumes.propose_pending(context, command, reservations));
-                context.outbox.attribute_commands(first_index, self.actor.as_deref(), |_| true);
+                context.outbox.attribute_commands(first_index, self.actor.as_deref(), self.token, |_| true);
             }
             Step::Send(server_id, command) if context.now >= self.next_attempt_at => {
                 self.next_attempt_at = context.now + context.timeouts.admin_retry_interval;

@@ -28,15 +28,16 @@ impl Outbox {
         self.commands.len()
     }
 
-    /// Gives `actor` to the selected commands from `first_index` on.
+    /// Gives `actor` and the idempotency token `token` to the selected commands from `first_index` on.
     pub fn attribute_commands(
         &mut self,
         first_index: usize,
         actor: Option<&str>,
+        token: Option<u64>,
         is_selected: impl Fn(&Command) -> bool,
     ) {
         for command in self.commands[first_index..].iter_mut().filter(|command| is_selected(command)) {
-            *command = command.clone().with_actor(actor);
+            *command = command.clone().with_actor(actor).with_token(token);
         }
     }
 

@@ -82,6 +82,18 @@ impl ClusterState {
         self.access.grants.get(&gateway_id).is_some_and(|grants| grants.covers_volume(volume_name))
     }
 
+    /// A mistyped gateway name would otherwise lock the guest out of its volume, and with force fence it.
+    pub(crate) fn validate_gateway(&self, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
+        match update {
+            VolumeUpdate::Attach { gateway, .. } | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
+                if !self.is_granted(GatewayId::from_name(gateway), name) =>
+            {
+                Err(ApiError::NotGranted { name: name.into(), gateway: gateway.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns each gateway's name and patterns.
     pub fn iter_grants(&self) -> impl Iterator<Item = (&str, Vec<String>)> {
         let grants = self.access.grants.values();
@@ -150,6 +162,7 @@ impl ClusterState {
             previous_token: record.update_token,
             token,
             update: VolumeUpdate::ReleaseGateway { gateway: gateway.into() },
+            requires_grant: false,
         };
         records.map(build_command).collect()
     }

@@ -100,6 +100,9 @@ pub enum Command {
         previous_token: u64,
         token: u64,
         update: super::VolumeUpdate,
+        /// Whether a gateway that `update` admits must have a grant. False in entries before format version 5.
+        #[serde(default)]
+        requires_grant: bool,
     },
     FinishResize {
         volume_id: VolumeId,
@@ -244,6 +247,15 @@ pub enum Command {
     },
     /// How long each lost server has been lost, for the next leader. The leader corrects the effect of a stale one.
     RecordOutages(Vec<(ServerId, std::time::Duration)>),
+    /// Executes `command` unless the request with the idempotency token `token` is completed. Its effect completes it.
+    ExecuteOnce {
+        token: u64,
+        command: Box<Command>,
+    },
+    /// Completes a request that has nothing left to change.
+    RecordToken {
+        token: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

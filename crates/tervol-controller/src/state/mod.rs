@@ -9,6 +9,7 @@ mod election;
 mod event_log;
 mod fence;
 mod first_revision;
+mod idempotency;
 mod import;
 mod membership;
 mod reconstruction;
@@ -105,6 +106,8 @@ pub struct ClusterState {
     timelines: timeline::Timelines,
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
     outages: Vec<(ServerId, Duration)>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    token_history: idempotency::TokenHistory,
 }
 
 impl ClusterState {
@@ -113,6 +116,7 @@ impl ClusterState {
         let mut transaction = Transaction { state: self, applied: Applied::default() };
         transaction.execute_with_actor(command);
         transaction.record_removed_replicas();
+        transaction.resolve_pending_handovers();
         transaction.applied
     }
 

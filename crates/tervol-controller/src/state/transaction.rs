@@ -30,6 +30,8 @@ impl Transaction<'_> {
     pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
         match command {
             Command::Attributed { .. } => self.execute_with_actor(command),
+            Command::ExecuteOnce { token, command } => self.execute_once(*token, command),
+            Command::RecordToken { token } => self.record_token(*token),
             Command::LogRepair { server_id, report } => self.log_repair(*server_id, report),
             Command::Release { gateway_id, release } => self.release_attachment(*gateway_id, release),
             Command::InitializeCluster { cluster_id } => {
@@ -105,7 +107,10 @@ impl Transaction<'_> {
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)
             }
-            Command::UpdateVolume { volume_id, previous_token, token, update } => {
+            Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant } => {
+                if *requires_grant {
+                    self.state.validate_gateway(&self.state.volumes.get(volume_id)?.config.name, update).ok()?;
+                }
                 self.update_volume(*volume_id, [*previous_token, *token], update)
             }
             Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),

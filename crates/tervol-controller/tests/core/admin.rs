@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 mod handoffs;
+mod retries;
 
 use tervol_controller::api::{ApiError, CreateVolumeRequest, RebuildLimits, VerifyResult};
 use tervol_controller::{AdminReply, AdminRequest};
@@ -104,7 +105,12 @@ fn keep_later_volume_when_deletion_is_repeated() {
     let mut fixture = Fixture::new(3);
     fixture.create_volume("db").unwrap();
     let volume_id = Some(fixture.get_config().volume_id.0);
-    let query = tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, volume_id };
+    let query = tervol_controller::api::DeleteVolumeQuery {
+        with_snapshots: true,
+        is_purged: true,
+        volume_id,
+        idempotency_token: None,
+    };
     let deletion = AdminRequest::DeleteVolume { name: "db".into(), query };
     assert_eq!(fixture.execute(deletion.clone()), Ok(AdminReply::Done));
     fixture.create_volume("db").unwrap();

@@ -1,6 +1,7 @@
 //! A gateway learns of, and attaches, only the volumes that are granted to it.
 
-use tervol_controller::{AdminRequest, Command};
+use tervol_controller::api::ApiError;
+use tervol_controller::{AdminRequest, Command, VolumeUpdate};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -107,4 +108,34 @@ fn refuse_machine_that_its_clone_has_displaced() {
     attach(&mut fixture, 1, true).unwrap();
     attach(&mut fixture, 1, false).unwrap();
     assert_eq!(attach(&mut fixture, 2, false), expected);
+}
+
+#[test]
+fn refuse_reservation_that_commits_after_grant_removal() {
+    let gateway_id = GatewayId::from_name("h2");
+    for update in [
+        VolumeUpdate::Attach { gateway: "h2".into(), is_forced: true },
+        VolumeUpdate::SetHandoff { gateway: Some("h2".into()) },
+    ] {
+        let (mut fixture, _) = Fixture::with_volume(3);
+        fixture.commit(Command::AddGrant { gateway_id, gateway: "h2".into(), pattern: "db".into() });
+        let expected = fixture.core.get_state().find_volume("db").cloned();
+        fixture
+            .core
+            .submit_admin_request(fixture.now, AdminRequest::UpdateVolume { name: "db".into(), update })
+            .unwrap();
+        fixture.core.advance(fixture.now);
+        let [command] = fixture.core.take_commands().try_into().unwrap();
+        fixture.commit(Command::RemoveGrant { gateway_id, pattern: "db".into() });
+
+        // A log entry of an earlier format must keep its effect.
+        let old_entry = serde_json::to_string(&command).unwrap().replace(",\"requires_grant\":true", "");
+        let mut replayed_state = fixture.core.get_state().clone();
+        replayed_state.apply(&serde_json::from_str(&old_entry).unwrap());
+        assert_ne!(replayed_state.find_volume("db"), expected.as_ref());
+
+        fixture.commit(command);
+        assert_eq!(fixture.core.get_state().find_volume("db"), expected.as_ref());
+        assert!(matches!(fixture.core.poll_admin_reply(), Some((_, Err(ApiError::NotGranted { .. })))));
+    }
 }

@@ -9,7 +9,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::json;
-use tervol_controller::api::RevocationEntry;
+use tervol_controller::api::{ApiError, RetentionSettings, RevocationEntry, ServerMode, SpaceLimits};
 use tervol_controller::client::{ApiClient, ClientError};
 use tervol_transport::{CertificateAuthority, Identity, Role, get_current_serial};
 use tokio::net::TcpListener;
@@ -177,8 +177,67 @@ async fn keep_grant_removed_after_retried_addition() -> anyhow::Result<()> {
     client.remove_grant("h2", "db", false).await?;
     proxy.send_request(&addition).await;
     let result = client.attach_volume("db", "h2", false).await;
-    tervol_harness::known_issue::expect_known_failure("the retry has restored the grant", || {
-        anyhow::ensure!(result.is_err(), "the retry has restored the grant");
-        Ok(())
-    })
+    assert!(matches!(result, Err(ClientError::Api(ApiError::NotGranted { .. }))), "result={result:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn keep_later_grant_after_retried_removal() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    // The first removal finds no grant.
+    for _ in 0..2 {
+        client.remove_grant("h2", "db*", true).await?;
+        let removal = proxy.take_request();
+        client.add_grant("h2", "db*").await?;
+        assert_eq!(proxy.send_request(&removal).await.0, StatusCode::OK);
+        assert_eq!(client.list_grants().await?.len(), 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn keep_restored_volume_after_retried_deletion() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await?;
+    client.delete_volume("db", false, false).await?;
+    let deletion = proxy.take_request();
+    client.restore_volume(&client.list_retained_items(None).await?[0], "db").await?;
+    assert_eq!(proxy.send_request(&deletion).await.0, StatusCode::OK);
+    assert_eq!(client.list_volumes().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn keep_later_cluster_settings_after_retries() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    let server = client.list_servers().await?.remove(0).name;
+    let change_settings = async |value: u64, mode| {
+        let space_limits = SpaceLimits { max_provisioned_percent: Some(value.try_into()?) };
+        let retention = RetentionSettings { period_seconds: value };
+        anyhow::Ok([
+            client.set_server_mode(&server, mode).await.map(|()| proxy.take_request())?,
+            client.set_rebuild_limits(json!({"source_slots": value})).await.map(|()| proxy.take_request())?,
+            client.set_space_limits(space_limits).await.map(|()| proxy.take_request())?,
+            client.set_retention_settings(retention).await.map(|()| proxy.take_request())?,
+        ])
+    };
+    let effective_requests = change_settings(100, ServerMode::Maintenance).await?;
+    let redundant_requests = change_settings(100, ServerMode::Maintenance).await?;
+    change_settings(200, ServerMode::Active).await?;
+    for request in effective_requests.iter().chain(&redundant_requests) {
+        assert_eq!(proxy.send_request(request).await.0, StatusCode::OK, "request={request:?}");
+    }
+    let settings = (
+        client.list_servers().await?[0].mode,
+        client.get_rebuild_limits().await?.source_slots,
+        client.get_space_limits().await?.max_provisioned_percent,
+        client.get_retention_settings().await?.period_seconds,
+    );
+    assert_eq!(settings, (ServerMode::Active, Some(200), Some(200), 200));
+    Ok(())
 }

@@ -111,7 +111,7 @@ impl Simulation {
     /// Includes the volume's snapshots, and retains nothing.
     pub fn request_deletion(&mut self, name: String) -> bool {
         let query =
-            tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, volume_id: None };
+            tervol_controller::api::DeleteVolumeQuery { with_snapshots: true, is_purged: true, ..Default::default() };
         self.submit_admin_request(AdminRequest::DeleteVolume { name, query })
     }
 

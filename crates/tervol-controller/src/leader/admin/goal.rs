@@ -67,7 +67,27 @@ impl Goal {
         }
     }
 
-    pub(super) fn choose_step(&self, cluster: ClusterView, name: &str) -> Result<Step, ApiError> {
+    /// Like `choose_step`, but a request with `token` finishes exactly when that is recorded, whatever has changed since.
+    pub(super) fn choose_step_once(
+        &self,
+        cluster: ClusterView,
+        name: &str,
+        token: Option<u64>,
+    ) -> Result<Step, ApiError> {
+        if cluster.state.is_request_completed(token) {
+            let Goal::Handover { volume_id, .. } = *self else { return Ok(Step::Finish(AdminReply::Done)) };
+            cluster.state.find_live_volume(volume_id).ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
+            return Ok(Step::FinishWithVolume(volume_id));
+        }
+        Ok(match (self.choose_step(cluster, name)?, token) {
+            (Step::Finish(_) | Step::FinishWithVolume(_), Some(token)) => {
+                Step::Propose(Command::RecordToken { token }, Vec::new())
+            }
+            (step, _) => step,
+        })
+    }
+
+    fn choose_step(&self, cluster: ClusterView, name: &str) -> Result<Step, ApiError> {
         let finish_with_volume = |record: &VolumeRecord| Step::FinishWithVolume(record.config.volume_id);
         Ok(match *self {
             Goal::Snapshot(ref goal) => goal.choose_step(cluster.now, cluster.state, name)?,
@@ -148,6 +168,7 @@ impl Goal {
                     .ok_or_else(|| ApiError::UnknownVolume { name: name.into() })?;
                 match *update {
                     _ if !is_applied && !record.recent_update_tokens.contains(&token) => {
+                        cluster.state.validate_gateway(&record.config.name, update)?;
                         record.validate_update(update)?;
                         let reservations = match *update {
                             VolumeUpdate::Resize { size_bytes } => validate_growth(cluster, record, size_bytes)?,
@@ -158,7 +179,9 @@ impl Goal {
                         }
                         let previous_token = record.update_token;
                         let update = update.clone();
-                        Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, reservations)
+                        let command =
+                            Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant: true };
+                        Step::Propose(command, reservations)
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,
                     VolumeUpdate::SetProtection(true) if record.has_pending_rollback() => Step::Wait,

@@ -32,7 +32,8 @@ pub(super) fn choose_import_step(
             };
             let update = VolumeUpdate::Import(command.clone());
             let previous_token = record.update_token;
-            Ok(Step::Propose(Command::UpdateVolume { volume_id, previous_token, token, update }, reservations))
+            let command = Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant: false };
+            Ok(Step::Propose(command, reservations))
         }
         Ok(ImportProgress::Waiting) => Ok(Step::Wait),
         Ok(ImportProgress::Done) => Ok(Step::Finish(AdminReply::Done)),

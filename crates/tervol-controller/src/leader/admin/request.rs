@@ -1,6 +1,6 @@
 //! The operator's requests, and their validation and conversion to goals.
 
-use tervol_protocol::{GatewayId, ServerId, Timestamp};
+use tervol_protocol::{ServerId, Timestamp};
 
 use super::Operation;
 use super::goal::{Goal, InitialContent};
@@ -55,6 +55,17 @@ pub enum AdminRequest {
     SetServerMode { name: String, mode: ServerMode },
     /// Starts one round of moves or handovers, and is answered by `Rebalance` at once.
     Rebalance,
+    /// Like `request`, but a repetition has no effect and succeeds. `request` is `SetPrimary`, or is answered by `Done`.
+    ExecuteOnce { idempotency_token: u64, request: Box<AdminRequest> },
+}
+
+impl AdminRequest {
+    pub fn with_token(self, token: Option<u64>) -> Self {
+        match token {
+            Some(idempotency_token) => Self::ExecuteOnce { idempotency_token, request: Box::new(self) },
+            None => self,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,18 +101,24 @@ impl Leader {
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
         let build_update_goal = |name: &str, update, token| {
             let volume_id = find_volume(name)?.config.volume_id;
-            validate_gateway(state, name, &update).map(|()| Goal::Update {
-                volume_id,
-                token,
-                update,
-                is_applied: false,
-            })
+            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false })
         };
         let build_recovery_goal = |name: &str, plan_id, token| {
             let order = self.recoveries.find_recovery_order(cluster, find_volume(name)?, plan_id)?;
             build_update_goal(name, VolumeUpdate::Recover(order), token)
         };
         let (goal, name) = match request {
+            AdminRequest::ExecuteOnce { idempotency_token, request } => {
+                let token = Some(idempotency_token);
+                // The validation can fail after the first attempt, as that of a deletion does.
+                if state.is_request_completed(token) && !matches!(*request, AdminRequest::SetPrimary { .. }) {
+                    self.admin_replies.push_back((request_id, Ok(AdminReply::Done)));
+                    return Ok(request_id);
+                }
+                let request_id = self.submit_admin_request(now, state, actor, *request)?;
+                self.operations.operations.entry(request_id).and_modify(|operation| operation.token = token);
+                return Ok(request_id);
+            }
             AdminRequest::CreateVolume(CreateVolumeRequest { name, size_bytes, idempotency_token, import_token }) => {
                 validate_volume(&name, size_bytes)?;
                 (
@@ -197,7 +214,7 @@ impl Leader {
             AdminRequest::Rebalance => {
                 let first_index = self.outbox.count_commands();
                 let status = self.run_balancer(now, state, Balancer::plan_requested_round);
-                self.outbox.attribute_commands(first_index, actor.as_deref(), |_| true);
+                self.outbox.attribute_commands(first_index, actor.as_deref(), None, |_| true);
                 self.admin_replies.push_back((request_id, Ok(AdminReply::Rebalance(status))));
                 return Ok(request_id);
             }
@@ -210,21 +227,9 @@ impl Leader {
         let deadline = now + self.timeouts.admin_operation;
         self.operations.insert_operation(
             request_id,
-            Operation { goal, name, actor, deadline, next_attempt_at: now, pending: None },
+            Operation { goal, name, actor, token: None, deadline, next_attempt_at: now, pending: None },
         );
         Ok(request_id)
-    }
-}
-
-/// A mistyped gateway name would otherwise lock the guest out of its volume, and with force fence it.
-fn validate_gateway(state: &ClusterState, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
-    match update {
-        VolumeUpdate::Attach { gateway, .. } | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
-            if !state.is_granted(GatewayId::from_name(gateway), name) =>
-        {
-            Err(ApiError::NotGranted { name: name.into(), gateway: gateway.clone() })
-        }
-        _ => Ok(()),
     }
 }
 

@@ -7,9 +7,9 @@ use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
 use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
+use super::idempotency::{bind_token, commit_once};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
-use crate::api::{ApiError, GatewayGrants, VolumeIdQuery};
-use crate::runtime::driver::commit_commands;
+use crate::api::{ApiError, GatewayGrants, TokenQuery};
 use crate::state::validate_grant;
 use crate::{ClusterState, Command, VolumeRecord};
 
@@ -19,6 +19,8 @@ struct RemovalQuery {
     /// Whether to fence the gateway from the volumes that it holds through this grant. Otherwise those cause a refusal.
     #[serde(default)]
     is_forced: bool,
+    /// A request that repeats the token of an earlier one removes nothing, and only waits for the servers.
+    idempotency_token: Option<u64>,
 }
 
 pub(super) fn build_routes() -> Routes {
@@ -36,12 +38,12 @@ async fn list_grants(State(context): SharedContext) -> ApiResult {
 
 /// Lets a gateway use one volume, or all whose names start with the text before a final `*`.
 #[utoipa::path(
-    put, path = "/v1/grants/{gateway}/{pattern}", params(VolumeIdQuery), responses((status = OK, body = ()))
+    put, path = "/v1/grants/{gateway}/{pattern}", params(TokenQuery), responses((status = OK, body = ()))
 )]
 async fn add_grant(
     State(context): SharedContext,
     Path((gateway, pattern)): Path<(String, String)>,
-    Query(query): Query<VolumeIdQuery>,
+    Query(query): Query<TokenQuery>,
 ) -> ApiResult {
     validate_grant(&gateway, &pattern)?;
     let has_volume = |state: &ClusterState| {
@@ -51,7 +53,9 @@ async fn add_grant(
         return Err(ApiError::UnknownVolume { name: pattern });
     }
     let gateway_id = GatewayId::from_name(&gateway);
-    Ok(Json(commit_commands(&context, vec![Command::AddGrant { gateway_id, gateway, pattern }]).await?).into_response())
+    let token = bind_token(query.idempotency_token, ("add_grant", &gateway, &pattern, query.volume_id));
+    commit_once(&context, token, Some(Command::AddGrant { gateway_id, gateway, pattern })).await?;
+    Ok(Json(()).into_response())
 }
 
 /// Removes a grant. Refused while the gateway holds a volume that no other grant covers, unless forced.
@@ -67,15 +71,18 @@ async fn remove_grant(
     let is_match = |(name, patterns): (&str, Vec<String>)| name == gateway && patterns.contains(&pattern);
     let gateway_id = GatewayId::from_name(&gateway);
     let is_reader = |record: &VolumeRecord| record.config.readers.contains(&gateway_id);
-    let (has_grant, read_volumes) =
-        read_state(&context, |state| (state.iter_grants().any(is_match), list_volume_names(state, is_reader))).await?;
-    if has_grant {
-        if !query.is_forced {
-            let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
-            ApiError::check_affected_guests(volumes)?;
-        }
-        commit_commands(&context, vec![Command::RemoveGrant { gateway_id, pattern: pattern.clone() }]).await?;
+    let token = bind_token(query.idempotency_token, ("remove_grant", &gateway, &pattern));
+    let inspect_state = |state: &ClusterState| {
+        let is_repeated = state.is_request_completed(token);
+        (is_repeated, !is_repeated && state.iter_grants().any(is_match), list_volume_names(state, is_reader))
+    };
+    let (is_repeated, has_grant, read_volumes) = read_state(&context, inspect_state).await?;
+    if has_grant && !query.is_forced {
+        let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
+        ApiError::check_affected_guests(volumes)?;
     }
+    let command = has_grant.then(|| Command::RemoveGrant { gateway_id, pattern: pattern.clone() });
+    commit_once(&context, token, command).await?;
     release_volumes(&context, &gateway, ReleaseScope::Ungranted).await?;
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
@@ -95,5 +102,9 @@ async fn remove_grant(
         }
     };
     read_state(&context, list_affected_volumes).await?.wait_for_enforcement(&context, "removal").await?;
-    if has_grant { Ok(Json(()).into_response()) } else { Err(ApiError::UnknownGrant { gateway, pattern }) }
+    if has_grant || is_repeated {
+        Ok(Json(()).into_response())
+    } else {
+        Err(ApiError::UnknownGrant { gateway, pattern })
+    }
 }

@@ -2,8 +2,24 @@
 
 use serde::Serialize;
 
+use super::Context;
+use crate::Command;
+use crate::api::ApiError;
+use crate::runtime::driver::commit_commands;
+
 /// Returns a token that only a repetition of `request` has, so a reused `token` never suppresses another request.
 pub(super) fn bind_token(token: Option<u64>, request: impl Serialize) -> Option<u64> {
     let hash = blake3::hash(&postcard::to_stdvec(&(token?, request)).expect("requests are serializable"));
     hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
+}
+
+/// Commits `command` unless the request with `token` is completed. Completes it even if `command` has no effect.
+pub(super) async fn commit_once(
+    context: &Context,
+    token: Option<u64>,
+    command: Option<Command>,
+) -> Result<(), ApiError> {
+    let mut commands = Vec::from_iter(command.map(|command| command.with_token(token)));
+    commands.extend(token.map(|token| Command::RecordToken { token }));
+    if commands.is_empty() { Ok(()) } else { commit_commands(context, commands).await }
 }

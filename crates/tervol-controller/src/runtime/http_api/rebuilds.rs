@@ -1,13 +1,14 @@
 //! Rebuild limits.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, read_status};
 use crate::AdminRequest;
-use crate::api::RebuildLimits;
+use crate::api::{IdempotencyQuery, RebuildLimits};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_rebuild_limits)).routes(routes!(set_rebuild_limits))
@@ -20,7 +21,19 @@ async fn get_rebuild_limits(State(context): SharedContext) -> ApiResult {
 }
 
 /// Changes the rebuild limits. An omitted field keeps its value.
-#[utoipa::path(put, path = "/v1/rebuild-limits", request_body = RebuildLimits, responses((status = OK, body = ())))]
-async fn set_rebuild_limits(State(context): SharedContext, Json(update): Json<PartialUpdate>) -> ApiResult {
-    update.execute_update(&context, |state| Ok(state.get_limits()), AdminRequest::SetRebuildLimits).await
+#[utoipa::path(
+    put,
+    path = "/v1/rebuild-limits",
+    params(IdempotencyQuery),
+    request_body = RebuildLimits,
+    responses((status = OK, body = ()))
+)]
+async fn set_rebuild_limits(
+    State(context): SharedContext,
+    Query(query): Query<IdempotencyQuery>,
+    Json(update): Json<PartialUpdate>,
+) -> ApiResult {
+    let token = bind_token(query.idempotency_token, ("rebuild-limits", &update));
+    let build_request = |limits| AdminRequest::SetRebuildLimits(limits).with_token(token);
+    update.execute_update(&context, |state| Ok(state.get_limits()), build_request).await
 }

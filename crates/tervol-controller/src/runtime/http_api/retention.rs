@@ -5,9 +5,10 @@ use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, execute_request, read_state, read_status};
 use crate::AdminRequest;
-use crate::api::{RestoreRequest, RetainedQuery, RetainedStatus, RetentionSettings, VolumeStatus};
+use crate::api::{IdempotencyQuery, RestoreRequest, RetainedQuery, RetainedStatus, RetentionSettings, VolumeStatus};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -24,9 +25,14 @@ async fn get_retention_settings(State(context): SharedContext) -> ApiResult {
 }
 
 /// Changes the retention period.
-#[utoipa::path(put, path = "/v1/retention", responses((status = OK, body = ())))]
-async fn set_retention_settings(State(context): SharedContext, Json(settings): Json<RetentionSettings>) -> ApiResult {
-    execute_request(&context, AdminRequest::SetRetention(settings)).await
+#[utoipa::path(put, path = "/v1/retention", params(IdempotencyQuery), responses((status = OK, body = ())))]
+async fn set_retention_settings(
+    State(context): SharedContext,
+    Query(query): Query<IdempotencyQuery>,
+    Json(settings): Json<RetentionSettings>,
+) -> ApiResult {
+    let token = bind_token(query.idempotency_token, ("retention", settings));
+    execute_request(&context, AdminRequest::SetRetention(settings).with_token(token)).await
 }
 
 /// Returns at most 1,000 deleted volumes and rollbacks that can be undone, oldest first.

@@ -4,9 +4,10 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::{ApiResult, PageQuery, Routes, SharedContext, execute_request, read_status};
 use crate::AdminRequest;
-use crate::api::{RebalanceStatus, ServerDetails, ServerPage, SetModeRequest};
+use crate::api::{IdempotencyQuery, RebalanceStatus, ServerDetails, ServerPage, SetModeRequest};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -29,13 +30,15 @@ async fn get_server(State(context): SharedContext, Path(name): Path<String>) -> 
 }
 
 /// Sets the mode of a server, and returns once it is committed.
-#[utoipa::path(put, path = "/v1/servers/{name}/mode", responses((status = OK, body = ())))]
+#[utoipa::path(put, path = "/v1/servers/{name}/mode", params(IdempotencyQuery), responses((status = OK, body = ())))]
 async fn set_server_mode(
     State(context): SharedContext,
     Path(name): Path<String>,
+    Query(query): Query<IdempotencyQuery>,
     Json(request): Json<SetModeRequest>,
 ) -> ApiResult {
-    execute_request(&context, AdminRequest::SetServerMode { name, mode: request.mode }).await
+    let token = bind_token(query.idempotency_token, ("mode", &name, request.mode));
+    execute_request(&context, AdminRequest::SetServerMode { name, mode: request.mode }.with_token(token)).await
 }
 
 /// Starts more moves or handovers. Repeat it until both counts are zero.

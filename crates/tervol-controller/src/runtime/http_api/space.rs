@@ -1,13 +1,14 @@
 //! Space limits.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use utoipa_axum::routes;
 
+use super::idempotency::bind_token;
 use super::partial_update::PartialUpdate;
 use super::{ApiResult, Routes, SharedContext, read_status};
 use crate::AdminRequest;
-use crate::api::SpaceLimits;
+use crate::api::{IdempotencyQuery, SpaceLimits};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_space_limits)).routes(routes!(set_space_limits))
@@ -20,7 +21,19 @@ async fn get_space_limits(State(context): SharedContext) -> ApiResult {
 }
 
 /// Changes the limit on over-commit. An omitted field keeps its value.
-#[utoipa::path(put, path = "/v1/space-limits", request_body = SpaceLimits, responses((status = OK, body = ())))]
-async fn set_space_limits(State(context): SharedContext, Json(update): Json<PartialUpdate>) -> ApiResult {
-    update.execute_update(&context, |state| Ok(state.get_space_limits()), AdminRequest::SetSpaceLimits).await
+#[utoipa::path(
+    put,
+    path = "/v1/space-limits",
+    params(IdempotencyQuery),
+    request_body = SpaceLimits,
+    responses((status = OK, body = ()))
+)]
+async fn set_space_limits(
+    State(context): SharedContext,
+    Query(query): Query<IdempotencyQuery>,
+    Json(update): Json<PartialUpdate>,
+) -> ApiResult {
+    let token = bind_token(query.idempotency_token, ("space-limits", &update));
+    let build_request = |limits| AdminRequest::SetSpaceLimits(limits).with_token(token);
+    update.execute_update(&context, |state| Ok(state.get_space_limits()), build_request).await
 }

@@ -8,7 +8,7 @@ use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::AdminRequest;
 use crate::api::{
-    CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumeIdQuery, VolumePage, VolumeQuery,
+    CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, TokenQuery, VerifyStatus, VolumePage, VolumeQuery,
     VolumeStatus,
 };
 
@@ -49,20 +49,22 @@ async fn delete_volume(
     Path(name): Path<String>,
     Query(query): Query<DeleteVolumeQuery>,
 ) -> ApiResult {
-    execute_request(&context, AdminRequest::DeleteVolume { name, query }).await
+    let token = bind_token(query.idempotency_token, ("delete", &name, query));
+    execute_request(&context, AdminRequest::DeleteVolume { name, query }.with_token(token)).await
 }
 
 /// Hands over to the replica on a server, and returns once it is the primary.
 #[utoipa::path(
-    put, path = "/v1/volumes/{name}/primary", params(VolumeIdQuery), responses((status = OK, body = VolumeStatus))
+    put, path = "/v1/volumes/{name}/primary", params(TokenQuery), responses((status = OK, body = VolumeStatus))
 )]
 async fn set_primary(
     State(context): SharedContext,
     Path(name): Path<String>,
-    Query(query): Query<VolumeIdQuery>,
+    Query(query): Query<TokenQuery>,
     Json(request): Json<SetPrimaryRequest>,
 ) -> ApiResult {
-    let request = AdminRequest::SetPrimary { name: name.clone(), server: request.server };
+    let token = bind_token(query.idempotency_token, ("primary", &name, query.volume_id, &request.server));
+    let request = AdminRequest::SetPrimary { name: name.clone(), server: request.server }.with_token(token);
     execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await
 }
 

@@ -1,0 +1,61 @@
+//! A request with a token takes effect once, even if its leader fails before the response.
+
+use tervol_controller::api::RetentionSettings;
+use tervol_controller::{AdminReply, AdminRequest};
+use tervol_protocol::*;
+
+use crate::fixture::*;
+
+fn build_handover(fixture: &Fixture, target: ServerId, token: u64) -> AdminRequest {
+    let server = fixture.servers[&target].registration.name.clone();
+    AdminRequest::SetPrimary { name: "db".into(), server }.with_token(Some(token))
+}
+
+fn start_handover_election(fixture: &mut Fixture, target: ServerId, token: u64) {
+    fixture.submit(build_handover(fixture, target, token)).unwrap();
+    assert!(fixture.core.poll_admin_reply().is_none());
+    let VolumeConfig { volume_id, epoch, .. } = fixture.get_config();
+    let request = ControlRequest::HandoverReady { volume_id, epoch, target: fixture.get_replica(target) };
+    fixture.send(fixture.find_primary().unwrap(), request);
+}
+
+#[test]
+fn repeat_interrupted_handover_only_if_its_target_has_lost() {
+    for has_target_won in [false, true] {
+        let (mut fixture, [primary, backup, target]) = Fixture::with_volume(3);
+        fixture.is_seal_automatic = false;
+        start_handover_election(&mut fixture, target, 1);
+        fixture.replace_leader();
+        fixture.run_for(TIMEOUT / 2);
+        fixture.seal(target, if has_target_won { 10 } else { 9 }, true);
+        for server_id in [primary, backup] {
+            fixture.seal(server_id, 10, true);
+        }
+        assert_eq!(fixture.find_primary().unwrap() == target, has_target_won);
+        fixture.is_seal_automatic = true;
+        let (expected_primary, token) = if has_target_won { (backup, 2) } else { (target, 1) };
+        start_handover_election(&mut fixture, expected_primary, token);
+        fixture.core.poll_admin_reply().unwrap().1.unwrap();
+
+        fixture.execute(build_handover(&fixture, target, 1)).unwrap();
+        assert_eq!(fixture.find_primary(), Some(expected_primary));
+    }
+}
+
+#[test]
+fn record_token_with_the_effect_of_its_request() {
+    let mut fixture = Fixture::new(3);
+    let build_request = |period_seconds| {
+        AdminRequest::SetRetention(RetentionSettings { period_seconds }).with_token(Some(period_seconds))
+    };
+    fixture.core.submit_admin_request(fixture.now, build_request(100)).unwrap();
+    fixture.core.advance(fixture.now);
+    let commands = fixture.core.take_commands();
+    fixture.replace_leader();
+    commands.into_iter().for_each(|command| fixture.commit(command));
+    fixture.run_for(TIMEOUT);
+    for period_seconds in [200, 100] {
+        assert_eq!(fixture.execute(build_request(period_seconds)), Ok(AdminReply::Done));
+    }
+    assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 200);
+}
