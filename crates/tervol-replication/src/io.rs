@@ -76,6 +76,8 @@ pub enum Job {
     /// Does not read the given results of `ReadVersions` again.
     ComputeSourceDigest(DigestScope, Vec<BlockVersions>),
     MergeVersions(BlockVersions),
+    /// Has no effect on a region whose digest has started in this session.
+    MergeBaseChunk(BlockVersions),
     /// Merges versions that may be outdated, so it skips each block whose stored stamp is unreadable.
     RestoreVersions(BlockVersions),
     Checkpoint,

@@ -143,6 +143,9 @@ impl ReplicaIo for ReplicaEffects<'_> {
             Job::MergeVersions(versions) => {
                 self.spawn_job(tag, store.merge_versions(id, versions), |()| JobOutput::Done)
             }
+            Job::MergeBaseChunk(versions) => {
+                self.spawn_job(tag, store.merge_base_chunk(id, versions), |()| JobOutput::Done)
+            }
             Job::RestoreVersions(versions) => {
                 self.spawn_job(tag, store.restore_versions(id, versions), |()| JobOutput::Done)
             }

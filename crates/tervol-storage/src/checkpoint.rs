@@ -127,7 +127,7 @@ impl Checkpointer {
         let (metadata, update, dirty_addresses, (reset_count, end_sequence)) = replica.update_state(|state| {
             state.checkpoint.start_checkpoint(state.metadata.coverage == coverage);
             let metadata = Box::new(state.build_checkpoint_metadata(coverage));
-            let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes);
+            let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes, &self.map_budget);
             (
                 metadata,
                 update,
@@ -230,6 +230,9 @@ impl Checkpointer {
     }
 
     fn is_checkpoint_due(&self, replica_id: ReplicaId, state: &ReplicaState) -> bool {
+        if state.is_rewrite_due(&self.map_budget) {
+            return true;
+        }
         let Some(first_change_time) = state.checkpoint.find_first_change_time() else { return false };
         let now = self.runtime.get_time();
         let is_idle = now - state.checkpoint.get_last_change_time() >= self.options.get_idle_timeout() / 2;

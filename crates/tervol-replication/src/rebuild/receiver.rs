@@ -84,7 +84,7 @@ impl BaseReceiver {
     fn merge_batch(&mut self, context: &mut Context) {
         if let Some(Batch { sender, sequences, chunks, .. }) = self.batch.take() {
             let tag = JobTag::BaseWrite { session: self.session, sender, sequences };
-            context.io.start_job(tag, Job::MergeVersions(versions::concatenate(chunks)));
+            context.io.start_job(tag, Job::MergeBaseChunk(versions::concatenate(chunks)));
         }
     }
 

@@ -8,6 +8,7 @@ use super::Cloner;
 use crate::error::ReadError;
 use crate::geometry::{Region, get_blocks};
 use crate::io::IoClass;
+use crate::merge::MergeKind;
 use crate::read::{CachePolicy, View};
 use crate::replica::DiskReplica;
 use crate::runtime::TICK_INTERVAL;
@@ -45,7 +46,10 @@ impl Cloner {
             if versions.runs.is_empty() {
                 return Ok(());
             }
-            self.version_merger.start_merge(replica.clone(), versions, false)?.await.map_err(|_| ReadError::Deleted)?;
+            self.version_merger
+                .start_merge(replica.clone(), versions, MergeKind::Restoration)?
+                .await
+                .map_err(|_| ReadError::Deleted)?;
         }
     }
 

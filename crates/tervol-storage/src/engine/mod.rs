@@ -11,7 +11,7 @@ use crate::disk::DiskQueue;
 use crate::index::{GroupCache, IndexReader, IndexWriter};
 use crate::io::{HolePuncher, Io, OpenFiles, Throttle};
 use crate::lifecycle::Lifecycle;
-use crate::maintenance::{MapLimiter, MetadataScrubber};
+use crate::maintenance::{FrameRecoverer, MapLimiter, MetadataScrubber};
 use crate::manifest::{Manifest, ManifestWriter};
 use crate::map::MapBudget;
 use crate::merge::{TableMerger, VersionMerger};
@@ -46,6 +46,7 @@ pub(crate) struct Engine {
     pub pruner: Rc<Pruner>,
     pub map_limiter: Rc<MapLimiter>,
     pub scrubber: Rc<MetadataScrubber>,
+    pub frame_recoverer: Rc<FrameRecoverer>,
 }
 
 impl Engine {
@@ -79,6 +80,7 @@ impl Engine {
             manifest.clone(),
             checkpointer.clone(),
         );
+        let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone());
         Self {
             context,
             index_reader,
@@ -98,6 +100,7 @@ impl Engine {
             pruner,
             map_limiter,
             scrubber,
+            frame_recoverer,
         }
     }
 }

@@ -51,6 +51,7 @@ async fn run_maintenance(engine: Rc<Engine>) {
                 engine.lifecycle.delete_replica(replica);
             } else {
                 replica.modify_state(|state| state.map.allocator.decay_demand());
+                engine.frame_recoverer.start_retries(&replica);
             }
         }
         start_reclamation(&engine);

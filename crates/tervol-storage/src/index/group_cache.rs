@@ -120,6 +120,9 @@ impl GroupCache {
         let regions = get_group_regions(index);
         let is_restored = replica.is_resident(index);
         tracing::error!(%file, ?regions, %cause, is_restored, "damaged index frame; unless it is restored from memory, its regions need a repair");
+        if cause == FormatError::Unreadable && !is_restored {
+            replica.modify_state(|state| state.map.retain_frame(index));
+        }
         self.replicas
             .change_replica(replica, |state| state.map.replace_frame(index, &state.metadata.volume_state.catalog));
     }

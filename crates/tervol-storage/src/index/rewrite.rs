@@ -12,7 +12,7 @@ use crate::error::FormatError;
 use crate::frame::{FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
-use crate::map::{BlockMap, END_GROUP, GroupHistory, GroupIndex, GroupSummary, LayerRegions};
+use crate::map::{BlockMap, END_GROUP, GroupHistory, GroupIndex, GroupSummary, LayerRegions, ReplacedFrame};
 use crate::replica::DiskReplica;
 use crate::space::{FreeSlots, Section, UsedUnits};
 
@@ -56,6 +56,10 @@ impl IndexRewrite {
     pub fn install_frames(&self, map: &mut BlockMap, frames: StoredFrames) {
         for ((index, _, history), frame) in self.groups.iter().zip(frames.groups) {
             map.update_group(*index, |group| group.history.replace_prefix(history, frame));
+            // The new generation has a copy only of a frame that was replaced after the capture.
+            if map.replaced_frames.remove(index).is_some() && history.frame.is_some() {
+                map.replaced_frames.insert(*index, ReplacedFrame { location: frame, failure_times: None });
+            }
         }
         map.allocator.set_slot_frames(frames.sections);
         map.release_tail_changes(self.tail_change_count);

@@ -51,11 +51,11 @@ impl WrittenIndex {
 }
 
 impl IndexUpdate {
-    pub fn capture(state: &mut ReplicaState, rewrite_bytes: u64) -> Self {
+    pub fn capture(state: &mut ReplicaState, rewrite_bytes: u64, map_budget: &MapBudget) -> Self {
         let IndexExtent { length, base_length, .. } = state.index_extent;
         state.is_rewrite_requested |= length > rewrite_bytes.max(base_length.saturating_mul(2));
         let map = state.map.start_checkpoint();
-        let rewrite = state.is_rewrite_requested.then(|| IndexRewrite::capture(&mut state.map));
+        let rewrite = state.is_rewrite_due(map_budget).then(|| IndexRewrite::capture(&mut state.map));
         Self { map, rewrite, records: state.unapplied.clone() }
     }
 

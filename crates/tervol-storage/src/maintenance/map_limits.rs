@@ -19,6 +19,8 @@ use crate::write::LogWriter;
 const TOTAL_LOG_FACTOR: u64 = 4;
 /// On an exhausted disk, rewrites and merges may wait for the space that trims free, so the limits are this much higher.
 const EXHAUSTED_DISK_FACTOR: usize = 2;
+/// This many further changes stay in memory while a rewrite waits for the recovery of a frame.
+const MAX_POSTPONED_CHANGE_COUNT: usize = 1 << 17;
 
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
@@ -97,9 +99,17 @@ impl MapLimiter {
         // A merge ends even if lost pages keep it from freeing anything.
         let delta_limit = self.memory.get_limit(MemoryKind::DeltaCost).saturating_add(change_limit).saturating_mul(2);
         let has_delta_excess = self.replicas.get_total_delta_cost() > delta_limit && self.replicas.is_any_merging();
+        let postponed_count =
+            self.replicas.sum_states(
+                |ReplicaState { map, .. }| {
+                    if map.has_recoverable_frame() { map.get_tail_change_count() } else { 0 }
+                },
+            );
+        let change_count = self.replicas.sum_states(|state| state.map.get_tail_change_count());
         let excess_count =
-            self.replicas.sum_states(|state| state.map.get_tail_change_count()).saturating_sub(change_limit);
+            (change_count - postponed_count.min(MAX_POSTPONED_CHANGE_COUNT)).saturating_sub(change_limit);
         let is_exhausted = has_delta_excess || excess_count > change_limit;
+        self.map_budget.set_rewrite_forced(excess_count > change_limit && postponed_count > MAX_POSTPONED_CHANGE_COUNT);
         let was_exhausted = self.map_budget.is_exhausted();
         self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);
         if was_exhausted && !is_exhausted {

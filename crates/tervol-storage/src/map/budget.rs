@@ -24,6 +24,8 @@ pub(crate) struct MapBudget {
     other_summary_bytes: Cell<usize>,
     /// Nothing may be added until rewrites or table merges have caught up.
     is_exhausted: Cell<bool>,
+    /// Even a rewrite that waits for the recovery of a frame must start.
+    is_rewrite_forced: Cell<bool>,
     signal: Signal,
 }
 
@@ -90,6 +92,14 @@ impl MapBudget {
 
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted.get()
+    }
+
+    pub fn is_rewrite_forced(&self) -> bool {
+        self.is_rewrite_forced.get()
+    }
+
+    pub fn set_rewrite_forced(&self, is_forced: bool) {
+        self.is_rewrite_forced.set(is_forced);
     }
 
     pub fn finish_check(&self, is_rewrite_late: bool, is_exhausted: bool) {

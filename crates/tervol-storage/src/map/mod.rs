@@ -4,6 +4,7 @@ mod budget;
 mod garbage;
 mod group;
 mod region_map;
+mod replaced_frames;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ pub(crate) use self::group::{
     END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP, RegionEntry,
     get_group, get_group_regions, get_groups, intersect_group,
 };
+pub(crate) use self::replaced_frames::{ReplacedFrame, UNREADABLE_METADATA_TIMEOUT};
 pub(crate) use self::summary::{MapSummary, MapUpdate, are_regions_valid};
 use crate::geometry::{END_ADDRESS, REGION_BLOCK_COUNT, Region};
 use crate::space::{Allocator, Gaps, MapCounts, SpaceCounters, UnitKind, estimate_bitmap_bytes};
@@ -78,8 +80,9 @@ pub(crate) struct BlockMap {
     has_logged_garbage: bool,
     /// The changes that the groups' frames lack. They stay in memory, and a start reads them.
     tail_change_count: usize,
-    /// The number of groups whose frame was replaced by a salvaged content.
+    /// The number of groups whose frame was replaced by a salvaged content, or recovered.
     loss_count: u64,
+    pub replaced_frames: BTreeMap<GroupIndex, ReplacedFrame>,
     period_start_time: Timestamp,
 }
 
@@ -292,6 +295,9 @@ impl BlockMap {
     /// The summary of the group follows in the index log.
     pub fn replay_change(&mut self, region: Region, change: MapChange, catalog: &SnapshotCatalog) {
         self.record_change(region, change, catalog);
+        if let MapChange::ClearGroup = change {
+            self.retain_frame(get_group(region));
+        }
         self.groups.entry(get_group(region)).or_default().history.push_change(region as u8, change);
     }
 

@@ -4,4 +4,4 @@ mod table;
 mod versions;
 
 pub(crate) use self::table::TableMerger;
-pub(crate) use self::versions::VersionMerger;
+pub(crate) use self::versions::{MergeKind, VersionMerger};

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId};
+use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
 
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
@@ -15,7 +15,10 @@ use crate::frame::{FrameChecksum, HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
-use crate::map::{END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, get_group, intersect_group};
+use crate::map::{
+    END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, UNREADABLE_METADATA_TIMEOUT, get_group,
+    intersect_group,
+};
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
@@ -38,6 +41,9 @@ const MIN_FILLED_REGION_COUNT: u64 = REGIONS_PER_GROUP as u64;
 const MIN_COLD_PERIOD_COUNT: u8 = 2;
 /// Cold deltas stay unless a replica has deltas in this many times more regions than a barrier would scan anyway.
 const COLD_MERGE_FACTOR: u64 = 16;
+
+/// An unreadable page is not kept for clones once its region has this many more deltas than live versions.
+const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
 
 /// Each includes the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,6 +125,29 @@ impl MergedRegion {
 impl ReplicaState {
     fn can_start_merge(&self) -> bool {
         !self.is_merging_table && !self.is_quarantined
+    }
+
+    /// Returns whether the merge of `content` must wait. A repair supplies only this replica's live versions, so a new page
+    /// would make a transient read error permanent for its clones.
+    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp) -> bool {
+        let deadline = self.unreadable_page_deadlines.remove(&content.region);
+        let deadline = deadline.unwrap_or(now + UNREADABLE_METADATA_TIMEOUT);
+        let has_capacity = |deltas: &VersionSet| {
+            let catalog = &self.metadata.volume_state.catalog;
+            let live_count = content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
+            deltas.data_versions.len() + deltas.tombstones.len() < live_count + MAX_DEAD_DELTA_COUNT
+        };
+        let is_postponed = !self.clones.is_empty()
+            && now < deadline
+            && content.may_hide_cloned_versions()
+            && content.deltas.as_deref().is_some_and(has_capacity);
+        self.unreadable_page_deadlines.extend(is_postponed.then_some((content.region, deadline)));
+        is_postponed
+    }
+
+    fn queue_postponed_merges(&mut self, now: Timestamp) {
+        let due_regions = self.unreadable_page_deadlines.iter().filter(|(_, deadline)| now >= **deadline);
+        due_regions.for_each(|(region, _)| self.map.mark_garbage(*region));
     }
 
     fn abandon_page(&mut self, merged: &MergedRegion) {
@@ -251,6 +280,7 @@ impl TableMerger {
                     self.has_unmerged_space(replica.id, state, Some(replica.id) == most_unmerged_id)
                 });
             replica.modify_state(|state| state.map.queue_filled_regions(MIN_FILLED_REGION_COUNT));
+            replica.modify_state(|state| state.queue_postponed_merges(self.runtime.get_time()));
             let scope = match is_complete {
                 true => MergeScope::AllDeltas,
                 false if can_merge_cold_deltas => replica.modify_state(|state| self.poll_cold_deltas(state)),
@@ -344,8 +374,14 @@ impl TableMerger {
         let retention = replica.get_retention();
         let contents = self.reader.load_own_regions(replica, &regions, class).await;
         let min_fragment_count = self.options.min_fragment_count;
-        let merge_region =
-            move |(region, content)| (region, MergedRegion::compute(region, content, &retention, min_fragment_count));
+        let postponed_regions: BTreeSet<_> = replica.modify_state(|state| {
+            let now = self.runtime.get_time();
+            contents.iter().filter(|content| state.postpone_merge(content, now)).map(|content| content.region).collect()
+        });
+        let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
+            true => (region, (None, false)),
+            false => (region, MergedRegion::compute(region, content, &retention, min_fragment_count)),
+        };
         let results: Vec<_> = self.io.compute(|| regions.into_iter().zip(contents).map(merge_region).collect()).await;
         let mut merged_regions = Vec::new();
         for (region, (merged, is_exact)) in results {

@@ -32,15 +32,37 @@ struct IncomingVersion {
     content: Option<(u32, Bytes)>,
 }
 
+/// What the incoming versions are known to include.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MergeKind {
+    /// All live versions of their blocks.
+    Repair,
+    /// Versions that may be outdated.
+    Restoration,
+    /// Some of the versions between the watermark of their region and the base LSN.
+    BaseChunk,
+}
+
 /// A replica when a merge was requested. The incoming versions are complete only as of then.
 struct MergeStart {
     applied_lsn: Lsn,
     loss_count: u64,
+    reset_count: u64,
 }
 
 impl MergeStart {
     fn capture(state: &ReplicaState) -> Self {
-        Self { applied_lsn: state.metadata.applied.lsn, loss_count: state.map.get_loss_count() }
+        Self {
+            applied_lsn: state.metadata.applied.lsn,
+            loss_count: state.map.get_loss_count(),
+            reset_count: state.reset_count,
+        }
+    }
+
+    /// Returns whether the digest of `region` would not cover the merge. A lane that has moved to another source repeats
+    /// chunks, and one that arrives this late could hide the proved versions in an unreadable page.
+    fn has_missed_digest(&self, state: &ReplicaState, region: Region) -> bool {
+        state.reset_count > self.reset_count || u64::from(region) < state.first_undigested_region
     }
 
     /// Returns whether a write that was applied while the merge waited for its reads may be in a lost page or frame.
@@ -72,7 +94,7 @@ impl VersionMerger {
         self: &Rc<Self>,
         replica: Rc<DiskReplica>,
         versions: BlockVersions,
-        replaces_lost: bool,
+        kind: MergeKind,
     ) -> Result<oneshot::Receiver<()>, ReadError> {
         validate_versions(&versions)?;
         let (sender, receiver) = oneshot::channel();
@@ -80,7 +102,7 @@ impl VersionMerger {
         let start = replica.read_state(MergeStart::capture);
         let merger = self.clone();
         self.replicas.spawn_replica_task(&replica.clone(), async move {
-            let addresses = merger.insert_versions(&replica, &versions, &start, replaces_lost).await;
+            let addresses = merger.insert_versions(&replica, &versions, &start, kind).await;
             replica.finish_merge(sequence);
             merger.io.write_back_blocks(&replica, addresses, IoClass::Bulk, drop).await;
             merger.map_budget.wait_until_available().await;
@@ -97,8 +119,9 @@ impl VersionMerger {
         replica: &Rc<DiskReplica>,
         versions: &BlockVersions,
         start: &MergeStart,
-        replaces_lost: bool,
+        kind: MergeKind,
     ) -> Vec<Address> {
+        let replaces_lost = kind != MergeKind::Restoration;
         let mut addresses = Vec::new();
         for (region, versions) in group_by_region(versions) {
             // Replacing an unreadable frame loses its stamps, which only a merge with `replaces_lost` can restore.
@@ -109,8 +132,12 @@ impl VersionMerger {
             let content = self.load_current_region(replica, region).await;
             if !replica.is_gone() {
                 addresses.extend(self.replicas.change_replica(replica, |state| {
-                    let replaces_lost = replaces_lost && !start.may_have_lost_later_write(state, region);
-                    state.merge_region(region, content, versions, replaces_lost)
+                    if kind == MergeKind::BaseChunk && start.has_missed_digest(state, region) {
+                        return Vec::new();
+                    }
+                    let kind =
+                        if start.may_have_lost_later_write(state, region) { MergeKind::Restoration } else { kind };
+                    state.merge_region(region, content, versions, kind)
                 }));
             }
         }
@@ -149,7 +176,7 @@ impl ReplicaState {
         region: Region,
         content: RegionContent,
         mut versions: Vec<IncomingVersion>,
-        replaces_lost: bool,
+        kind: MergeKind,
     ) -> Vec<Address> {
         let catalog = self.metadata.volume_state.catalog.clone();
         // With 250 snapshots a region can hold 64,000 versions, of which one chunk concerns a few hundred.
@@ -160,15 +187,22 @@ impl ReplicaState {
         // While it shares the deltas, an insertion would copy them all.
         drop(content);
 
-        if replaces_lost {
+        let watermark = self.metadata.coverage.watermarks.iter().find(|step| step.end_region > region.into());
+        // The chunks of a catch-up omit the versions up to the watermark, so their lost blocks still need a repair.
+        let is_catch_up = kind == MergeKind::BaseChunk && watermark.is_some_and(|step| step.lsn > Lsn(0));
+        if kind == MergeKind::Restoration {
+            versions.retain(|version| !stored.is_lost[version.index]);
+        } else if !is_catch_up {
             let lost_indexes: BTreeSet<_> =
                 versions.iter().map(|version| version.index).filter(|index| stored.is_lost[*index]).collect();
             if !lost_indexes.is_empty() {
                 let covers_clones = self.register_restoration();
                 self.insert_tombstones(region, Lsn(0), covers_clones, lost_indexes);
             }
-        } else {
-            versions.retain(|version| !stored.is_lost[version.index]);
+        }
+        // The copies supersede their originals in an unreadable page, which a crash before the checkpoint needs again.
+        if versions.iter().any(|version| stored.is_lost[version.index]) {
+            self.checkpoint.record_superseding_merge(region);
         }
         let mut layers = BTreeMap::<LayerId, BTreeMap<usize, IncomingVersion>>::new();
         // Of two versions of a block that this replica's catalog puts in one layer, the newer one remains.

@@ -160,6 +160,9 @@ impl FileView {
                 .clone()
                 .map_while(|page| buffers.find_page(page.into()))
                 .for_each(|page| frame.extend_from_slice(page));
+            if pages.is_empty() || frame.len() as u64 != pages.len() as u64 * PAGE_BYTES {
+                content.page = TablePage::Unreadable;
+            }
             let RegionEntry { page_stamp, page_checksum, .. } = self.get_region(**region).0;
             let key = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start);
             let page = key.parse_current_body(&frame, page_checksum).ok().and_then(VersionSet::decode);

@@ -214,6 +214,10 @@ impl Reclaimer {
         let view = FileView::capture(replica, &get_blocks(region), true);
         let contents =
             view.load_regions(&self.reader, &[region], self.io.get_reclamation_class(), CachePolicy::Peek).await;
+        // The page may become readable again, and clones may then read versions in what now looks like a gap.
+        if contents[0].may_hide_cloned_versions() && !retention.cloned_stamps.is_empty() {
+            return;
+        }
         let Some(page) = contents[0].compute_merged_page(&retention) else { return };
         let versions = contents[0].iter_sets().flat_map(|set| &set.data_versions);
         let mut extents: BTreeSet<_> = versions.map(|version| Extent::from_address(version.address)).collect();

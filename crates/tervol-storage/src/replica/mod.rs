@@ -15,7 +15,7 @@ mod set;
 mod streams;
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tervol_protocol::{
@@ -41,7 +41,7 @@ pub(crate) use self::streams::Stream;
 use self::streams::Streams;
 use crate::error::StoreError;
 use crate::geometry::{BLOCKS_PER_SEGMENT, Region};
-use crate::map::BlockMap;
+use crate::map::{BlockMap, MapBudget};
 use crate::metadata::{CloneSource, ReplicaMetadata};
 use crate::options::StoreOptions;
 use crate::runtime::Signal;
@@ -101,7 +101,12 @@ pub(crate) struct ReplicaState {
     pub is_rewrite_requested: bool,
     /// The last result of `BlockMap::compute_summary_bytes`.
     summary_bytes: Option<usize>,
+    pub is_recovering_frames: bool,
     pub is_merging_table: bool,
+    /// Until these times, merges keep the unreadable table pages of these regions for the clones.
+    pub unreadable_page_deadlines: BTreeMap<Region, Timestamp>,
+    /// The proof since the last reset has started the digests of the regions before this one.
+    pub first_undigested_region: u64,
     pub compaction: CompactionQueue,
     pub punching: PunchState,
     pub last_census: CensusResult,
@@ -289,6 +294,12 @@ impl ReplicaState {
             self.summary_bytes = None;
         }
         *self.summary_bytes.get_or_insert_with(|| self.map.compute_summary_bytes())
+    }
+
+    /// A rewrite discards the replaced frames, so it waits for their recovery unless writes wait for it.
+    pub fn is_rewrite_due(&self, map_budget: &MapBudget) -> bool {
+        self.is_rewrite_requested
+            && (!self.map.has_recoverable_frame() || self.is_quarantined || map_budget.is_rewrite_forced())
     }
 
     /// An idle replica has no use for its free units.

@@ -219,6 +219,7 @@ impl Store {
             state.metadata.volume_state = volume_state;
             state.metadata.coverage = coverage;
             state.reset_count += 1;
+            state.first_undigested_region = 0;
             state.is_durably_complete = false;
             state.update_catalog();
         });

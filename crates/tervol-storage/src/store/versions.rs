@@ -7,6 +7,7 @@ use tervol_protocol::{BlockVersions, Digest, DigestScope, END_REGION, Lsn, Repli
 use super::Store;
 use crate::error::ReadError;
 use crate::geometry::{END_BLOCK, REGION_BLOCK_COUNT, Region};
+use crate::merge::MergeKind;
 use crate::read::{BarrierState, count_steps};
 use crate::replica::ReplicaState;
 
@@ -55,6 +56,10 @@ impl Store {
         scope: DigestScope,
         known_versions: Vec<BlockVersions>,
     ) -> impl Future<Output = Result<Digest, ReadError>> + use<> {
+        if let Some(replica) = self.find_replica(id) {
+            let end_region = if let DigestScope::Content { regions, .. } = &scope { regions.end } else { END_REGION };
+            replica.modify_state(|state| state.first_undigested_region = state.first_undigested_region.max(end_region));
+        }
         let view = match &scope {
             DigestScope::Content { regions, .. } => {
                 let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
@@ -134,7 +139,17 @@ impl Store {
         id: ReplicaId,
         versions: BlockVersions,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, true)
+        self.start_merge(id, versions, MergeKind::Repair)
+    }
+
+    /// Like [`Self::merge_versions`] for a chunk of the base lane. It restores no lost block of a region with a watermark,
+    /// and has no effect on a region whose digest has started, or after another reset.
+    pub fn merge_base_chunk(
+        &self,
+        id: ReplicaId,
+        versions: BlockVersions,
+    ) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        self.start_merge(id, versions, MergeKind::BaseChunk)
     }
 
     /// Like [`Self::merge_versions`] for versions that may be outdated: a block whose stamp is lost stays damaged.
@@ -143,18 +158,17 @@ impl Store {
         id: ReplicaId,
         versions: BlockVersions,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
-        self.start_merge(id, versions, false)
+        self.start_merge(id, versions, MergeKind::Restoration)
     }
 
     fn start_merge(
         &self,
         id: ReplicaId,
         versions: BlockVersions,
-        replaces_lost: bool,
+        kind: MergeKind,
     ) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let replica = self.find_replica(id).ok_or(ReadError::Deleted);
-        let receiver =
-            replica.and_then(|replica| self.engine.version_merger.start_merge(replica, versions, replaces_lost));
+        let receiver = replica.and_then(|replica| self.engine.version_merger.start_merge(replica, versions, kind));
         async move { receiver?.await.map_err(|_| ReadError::Deleted) }
     }
 

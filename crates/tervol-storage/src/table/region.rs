@@ -57,8 +57,10 @@ pub(crate) enum TablePage {
     #[default]
     Absent,
     Loaded(Arc<VersionSet>),
-    /// Damaged or unreadable.
+    /// Damaged or not loaded.
     Lost,
+    /// Like `Lost`, but the read of the page has failed, or its position is lost. Both may be transient.
+    Unreadable,
 }
 
 /// What the files of one replica hold for a region.
@@ -116,7 +118,13 @@ impl StoredRegion {
     }
 
     pub fn is_page_lost(&self) -> bool {
-        matches!(self.page, TablePage::Lost)
+        matches!(self.page, TablePage::Lost | TablePage::Unreadable)
+    }
+
+    /// Returns whether an unreadable page may have versions that clones read, and that no repair has supplied.
+    pub fn may_hide_cloned_versions(&self) -> bool {
+        matches!(self.page, TablePage::Unreadable)
+            && find_marked_blocks(self.iter_restoration_marks().filter(|mark| mark.is_logged)).contains(&false)
     }
 
     /// Iterates from the page to the deltas.

@@ -20,6 +20,7 @@ mod sequential;
 mod snapshots;
 mod space;
 mod stale_frames;
+mod transient_read_errors;
 
 /// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` from `TERVOL_FIRST_SEED` on, and prints the seed that fails.
 fn check_seeds(default_count: u64, check_seed: fn(u64)) {

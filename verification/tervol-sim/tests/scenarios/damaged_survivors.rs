@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{FollowerMessage, Message, ShardOptions};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
@@ -18,6 +17,7 @@ define_tests!(
     name_unreadable_block_under_repair_in_recovery_plan,
     keep_unreadable_index_frame_despite_outdated_repair,
     heal_clone_after_transient_read_errors_of_its_sole_member,
+    heal_after_repair_from_partly_verified_learner,
     elect_after_removal_of_server_with_lost_disk_id,
 );
 
@@ -195,10 +195,37 @@ fn heal_clone_after_transient_read_errors_of_its_sole_member(seed: u64) -> Outco
     simulation.wait_until(TIMEOUT, "A is the primary", |simulation| simulation.find_primary(clone) == Some(a))?;
     simulation.wait_until_healthy(TIMEOUT)?;
     let client = simulation.attach_volume(0, clone, false)?;
-    let outcome = fail_reads_of_sole_member(&mut simulation, client, origin_client, members);
-    let test = || outcome.map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: the sole member's volume is healthy", test).unwrap();
-    Ok(())
+    fail_reads_of_sole_member(&mut simulation, client, origin_client, members)
+}
+
+/// C has verified only region 0, so its reply is current for that region. Only A has the last write to region 2.
+fn heal_after_repair_from_partly_verified_learner(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_with_uncached_frames(seed)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    let expected = simulation.write_block(client, INITIAL_BLOCKS[2])?;
+    // These cause a table merge and then a rewrite of the index, so only the frame describes region 2.
+    simulation.write_blocks(client, 1..200)?;
+    simulation.run_for(Duration::from_secs(10))?;
+    simulation.write_blocks(client, 1..200)?;
+    let chunk_rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "C has verified region 0", |simulation| {
+        simulation.inspect_replica(c, 0).is_some_and(|replica| (1..=2).contains(&replica.coverage.verified_region))
+    })?;
+    simulation.fail_next_reads(a, u32::MAX);
+    simulation.submit_read(client, get_block_bytes(0));
+    simulation.run_for(Duration::from_secs(10))?;
+    assert!(simulation.get_server_counters(a).repairs > 0);
+    simulation.fail_next_reads(a, 0);
+    simulation.disable_rule(chunk_rule);
+    simulation.wait_for_promotion(c)?;
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, [expected]);
+    simulation.finish().map(drop)
 }
 
 /// The disk ID is in the manifest of shard 0, which has never held a replica. Without it, A's disk counts as replaced.

@@ -1,0 +1,88 @@
+//! Retries the reads of replaced frames, and recovers the regions that were lost with them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::context::StoreContext;
+use crate::error::FormatError;
+use crate::index::IndexReader;
+use crate::io::IoClass;
+use crate::map::{GroupContent, GroupIndex, ReplacedFrame, get_group_regions};
+use crate::replica::{DiskReplica, ReplicaRegistry};
+use crate::runtime::Runtime;
+
+/// The delay before a retry is this fraction of the time for which the frame has been unreadable.
+const RETRY_DELAY_DIVISOR: u32 = 4;
+/// Applies until the frame has timed out.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
+
+pub(crate) struct FrameRecoverer {
+    runtime: Rc<Runtime>,
+    replicas: Rc<ReplicaRegistry>,
+    index_reader: Rc<IndexReader>,
+}
+
+impl FrameRecoverer {
+    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>) -> Rc<Self> {
+        let StoreContext { runtime, replicas, .. } = context.clone();
+        Rc::new(Self { runtime, replicas, index_reader })
+    }
+
+    /// Starts the due retries of `replica`, unless its previous ones are running.
+    pub fn start_retries(self: &Rc<Self>, replica: &Rc<DiskReplica>) {
+        if replica.read_state(|state| state.is_recovering_frames) || self.find_due_frame(replica, 0).is_none() {
+            return;
+        }
+        replica.modify_state(|state| state.is_recovering_frames = true);
+        let (recoverer, owner) = (self.clone(), replica.clone());
+        self.replicas.spawn_replica_task(replica, async move {
+            let mut next_index = 0;
+            while let Some((index, frame)) = recoverer.find_due_frame(&owner, next_index) {
+                recoverer.recover_frame(&owner, index, frame).await;
+                next_index = index + 1;
+            }
+            owner.modify_state(|state| state.is_recovering_frames = false);
+        });
+    }
+
+    fn find_due_frame(&self, replica: &DiskReplica, first_index: GroupIndex) -> Option<(GroupIndex, ReplacedFrame)> {
+        let is_due = |frame: &ReplacedFrame| {
+            let max_delay = if frame.is_timed_out() { Duration::MAX } else { MAX_RETRY_DELAY };
+            let delay = max_delay.min(frame.get_failure_duration() / RETRY_DELAY_DIVISOR);
+            frame.failure_times.is_none_or(|(_, last_time)| self.runtime.get_time() - last_time >= delay)
+        };
+        replica.read_state(|state| {
+            let (index, frame) = state.map.replaced_frames.range(first_index..).find(|(_, frame)| is_due(frame))?;
+            // The map of a quarantined replica may lack a table page that has replaced one of the frame.
+            (!state.is_deleted && !state.is_quarantined).then_some((*index, *frame))
+        })
+    }
+
+    async fn recover_frame(&self, replica: &Rc<DiskReplica>, index: GroupIndex, frame: ReplacedFrame) {
+        if replica.modify_state(|state| state.map.list_lost_regions(index)).is_empty() {
+            replica.modify_state(|state| state.map.replaced_frames.remove(&index));
+            return;
+        }
+        let file = self.index_reader.get_index_file(replica);
+        let key = file.get_group_key(index, frame.location);
+        let _pin = replica.pin_files();
+        let result = self.index_reader.read_frame_body(file, key, frame.location, IoClass::Bulk).await;
+        if replica.is_deleted() || replica.get_index_extent().generation != file.generation {
+            return;
+        }
+        if let Err(FormatError::Unreadable) = result {
+            let now = self.runtime.get_time();
+            let first_time = frame.failure_times.map_or(now, |(first_time, _)| first_time);
+            let frame = ReplacedFrame { failure_times: Some((first_time, now)), ..frame };
+            replica.modify_state(|state| state.map.replaced_frames.insert(index, frame));
+            return;
+        }
+        replica.modify_state(|state| state.map.replaced_frames.remove(&index));
+        if let Some(content) = result.ok().and_then(|body| GroupContent::decode(&body)) {
+            tracing::info!(file = %file.get_name(), regions = ?get_group_regions(index), "recovered an index frame");
+            self.replicas.change_replica(replica, |state| {
+                state.map.recover_regions(index, &content, &state.metadata.volume_state.catalog)
+            });
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A merge during read errors discards no version that it does not replace.
+
+use std::ops::Range;
+
+use rand::Rng;
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::crash_property::verify_content;
+use crate::driver::{Driver, Fault};
+use crate::model::*;
+use crate::scenarios::*;
+
+const CLONE: ReplicaId = ReplicaId(8);
+const SNAPSHOT: SnapshotId = SnapshotId(1);
+
+fn fail_metadata_reads(operation: &DiskOperation) -> Fault {
+    match operation {
+        DiskOperation::Read { file: FileName::Index { .. } | FileName::Table { .. }, .. } => Fault::Fail,
+        _ => Fault::None,
+    }
+}
+
+/// A replica with its expected content.
+struct Fixture {
+    driver: Driver,
+    content: Content,
+}
+
+impl Fixture {
+    /// The store caches no frame and no table page.
+    fn new(seed: u64) -> Self {
+        let options = StoreOptions {
+            map_bytes: 0,
+            cache_bytes: 0,
+            tail_change_limit: [16, 256][seed as usize % 2],
+            replica_delta_limit: [0, 32, 400][seed as usize % 3],
+            total_delta_limit: 400,
+            max_scanned_region_count: 0,
+            ..StoreOptions::new_tiny()
+        };
+        let mut driver = Driver::open_with_options(MemoryDisk::default(), seed, options).unwrap();
+        driver.wait_for_ticket(create_complete_replica(&driver.store, REPLICA));
+        Self { driver, content: Content::from_records(&[]) }
+    }
+
+    fn commit_body(&mut self, body: RecordBody) {
+        let record = create_record(self.content.applied.lsn.0 + 1, body);
+        commit_record(&mut self.driver, &record);
+        self.content = std::mem::take(&mut self.content).apply_records(&[record]);
+    }
+
+    fn write_blocks(&mut self, blocks: Range<u64>) {
+        self.commit_body(create_write(self.content.applied.lsn.0 + 1, blocks).body.clone());
+    }
+
+    fn clone_snapshot(&mut self, clone_id: ReplicaId, id: SnapshotId) -> Option<Content> {
+        let content = self.content.clone_snapshot(id)?;
+        let result = self.driver.store.clone_replica(clone_id, create_header(0), REPLICA, id, Coverage::new_complete());
+        self.driver.wait_for_ticket(result.unwrap().0);
+        Some(content)
+    }
+
+    fn repair_blocks(&mut self, blocks: Range<u64>) {
+        let merge = self.driver.store.merge_versions(REPLICA, self.content.read_versions(blocks, ALL_STAMPS));
+        self.driver.resolve_future(merge).unwrap();
+    }
+
+    /// Runs the background work with the present faults, and then sets `select_fault`.
+    fn change_faults(&mut self, select_fault: fn(&DiskOperation) -> Fault) {
+        self.driver.run_for(8 * SECOND);
+        self.driver.select_fault = select_fault;
+    }
+
+    fn end_read_errors(&mut self) {
+        self.change_faults(|_| Fault::None);
+        self.driver.run_for(16 * SECOND);
+    }
+
+    fn find_index_file(&self) -> Option<FileName> {
+        self.driver.disk.list_files().into_iter().rfind(|file| matches!(file, FileName::Index { .. }))
+    }
+
+    fn start_session(&self, watermark: Lsn) {
+        let watermarks = vec![Watermark { end_region: END_REGION, lsn: watermark }];
+        let coverage = Coverage { watermarks, ..Coverage::default() };
+        self.driver.store.reset_replica(REPLICA, self.content.applied, self.content.state.clone(), coverage);
+    }
+}
+
+/// The repair of region 0 has replaced the unreadable frame of 12 regions, and the scrub has requested a rewrite.
+fn start_with_replaced_frame() -> Fixture {
+    let mut fixture = Fixture::new(0);
+    (0..12).for_each(|region| fixture.write_blocks(region * 256..region * 256 + 20));
+    fixture.change_faults(fail_metadata_reads);
+    fixture.repair_blocks(0..256);
+    fixture.driver.resolve_future(fixture.driver.store.scrub_metadata(REPLICA));
+    assert_eq!(read_blocks(&mut fixture.driver, 256..257), Err(ReadError::Damaged { blocks: 256..257 }));
+    fixture
+}
+
+#[test]
+fn recover_the_unrepaired_regions_of_a_replaced_frame() {
+    for is_restarted in [false, true] {
+        let mut fixture = start_with_replaced_frame();
+        if is_restarted {
+            fixture.driver = fixture.driver.restart_randomly();
+        }
+        fixture.end_read_errors();
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    }
+}
+
+#[test]
+fn rewrite_the_index_after_a_replaced_frame_has_timed_out() {
+    let mut fixture = start_with_replaced_frame();
+    let index_file = fixture.find_index_file();
+    fixture.driver.run_for(590 * SECOND);
+    assert_eq!(fixture.find_index_file(), index_file);
+    fixture.driver.run_for(40 * SECOND);
+    assert_ne!(fixture.find_index_file(), index_file);
+    fixture.end_read_errors();
+    (0..12).for_each(|region| fixture.repair_blocks(get_region_blocks(region..region + 1)));
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+}
+
+#[test]
+fn rewrite_the_index_once_writes_wait_for_a_replaced_frame() {
+    let mut fixture = start_with_replaced_frame();
+    let (index_file, start_time) = (fixture.find_index_file(), fixture.driver.now);
+    (0..7200).for_each(|_| fixture.write_blocks(0..20));
+    assert!(fixture.driver.now - start_time < 500 * SECOND);
+    assert_ne!(fixture.find_index_file(), index_file);
+}
+
+/// Only the clone reads the first half of the chunk of region 0, whose table page was unreadable at its repair. Also returns
+/// the content of the clone.
+fn start_with_repaired_source() -> (Fixture, Content) {
+    let mut fixture = Fixture::new(3);
+    fixture.write_blocks(0..40);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.write_blocks(0..20);
+    fixture.change_faults(fail_metadata_reads);
+    fixture.repair_blocks(0..256);
+    (fixture, clone_content)
+}
+
+#[test]
+fn keep_an_unreadable_table_page_for_the_clone_of_a_deleted_snapshot() {
+    let (mut fixture, clone_content) = start_with_repaired_source();
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, CLONE, &clone_content);
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+}
+
+#[test]
+fn replace_the_table_page_of_a_source_after_it_has_timed_out() {
+    let (mut fixture, _) = start_with_repaired_source();
+    fixture.driver.run_for(610 * SECOND);
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    let result = fixture.driver.resolve_future(fixture.driver.store.read_blocks(CLONE, 0..1));
+    assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 0..1 }));
+}
+
+#[test]
+fn keep_the_versions_below_the_watermark_lost_after_a_base_chunk() {
+    let mut fixture = Fixture::new(3);
+    fixture.write_blocks(0..40);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    fixture.change_faults(fail_metadata_reads);
+    fixture.content = fixture.content.apply_records(&[create_write(3, 0..4)]);
+    fixture.start_session(Lsn(2));
+    let versions = fixture.content.read_versions(0..256, Lsn(3)..=Lsn(3));
+    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunk(REPLICA, versions)).unwrap();
+    let result = fixture.driver.resolve_future(fixture.driver.store.read_versions(REPLICA, 0..4, ALL_STAMPS));
+    assert_eq!(result.map(|versions| versions.runs), Err(ReadError::Damaged { blocks: 0..4 }));
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+}
+
+/// The repeated chunk is older than the versions in the unreadable table page.
+#[test]
+fn ignore_a_base_chunk_that_is_merged_after_the_proof() {
+    let mut fixture = Fixture::new(3);
+    fixture.content = Content::from_records(&[create_write(1, 0..4)]);
+    fixture.start_session(Lsn(0));
+    let versions = fixture.content.read_versions(0..256, ALL_STAMPS);
+    fixture.driver.resolve_future(fixture.driver.store.merge_base_chunk(REPLICA, versions.clone())).unwrap();
+    fixture.write_blocks(0..40);
+    fixture.change_faults(|_| Fault::None);
+    fixture.driver.resolve_future(fixture.driver.store.compute_digest(REPLICA, DigestScope::Barrier)).unwrap();
+
+    fixture.change_faults(fail_metadata_reads);
+    let merge = fixture.driver.store.merge_base_chunk(REPLICA, versions);
+    fixture.driver.store.set_coverage(REPLICA, Coverage::new_complete());
+    fixture.driver.resolve_future(merge).unwrap();
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+}
+
+#[test]
+fn lose_nothing_to_repairs_and_crashes_during_transient_read_errors() {
+    crate::check_seeds(60, |seed| {
+        let mut fixture = Fixture::new(seed);
+        let mut clones = Vec::new();
+        for clone_id in (CLONE.0..).take(4).map(ReplicaId) {
+            for step in 0..160 {
+                let rng = &mut fixture.driver.rng;
+                let (blocks, snapshot_id) =
+                    (generate_range(rng, 16), SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
+                let region_blocks = get_region_blocks(blocks.start / 256..blocks.start / 256 + 1);
+                let has_errors = step >= 60 && rng.random_bool(0.95);
+                fixture.driver.select_fault = if has_errors { fail_metadata_reads } else { |_| Fault::None };
+                match rng.random_range(0..40) {
+                    0 => {
+                        fixture.driver = fixture.driver.restart_randomly();
+                        fixture.driver.store.apply_through(REPLICA, fixture.content.applied.lsn);
+                    }
+                    1 => write_checkpoint(&mut fixture.driver),
+                    2 => fixture.driver.run_for(SECOND),
+                    3 => drop(fixture.driver.spawn_future(fixture.driver.store.scrub_metadata(REPLICA))),
+                    4..6 if clones.iter().all(|(id, _)| *id != clone_id) => {
+                        clones.extend(fixture.clone_snapshot(clone_id, snapshot_id).map(|content| (clone_id, content)));
+                    }
+                    6..8 => fixture.repair_blocks(region_blocks),
+                    8..11 => fixture.repair_blocks(blocks.start..blocks.end.min(region_blocks.end)),
+                    11..16 => {
+                        let replicas = clones.iter().map(|(id, content)| (*id, content));
+                        for (id, content) in replicas.chain([(REPLICA, &fixture.content)]) {
+                            let read = fixture.driver.store.read_blocks(id, blocks.clone());
+                            let expected = content.head.read_blocks(blocks.clone());
+                            assert!(fixture.driver.resolve_future(read).ok().is_none_or(|payload| payload == expected));
+                        }
+                    }
+                    _ => {
+                        let record = generate_record(rng, fixture.content.applied.lsn.0 + 1);
+                        fixture.commit_body(record.body.clone());
+                    }
+                }
+            }
+            fixture.end_read_errors();
+            verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+            clones.iter().for_each(|(id, content)| verify_content(&mut fixture.driver, *id, content));
+        }
+    });
+}
