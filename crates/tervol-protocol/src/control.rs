@@ -277,6 +277,8 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Only the volumes that this server leads and that are not serving, are throttled, or have an unreachable member or a rebuild.
     pub volumes: Vec<VolumeReport>,
+    /// The volumes whose member on this server would send a `SealReport` without `is_confirmed`.
+    pub unconfirmed_volumes: Vec<VolumeId>,
     pub telemetry: Option<Box<crate::Telemetry>>,
 }
 

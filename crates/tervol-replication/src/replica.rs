@@ -82,6 +82,11 @@ impl Replica {
         self.local.is_readable()
     }
 
+    /// Returns whether this member has restarted, and is not yet known to hold everything committed.
+    pub fn is_unconfirmed_member(&self) -> bool {
+        !self.local.is_confirmed && self.local.config.find_member(self.local.replica_id).is_some()
+    }
+
     /// Returns whether a clone may start from this replica's copy of the snapshot without a proof. The survivor of a forced
     /// recovery may have yet to delete an incomplete one.
     pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {

@@ -49,6 +49,7 @@ pub(crate) fn send_heartbeat(
             || !report.rebuilds.is_empty()
     };
     let reports = set.replicas.values().filter_map(|replica| replica.get_primary_report(&set.server));
+    let unconfirmed_members = set.replicas.iter().filter(|(_, replica)| replica.is_unconfirmed_member());
     let heartbeat = Heartbeat {
         boot_id: set.server.boot_id,
         has_assignments: assignments.is_received(),
@@ -59,6 +60,7 @@ pub(crate) fn send_heartbeat(
         is_disk_stalled,
         telemetry: set.telemetry.take_telemetry(&set.server, performance, set.effects.replica_delays.drain().collect()),
         volumes: reports.filter(is_abnormal).collect(),
+        unconfirmed_volumes: unconfirmed_members.map(|(volume_id, _)| *volume_id).collect(),
     };
     set.effects.send_to_controller(ControlRequest::Heartbeat(heartbeat));
 }

@@ -273,6 +273,7 @@ impl SimulatedServer {
                 ..SpaceReport::default()
             },
             is_disk_stalled: false,
+            unconfirmed_volumes: Vec::new(),
             telemetry: None,
             volumes: self.iter_watched_replicas().filter_map(|replica| build_report(&replica.config)).collect(),
         }

@@ -155,7 +155,15 @@ impl Leader {
             let context = &mut LeaderContext { now, timeouts, state, servers, outbox };
             self.volumes.record_learner_restarts(context, server_id, &applied.changes);
             self.outbox.send_assignments(state, server_id);
+            let volume_ids = state.get_servers()[&server_id].load.volumes.iter().copied().collect();
+            self.servers.set_unconfirmed_volumes(server_id, volume_ids);
             self.mark_server_dirty(state, server_id);
+        }
+        if let Command::ProposeMembers { proposal, .. } = command
+            && let Some((proof, record)) = proposal.proof.zip(state.get_volumes().get(&proposal.volume_id))
+            && let Some(member) = record.config.find_member(proof.replica_id).filter(|_| !applied.changes.is_empty())
+        {
+            self.servers.confirm_member(member.location.server_id, proposal.volume_id);
         }
         if let (Command::Attach(crate::state::AttachCommand { gateway_id, boot_id, request_id, .. }), Some(result)) =
             (command, applied.attach_result)

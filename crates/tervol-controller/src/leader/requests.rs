@@ -93,6 +93,10 @@ impl Leader {
                 }
             }
         }
+        if heartbeat.has_assignments {
+            let volume_ids = heartbeat.unconfirmed_volumes.iter().copied().collect();
+            self.volumes.mark_volumes_dirty(self.servers.set_unconfirmed_volumes(server_id, volume_ids));
+        }
         self.record_space(now, state, server_id, &mut heartbeat);
         self.record_server_return(now, server_id);
         let has_changed = self.servers.record_heartbeat(now, server_id, heartbeat);

@@ -53,6 +53,8 @@ pub(super) struct ServerObservation {
     space_logged_at: Option<Timestamp>,
     pub wal_positions: tervol_protocol::WalPositions,
     pub reports: BTreeMap<VolumeId, VolumeReport>,
+    /// From the last heartbeat of a boot that has its assignments. Until then, all of the server's volumes.
+    pub unconfirmed_volumes: BTreeSet<VolumeId>,
     sent_settings: Option<(RebuildSettings, Timestamp)>,
     /// The reported and the committed fingerprint at the last heartbeat, and since when they have differed.
     mismatch: Option<((u64, u64), Timestamp)>,
@@ -252,6 +254,17 @@ impl ServerTable {
         server.wal_positions = registration.wal_positions.clone();
         server.reports.clear();
         server.sent_settings = None;
+    }
+
+    /// Returns the volumes that were added or removed.
+    pub fn set_unconfirmed_volumes(&mut self, server_id: ServerId, volume_ids: BTreeSet<VolumeId>) -> Vec<VolumeId> {
+        let server = &mut self.observations[&server_id];
+        let previous_ids = std::mem::replace(&mut server.unconfirmed_volumes, volume_ids);
+        previous_ids.symmetric_difference(&server.unconfirmed_volumes).copied().collect()
+    }
+
+    pub fn confirm_member(&mut self, server_id: ServerId, volume_id: VolumeId) {
+        self.observations[&server_id].unconfirmed_volumes.remove(&volume_id);
     }
 
     /// Returns whether the server's availability changed. `heartbeat` must come from the registered boot.

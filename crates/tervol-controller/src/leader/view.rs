@@ -159,12 +159,21 @@ impl<'a> VolumeView<'a> {
         self.config.find_primary_location().is_some_and(|location| self.get_server(location).is_online())
     }
 
+    /// An election cannot rely on such a voter, so it would wait for a failed primary.
+    fn has_unconfirmed_voter(&self) -> bool {
+        self.iter_voters().any(|voter| self.get_server(voter).unconfirmed_volumes.contains(&self.config.volume_id))
+    }
+
     pub fn compute_health(&self) -> Health {
         let in_sync_count = self.count_in_sync();
         if !self.is_primary_online() || in_sync_count < 2 || self.find_report().is_some_and(|report| !report.is_serving)
         {
             Health::Unavailable
-        } else if in_sync_count < REPLICA_COUNT || self.is_out_of_space() || self.has_shared_host() {
+        } else if in_sync_count < REPLICA_COUNT
+            || self.has_unconfirmed_voter()
+            || self.is_out_of_space()
+            || self.has_shared_host()
+        {
             Health::Degraded
         } else {
             Health::Healthy

@@ -250,6 +250,7 @@ impl Fixture {
             space: self.build_space_report(server_id),
             is_disk_stalled: *is_disk_stalled,
             volumes: reports.clone(),
+            unconfirmed_volumes: Vec::new(),
             telemetry: None,
         }
     }

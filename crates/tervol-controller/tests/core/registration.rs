@@ -21,6 +21,8 @@ fn remove_vote_of_old_or_replaced_disk_only() {
         fixture.restart_server(backup, change_disk);
         assert_eq!(fixture.has_vote(backup), expected_vote, "index={index}");
         assert_eq!(fixture.get_config().config_version == previous_version, expected_vote);
+        assert_eq!(fixture.get_status().health, Health::Degraded);
+        fixture.send(backup, ControlRequest::Heartbeat(fixture.build_heartbeat(backup)));
         assert_eq!(fixture.get_status().health, if expected_vote { Health::Healthy } else { Health::Degraded });
     }
 }

@@ -15,13 +15,14 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
     loop {
         let (mut events, mut requests) = (Vec::new(), Vec::new());
         tokio::select! {
-            () = network.receive_events(&mut events) => {}
-            _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
-                boot_id, has_assignments: false, config_fingerprint: 0, wal_positions: 0.into(),
-                space: SpaceReport { capacity_bytes, free_bytes, ..SpaceReport::default() },
-                is_disk_stalled: false, volumes: Vec::new(), telemetry: None, holdings: Default::default(),
-            })),
-        }
+                   () = network.receive_events(&mut events) => {}
+                   _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
+                       boot_id, has_assignments: false, config_fingerprint: 0, wal_positions: 0.into(),
+                       space: SpaceReport { capacity_bytes, free_bytes, ..SpaceReport::default() },
+                       is_disk_stalled: false, volumes: Vec::new(), unconfirmed_volumes: Vec::new(),
+        telemetry: None, holdings: Default::default(),
+                   })),
+               }
         for event in events {
             let NetworkEvent::Message { message: Message::ControlCommand(command), .. } = event else { continue };
             match *command {

@@ -37,6 +37,7 @@ pub(super) fn merge_heartbeats(mut merged: Heartbeat, part: Heartbeat) -> Heartb
         space: merge_space_reports(merged.space, part.space),
         is_disk_stalled: merged.is_disk_stalled || part.is_disk_stalled,
         volumes: concatenate_lists(merged.volumes, part.volumes),
+        unconfirmed_volumes: concatenate_lists(merged.unconfirmed_volumes, part.unconfirmed_volumes),
         telemetry: merge_options(merged.telemetry, part.telemetry, |merged, part| {
             merge_telemetry(*merged, *part).into()
         }),

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tervol_controller::ElectionKind;
 use tervol_controller::api::Health;
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{Lane, Message};
 use tervol_sim::{Address, Client, CrashKind, LinkFault, RuleAction, Simulation, SimulationConfig};
 
@@ -244,11 +243,9 @@ fn report_no_health_before_a_restarted_backup_is_confirmed(seed: u64) -> Outcome
     });
     simulation.restart_server(backup, CrashKind::Process);
     simulation.run_for(simulation.get_config().failure_timeout / 2)?;
-    let health = simulation.find_cluster_status().map(|status| status.health);
-    let check_health = || {
-        anyhow::ensure!(health != Some(Health::Healthy), "healthy with an unconfirmed backup");
-        Ok(())
-    };
-    expect_known_failure("healthy with an unconfirmed backup", check_health).unwrap();
+    assert_eq!(simulation.find_cluster_status().map(|status| status.health), Some(Health::Degraded));
+    simulation.heal_network();
+    simulation.run_for(simulation.get_config().failure_timeout)?;
+    assert_eq!(simulation.find_cluster_status().map(|status| status.health), Some(Health::Healthy));
     simulation.finish().map(drop)
 }
