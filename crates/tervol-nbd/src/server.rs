@@ -24,12 +24,21 @@ pub struct Server<B: Backend> {
     tasks: JoinSet<Option<IdleConnection<B::Export>>>,
     idle_connections: Vec<IdleConnection<B::Export>>,
     phase: watch::Sender<Phase>,
+    /// Each connection holds a reference during its handshake.
+    handshake_counter: Arc<()>,
 }
 
 impl<B: Backend> Server<B> {
     /// `idle_connections` are those of an earlier process.
     pub fn new(listener: Listener, backend: Arc<B>, idle_connections: Vec<IdleConnection<B::Export>>) -> Self {
-        Self { listener, backend, tasks: JoinSet::new(), idle_connections, phase: watch::Sender::new(Phase::Running) }
+        Self {
+            listener,
+            backend,
+            tasks: JoinSet::new(),
+            idle_connections,
+            phase: watch::Sender::new(Phase::Running),
+            handshake_counter: Arc::default(),
+        }
     }
 
     /// Serves each connection of `listener` in its own task. Dropping the future closes them all.
@@ -70,6 +79,8 @@ impl<B: Backend> Server<B> {
     }
 
     async fn run_phase(&mut self, phase: Phase) -> Infallible {
+        // Slow handshakes that overlap would prevent a suspension indefinitely.
+        let may_accept = matches!(phase, Phase::Running) || Arc::strong_count(&self.handshake_counter) == 1;
         self.phase.send_replace(phase);
         loop {
             for connection in self.idle_connections.drain(..) {
@@ -77,10 +88,12 @@ impl<B: Backend> Server<B> {
                 self.tasks.spawn_on(log_error(connection.serve_requests(self.phase.subscribe())), &runtime);
             }
             tokio::select! {
-                stream = self.listener.accept_connection(), if self.tasks.len() < MAX_CONNECTIONS => {
-                    self.tasks.spawn(log_error(negotiate_export(stream, self.backend.clone())));
+                stream = self.listener.accept_connection(), if may_accept && self.tasks.len() < MAX_CONNECTIONS => {
+                    let handshake = negotiate_export(stream, self.backend.clone(), self.handshake_counter.clone());
+                    self.tasks.spawn(log_error(handshake));
                 }
                 Some(result) = self.tasks.join_next() => self.idle_connections.extend(result.ok().flatten()),
+                else => return std::future::pending().await,
             }
         }
     }
@@ -89,6 +102,7 @@ impl<B: Backend> Server<B> {
 async fn negotiate_export<B: Backend>(
     stream: UnixStream,
     backend: Arc<B>,
+    _handshake_reference: Arc<()>,
 ) -> Result<Option<IdleConnection<B::Export>>, ConnectionError> {
     // The default size is only slower.
     let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);

@@ -8,6 +8,7 @@ use rand::prelude::*;
 use rustix::event::{PollFd, PollFlags, poll};
 use tervol_nbd::client::{Command, NbdClient};
 use tervol_nbd::{Backend, Export, IdleConnection, Listener, MAX_CONNECTION_REQUESTS, Server, format_export_uri};
+use tokio::net::UnixStream;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -102,6 +103,24 @@ async fn suspend_only_after_requests_in_flight_have_completed() {
     server.suspend_connections(PAUSE_DURATION).await;
     assert_eq!(server.get_idle_connections().len(), 1);
     client.await.unwrap();
+}
+
+#[tokio::test]
+async fn suspend_despite_overlapping_handshakes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend, Vec::new());
+    let first_client = UnixStream::connect(&path).await.unwrap();
+    tokio::select! {
+        never = server.serve_connections() => match never {},
+        result = first_client.readable() => result.unwrap(),
+    }
+    let mut suspension = std::pin::pin!(server.suspend_connections(PAUSE_DURATION));
+    let _second_client = UnixStream::connect(&path).await.unwrap();
+    assert!(timeout(20 * PAUSE_DURATION, &mut suspension).await.is_err());
+    drop(first_client);
+    // Shorter than the timeout of a handshake.
+    timeout(Duration::from_secs(20), suspension).await.expect("the second handshake prevents the suspension");
 }
 
 #[test]
