@@ -70,7 +70,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | C5 | An unanswered write cannot overwrite a later one after a reconnection | guests |
 | C6 | Requests outlast a failover or a lack of replicas, without a timeout | guests |
 | C7 | A write of up to 1 MiB is atomic at any alignment | guests |
-| C8 | *New.* A concurrent snapshot splits no request of up to 1 MiB | guarantees |
+| C8 | *New.* A concurrent snapshot splits no write of up to 1 MiB. One table implied that of unaligned trims and write-zeroes too, which a model tester showed to be false, and `guests.md` always denied | guarantees |
 | C9 | *New.* A read waits for the overlapping writes that a closed connection has left unanswered | guests |
 
 ## Rebuild and placement
