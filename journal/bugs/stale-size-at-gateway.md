@@ -21,6 +21,11 @@ refused every new connection. The primary now answers with the pending size once
 Doing that always failed `finish_resize_after_failover`, so it is limited to a primary whose connection to the leader has ended. The new test failed in 8 of 32 runs,
 because it created its volume before a restarted server had registered. It now waits for that.
 
+**Fourth fix.** The third one was a regression. A model tester wrote into the pending size, and the next attachment took the smaller, committed size from
+the controllers. Now only a committed size is ever reported. The controllers commit a resize only after the primary's report, so a primary that has sequenced the
+record and not reported it knows that the old size holds. It does not report while it has no leader. The test now restarts the controllers and compares the sizes.
+If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return.
+
 **Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 
 **Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,

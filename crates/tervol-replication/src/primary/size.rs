@@ -11,12 +11,14 @@ pub(super) struct VolumeSize {
     /// The record that set `size_bytes`, or a later one.
     lsn: Lsn,
     is_reported: bool,
+    /// An earlier primary has sequenced the record, and may have reported it.
+    is_inherited: bool,
 }
 
 impl VolumeSize {
     pub fn new(local: &LocalState, epoch_start_lsn: Lsn) -> Self {
         let size_bytes = local.log.compute_state(epoch_start_lsn).size_bytes;
-        Self { size_bytes, lsn: epoch_start_lsn, is_reported: false }
+        Self { size_bytes, lsn: epoch_start_lsn, is_reported: false, is_inherited: true }
     }
 
     /// After a forced recovery, the log may also lack the size that gateways already use.
@@ -24,19 +26,20 @@ impl VolumeSize {
         let size_bytes = local.config.get_target_size_bytes();
         if size_bytes > self.size_bytes {
             let lsn = local.log.sequence_record(context, local.header.sealed_epoch, RecordBody::Resize { size_bytes });
-            *self = Self { size_bytes, lsn, is_reported: false };
+            *self = Self { size_bytes, lsn, is_reported: false, is_inherited: false };
         }
     }
 
-    /// Returns `None` until a pending resize is known to be saved, because an earlier primary may have completed it.
-    pub fn find_saved_size_bytes(&self, local: &LocalState, saved_lsn: Lsn) -> Option<u64> {
-        let is_saved = local.config.pending_size_bytes.is_none() || saved_lsn >= self.lsn;
-        is_saved.then(|| local.config.get_target_size_bytes())
+    /// Returns `None` if the controllers may have committed a pending resize, which they do only after its report.
+    pub fn find_committed_size_bytes(&self, local: &LocalState) -> Option<u64> {
+        let is_uncertain = local.config.pending_size_bytes.is_some() && (self.is_reported || self.is_inherited);
+        (!is_uncertain).then_some(local.config.size_bytes)
     }
 
     pub fn report_saved_size(&mut self, local: &LocalState, context: &mut Context, saved_lsn: Lsn, is_heartbeat: bool) {
         let Some(size_bytes) = local.config.pending_size_bytes.filter(|_| saved_lsn >= self.lsn) else { return };
-        if !self.is_reported || is_heartbeat {
+        // A report that no leader receives would only make the size uncertain.
+        if (!self.is_reported || is_heartbeat) && context.server.probe_controller(context.io) {
             self.is_reported = true;
             context.send_to_controller(ControlRequest::SizeSaved { volume_id: local.header.volume_id, size_bytes });
         }

@@ -35,13 +35,12 @@ impl SizeQueries {
         &mut self,
         local: &LocalState,
         context: &mut Context,
-        saved_size_bytes: Option<u64>,
+        committed_size_bytes: Option<u64>,
         confirmed_probe_sequence: u64,
     ) {
         while let Some(query) = self.0.pop_front_if(|query| query.probe_sequence <= confirmed_probe_sequence) {
             // Without a reply, the gateway repeats its query and asks the controllers, which decide on a pending resize.
-            let is_deferred = local.config.pending_size_bytes.is_some() && context.server.probe_controller(context.io);
-            if let Some(size_bytes) = saved_size_bytes.filter(|_| !is_deferred) {
+            if let Some(size_bytes) = committed_size_bytes {
                 let reply = GuestReplyBody::Size { query_id: query.query_id, size_bytes };
                 stream::send_reply(context, query.gateway, local.config.volume_id, query.stream_id, reply);
             }

@@ -67,7 +67,16 @@ fn connect_during_pending_resize_without_controllers() -> Result<()> {
     guest.write_at(0, &[2; 4096])?;
     // Both sizes are correct, because the resize has not returned.
     let mut client = volume.connect()?;
-    client.write_at(client.get_size_bytes() - 4096, &[3; 4096])?;
+    let size_bytes = client.get_size_bytes();
+    client.write_at(size_bytes - 4096, &[3; 4096])?;
+
+    // The controllers return before any server can report the saved size.
+    drop((guest, client));
+    cluster.list_node_names("server")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
+    wait_until_detached(&cluster, "db")?;
+    let later_size_bytes = volume.connect()?.get_size_bytes();
+    ensure!(later_size_bytes >= size_bytes, "the volume shrank from size_bytes={size_bytes} to {later_size_bytes}");
     cluster.close();
     Ok(())
 }
