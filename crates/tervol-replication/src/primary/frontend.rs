@@ -18,7 +18,7 @@ pub(super) struct Frontend {
     pub writes: WriteQueue,
     /// The generation as of the last sequenced record.
     pub generation: AttachmentGeneration,
-    /// A stream opens once this record is saved: the epoch's start, or a later attachment.
+    /// A stream opens once this record is saved: the epoch's start, a later attachment, or the last one of an unfinished stream.
     attachment_lsn: Lsn,
 }
 
@@ -118,6 +118,10 @@ impl Frontend {
             return local.mark_suspect(context);
         }
         self.raise_generation(local, context, id.generation);
+        // A reloaded gateway does not resend the writes of a closed connection, and no read may overtake them.
+        if self.stream.as_ref().is_some_and(|stream| stream.request_count > stream.reply_count) {
+            self.attachment_lsn = local.log.get_last_lsn();
+        }
         // No request of an earlier stream gets an LSN from here on.
         self.reads.clear();
         self.writes.clear();

@@ -8,7 +8,12 @@ use tervol_sim::{Address, Client, MessageKind, OperationId, RuleAction, Simulati
 
 use crate::support::*;
 
-define_tests!(probe_one_backup_until_it_is_late, hedge_a_read_of_the_last_write, hedge_a_late_read_once_credit_returns);
+define_tests!(
+    open_stream_only_after_earlier_writes_are_saved,
+    probe_one_backup_until_it_is_late,
+    hedge_a_read_of_the_last_write,
+    hedge_a_late_read_once_credit_returns
+);
 
 const READ_INTERVAL: Duration = Duration::from_micros(300);
 const READ_COUNT: usize = 100;
@@ -79,5 +84,25 @@ fn hedge_a_late_read_once_credit_returns(seed: u64) -> Outcome {
         simulation.wait_for_success(Duration::from_millis(100), read)?;
     }
     assert_eq!(simulation.get_server_counters(a).hedged_read_wins, 8);
+    simulation.finish().map(drop)
+}
+
+fn open_stream_only_after_earlier_writes_are_saved(seed: u64) -> Outcome {
+    use tervol_protocol::{GuestReply, GuestReplyBody, Message};
+    let (mut simulation, client, [a, _, _]) = start_cluster(SimulationConfig::new(seed))?;
+    let acknowledgment_rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::Acknowledgment);
+    let last_lsn = simulation.get_last_lsn(a);
+    let write = simulation.submit_write(client, get_block_bytes(1));
+    simulation.wait_until(TIMEOUT, "the write has an LSN", |simulation| simulation.get_last_lsn(a) > last_lsn)?;
+    let opened_rule = simulation.add_rule(RuleAction::Copy, |envelope| {
+        matches!(envelope.message, Message::GuestReply(GuestReply { body: GuestReplyBody::Opened, .. }))
+    });
+    simulation.reset_connection(Address::Gateway(0), Address::Server(a));
+    simulation.run_for(SETTLE_DURATION)?;
+    assert!(simulation.get_held_messages(opened_rule).is_empty(), "the stream has opened before the write is saved");
+    simulation.disable_rule(acknowledgment_rule);
+    simulation.release_messages(acknowledgment_rule);
+    simulation.wait_for_success(TIMEOUT, write)?;
+    assert!(!simulation.get_held_messages(opened_rule).is_empty(), "the reset has caused no new stream");
     simulation.finish().map(drop)
 }
