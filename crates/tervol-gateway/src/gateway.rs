@@ -305,6 +305,7 @@ impl GatewayCore {
                 let generation = volume.get_generation();
                 let revision = volume.config.revision;
                 self.control_requests.start_detach(now, Detach { volume_id, generation, revision });
+                self.outputs.have_writers_changed = true;
                 return false;
             }
             volume.report_writer(now, self.boot_id, &mut self.outputs);

@@ -1,4 +1,4 @@
-//! Repeats the `RecordWriter` requests of this gateway's previous process, which the controllers may not have committed.
+//! Repeats the `RecordWriter` and `Detach` requests of this gateway's previous process, which the controllers may not have committed.
 //!
 //! Each request names its attachment generation, so it has no effect after a forced detach.
 
@@ -11,12 +11,16 @@ pub(crate) struct AttachmentWriters {
     pub cluster_id: ClusterId,
     pub volume_id: VolumeId,
     pub attachment: Attachment,
+    /// A record without writers stands for an unanswered detach.
     pub record: Option<WriterRecord>,
 }
 
 impl AttachmentWriters {
     pub fn build_request(&self) -> ControlRequest {
         let generation = self.attachment.generation;
+        if self.record.as_ref().is_some_and(|record| record.writers.is_empty()) {
+            return ControlRequest::Detach { volume_id: self.volume_id, generation };
+        }
         ControlRequest::RecordWriter { volume_id: self.volume_id, generation, writer: self.record.clone() }
     }
 

@@ -73,9 +73,12 @@ impl WriteAccess {
             .list_writers()
             .into_iter()
             .any(|other| other.peer.is_identified() && (other == writer || Some(other) == worker));
+        if is_recorded {
+            return None;
+        }
         // A client over TLS is identified by its name and address alone.
         let is_replaced = |other: &Writer| *other == Writer::UNRECORDED || *other == writer && is_remote(other);
-        let other_absent_writers = self.iter_absent_writers().filter(|other| !is_recorded && !is_replaced(other));
+        let other_absent_writers = self.iter_absent_writers().filter(|other| !is_replaced(other));
         // A worker whose parent has exited no longer has the identity of its earlier connections.
         let other_clients =
             self.connected_writers.iter().filter(|(id, _)| self.connected_workers.get(id) != Some(&writer));
@@ -232,6 +235,15 @@ mod tests {
             access.remove_client(client_id);
         }
         assert_eq!(access.list_writers(), []);
+    }
+
+    #[test]
+    fn readmit_writer_beside_connected_one_that_was_recorded_with_it() {
+        let [first, second, other] = [1, 2, 3].map(build_process);
+        let mut access = WriteAccess::new([first, second]);
+        access.add_client(CLIENT_IDS[0], second, None);
+        assert_eq!(access.find_conflicting_writer(first, None, false), None);
+        assert!(access.find_conflicting_writer(other, None, false).is_some());
     }
 
     #[test]

@@ -20,6 +20,8 @@ impl GatewayCore {
             return;
         }
         self.readers.handle_volume_change(&command);
+        // The command may finish a detach, which is saved with the writers.
+        self.outputs.have_writers_changed |= self.control_requests.has_attachment_changes();
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
             ControlCommand::VolumeDeleted { cluster_id, volume_id, .. } => {

@@ -1,6 +1,6 @@
 //! Admits one writer per volume among the clients that share this gateway's attachment.
 
-use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, VolumeId, Writer};
+use tervol_protocol::{AttachError, Attachment, NbdPeer, Timestamp, VolumeConfig, VolumeId, Writer, WriterRecord};
 
 use super::GatewayCore;
 use crate::attachment::{AttachedVolume, ClientPeer};
@@ -89,12 +89,20 @@ impl GatewayCore {
     }
 
     pub(crate) fn iter_attachment_writers(&self) -> impl Iterator<Item = AttachmentWriters> {
-        self.volumes.values().map(|volume| AttachmentWriters {
+        let detaches = self.control_requests.list_detaches().into_iter().filter_map(|detach| {
+            Some(AttachmentWriters {
+                cluster_id: self.control_requests.get_cluster_id()?,
+                volume_id: detach.volume_id,
+                attachment: Attachment { gateway_id: self.gateway_id, generation: detach.generation },
+                record: Some(WriterRecord { writers: Vec::new(), boot_id: self.boot_id }),
+            })
+        });
+        detaches.chain(self.volumes.values().map(|volume| AttachmentWriters {
             cluster_id: volume.config.cluster_id,
             volume_id: volume.config.volume_id,
             attachment: Attachment { gateway_id: self.gateway_id, generation: volume.get_generation() },
             record: volume.write_access.build_record(self.boot_id),
-        })
+        }))
     }
 
     /// While `is_paused`, clients wait for new attachments as if no controller answered.

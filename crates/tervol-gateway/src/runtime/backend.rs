@@ -3,6 +3,7 @@
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tervol_nbd::{
     Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError, ExportMemory,
@@ -10,6 +11,7 @@ use tervol_nbd::{
 use tervol_protocol::{AttachError, LatencyKind, NbdPeer, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
 use tokio::net::UnixStream;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use super::driver::{Mailbox, SharedCore};
 use super::export_filter::ExportFilter;
@@ -23,6 +25,10 @@ use crate::attachment::ClientPeer;
 use crate::gateway::pinned_name::strip_pin;
 use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name, split_locked_name};
 use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
+
+/// How long a client waits for the answer to another client's attach with another lock token.
+const LOCK_CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
@@ -96,6 +102,24 @@ impl VolumeBackend {
 
     /// Returns a read-only export.
     async fn attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
+        let deadline = Instant::now() + LOCK_CONFLICT_TIMEOUT;
+        let is_attached = || {
+            self.shards.select_shard(name, Arc::clone).lock_state().core.is_volume_attached(split_locked_name(name).0)
+        };
+        loop {
+            match self.try_attach_client(name, is_forced).await {
+                // The controllers may yet refuse the other client.
+                Err(ControlError::InUse { .. } | ControlError::Locked { .. })
+                    if Instant::now() < deadline && !is_attached() =>
+                {
+                    sleep(LOCK_RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
         let (sender, receiver) = oneshot::channel();
         let shard = self.shards.select_shard(name, Arc::clone);
         let (volume_name, _) = split_locked_name(name);

@@ -293,3 +293,59 @@ fn refuse_replaced_snapshot_after_abandoned_reconnection() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn finish_pending_detach_after_gateway_restart() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    drop(qemu.stdin.take());
+    assert!(qemu.wait()?.success());
+    // This attach ends after the controllers' timeout, by which the gateway has saved the detach.
+    wait_until(TIMEOUT, || {
+        let error = format!("{:#}", volume.connect().err().context("the volume is still attached")?);
+        error.contains("no controller answered").then_some(()).context(error)
+    })?;
+    cluster.kill_node("gateway-1")?;
+    cluster.start_all_nodes()?;
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn lock_volume_beside_pending_attach_that_is_refused() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.pause_node(name))?;
+    let threads = ["/missing?", "/missing+1?"].map(|name| {
+        let uri = uri.replace("/db?", name);
+        std::thread::spawn(move || NbdClient::connect(&uri).map(drop).unwrap_err().to_string())
+    });
+    // A client that is later than this passes too.
+    std::thread::sleep(Duration::from_millis(300));
+    controllers.iter().try_for_each(|name| cluster.resume_node(name))?;
+    for thread in threads {
+        let error = thread.join().unwrap();
+        assert!(!error.contains("locked"), "error={error}");
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_until_each_lost_connection_has_returned() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut lost_writers = [volume.connect()?, volume.connect()?];
+    lost_writers.iter_mut().try_for_each(|writer| writer.write_at(0, &[1]))?;
+    cluster.restart_node("gateway-1")?;
+    wait_until(TIMEOUT, || volume.connect())?.write_at(0, &[1])?;
+    tervol_harness::known_issue::expect_known_failure("a second process has written", || {
+        write_from_other_process(&volume.uri).err().map(drop).context("a second process has written")
+    })?;
+    cluster.close();
+    Ok(())
+}
