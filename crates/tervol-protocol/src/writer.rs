@@ -68,6 +68,7 @@ pub struct Writer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterRecord {
     /// Sorted, and not empty. Only a multi-writer volume, a shared lock token or a process with forked workers has several.
+    /// A restarted gateway repeats a writer for each of its lost connections.
     pub writers: Vec<Writer>,
     /// The gateway's process that reported `writers`.
     pub boot_id: BootId,

@@ -25,9 +25,11 @@ impl From<NbdPeer> for ClientPeer {
 pub(crate) struct WriteAccess {
     connected_writers: BTreeMap<ClientId, Writer>,
     connected_workers: BTreeMap<ClientId, Writer>,
-    /// They lost their connections without closing them, so they may reconnect and resend writes at any time. An identified
-    /// process remains until its first request, because it may abandon a handshake and try again.
-    absent_writers: BTreeSet<Writer>,
+    /// They lost their connections without closing them, so they may reconnect and resend writes at any time. The values
+    /// count those connections, which matters only for an identified process.
+    absent_writers: BTreeMap<Writer, usize>,
+    /// Each replaces a lost connection of its process at its first request. Until then it may abandon its handshake.
+    returning_clients: BTreeSet<ClientId>,
     /// Each looks like an absent writer, but may be another process until it has written.
     unconfirmed_clients: BTreeSet<ClientId>,
 }
@@ -45,16 +47,19 @@ fn is_same_writer(left: Writer, right: Writer) -> bool {
 }
 
 impl WriteAccess {
+    /// `absent_writers` has one item for each lost connection.
     pub fn new(absent_writers: impl IntoIterator<Item = Writer>) -> Self {
-        Self { absent_writers: absent_writers.into_iter().collect(), ..Self::default() }
+        let mut access = Self::default();
+        absent_writers.into_iter().for_each(|writer| *access.absent_writers.entry(writer).or_default() += 1);
+        access
     }
 
     /// Replaces an earlier version's record of the absent `writer`, which lacks the PID namespace.
     pub fn upgrade_record(&mut self, writer: Writer) {
         let is_match = |other: &Writer| other.lock_token == writer.lock_token && writer.peer.matches_record(other.peer);
-        if self.absent_writers.iter().any(is_match) {
-            self.absent_writers.retain(|other| !is_match(other));
-            self.absent_writers.insert(writer);
+        let counts = self.absent_writers.extract_if(.., |other, _| is_match(other)).map(|(_, count)| count);
+        if let Some(connection_count) = counts.max() {
+            self.absent_writers.insert(writer, connection_count);
         }
     }
 
@@ -87,8 +92,11 @@ impl WriteAccess {
 
     pub fn add_client(&mut self, client_id: ClientId, writer: Writer, worker: Option<Writer>) {
         let is_unconfirmed = self.unconfirmed_clients.iter().any(|id| self.find_writer(*id) == Some(writer));
-        if !writer.peer.is_identified() && (self.absent_writers.remove(&writer) || is_unconfirmed) {
+        if !writer.peer.is_identified() && (self.absent_writers.remove(&writer).is_some() || is_unconfirmed) {
             self.unconfirmed_clients.insert(client_id);
+        }
+        if worker.iter().chain([&writer]).any(|writer| self.absent_writers.contains_key(writer)) {
+            self.returning_clients.insert(client_id);
         }
         self.connected_writers.insert(client_id, writer);
         self.connected_workers.extend(worker.map(|worker| (client_id, worker)));
@@ -96,13 +104,14 @@ impl WriteAccess {
 
     /// A request shows that the client has completed its handshake.
     pub fn record_request(&mut self, client_id: ClientId) {
-        if self.absent_writers.is_empty() {
+        if !self.returning_clients.remove(&client_id) {
             return;
         }
         let writers = self.connected_writers.get(&client_id).into_iter().chain(self.connected_workers.get(&client_id));
         for writer in writers.filter(|writer| writer.peer.is_identified()) {
-            self.absent_writers.remove(writer);
+            self.absent_writers.entry(*writer).and_modify(|count| *count = count.saturating_sub(1));
         }
+        self.absent_writers.retain(|_, count| *count > 0);
     }
 
     /// Returns `None` if the client may not write.
@@ -125,7 +134,7 @@ impl WriteAccess {
             let writer = self.connected_writers.get(&client_id);
             self.unconfirmed_clients.retain(|id| self.connected_writers.get(id) != writer);
         }
-        self.absent_writers.remove(&Writer::UNRECORDED)
+        self.absent_writers.remove(&Writer::UNRECORDED).is_some()
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {
@@ -134,17 +143,24 @@ impl WriteAccess {
         }
         self.connected_writers.remove(&client_id);
         self.connected_workers.remove(&client_id);
+        self.returning_clients.remove(&client_id);
     }
 
     /// Returns `None` if the client may not write.
     pub fn mark_client_absent(&mut self, client_id: ClientId) -> Option<Writer> {
         let writer = self.connected_writers.remove(&client_id)?;
-        self.absent_writers.extend(self.connected_workers.remove(&client_id));
+        if writer.peer.is_identified() {
+            let lost_count = usize::from(!self.returning_clients.remove(&client_id));
+            for writer in self.connected_workers.remove(&client_id).into_iter().chain([writer]) {
+                self.absent_writers.entry(writer).and_modify(|count| *count += lost_count).or_insert(1);
+            }
+            return Some(writer);
+        }
         // On a multi-writer volume, it may have reconnected already.
         let equal_clients = self.connected_writers.iter().filter(|(_, other)| **other == writer).map(|(id, _)| *id);
         if equal_clients.clone().next().is_none() {
-            self.absent_writers.insert(writer);
-        } else if !writer.peer.is_identified() {
+            self.absent_writers.insert(writer, 1);
+        } else {
             self.unconfirmed_clients.extend(equal_clients);
         }
         Some(writer)
@@ -159,11 +175,19 @@ impl WriteAccess {
     }
 
     pub fn has_unrecorded_writer(&self) -> bool {
-        self.absent_writers.contains(&Writer::UNRECORDED)
+        self.absent_writers.contains_key(&Writer::UNRECORDED)
     }
 
+    /// Repeats a writer for each of its lost connections.
     pub fn iter_absent_writers(&self) -> impl Iterator<Item = Writer> {
-        self.absent_writers.iter().copied()
+        self.absent_writers.iter().flat_map(|(writer, count)| std::iter::repeat_n(*writer, *count))
+    }
+
+    /// Returns the writer and any worker of each open connection that no lost one already accounts for.
+    fn iter_established_writers(&self) -> impl Iterator<Item = Writer> {
+        let connections = self.connected_writers.iter().chain(&self.connected_workers);
+        let is_returning = |id, writer| self.returning_clients.contains(id) && self.absent_writers.contains_key(writer);
+        connections.filter(move |(id, writer)| !is_returning(*id, *writer)).map(|(_, writer)| *writer)
     }
 
     pub fn find_absent_remote_writer(&self) -> Option<Writer> {
@@ -174,7 +198,10 @@ impl WriteAccess {
     pub fn list_writers_absent_after_restart(&self) -> Vec<Writer> {
         let unconfirmed_writers = self.unconfirmed_clients.iter().filter_map(|id| self.find_writer(*id));
         let remote_writers = self.connected_writers.values().copied().filter(is_remote);
-        remote_writers.chain(unconfirmed_writers).chain(self.iter_absent_writers()).collect()
+        // The successor takes each inherited connection of an absent process for a returning one.
+        let inherited_writers =
+            self.iter_established_writers().filter(|writer| self.absent_writers.contains_key(writer));
+        remote_writers.chain(unconfirmed_writers).chain(inherited_writers).chain(self.iter_absent_writers()).collect()
     }
 
     /// Returns the writers that the gateway's next process must wait for, sorted.
@@ -183,6 +210,13 @@ impl WriteAccess {
             .iter_absent_writers()
             .chain(self.connected_writers.values().chain(self.connected_workers.values()).copied());
         BTreeSet::from_iter(writers).into_iter().collect()
+    }
+
+    /// Like [`Self::build_record`], but repeats a writer for each connection that a crash would leave lost.
+    pub fn build_connection_record(&self, boot_id: BootId) -> Option<WriterRecord> {
+        let mut writers = Vec::from_iter(self.iter_absent_writers().chain(self.iter_established_writers()));
+        writers.sort_unstable();
+        (!writers.is_empty()).then_some(WriterRecord { writers, boot_id })
     }
 
     /// Returns `None` if there is no writer.
@@ -244,6 +278,29 @@ mod tests {
         access.add_client(CLIENT_IDS[0], second, None);
         assert_eq!(access.find_conflicting_writer(first, None, false), None);
         assert!(access.find_conflicting_writer(other, None, false).is_some());
+    }
+
+    #[test]
+    fn count_lost_connections_across_crash_and_reload() {
+        let writer = build_process(1);
+        let connect_client = |writers: Vec<Writer>, has_request: bool| {
+            let mut access = WriteAccess::new(writers);
+            access.add_client(CLIENT_IDS[0], writer, None);
+            if has_request {
+                (0..2).for_each(|_| access.record_request(CLIENT_IDS[0]));
+            }
+            assert_eq!(access.build_connection_record(BootId(1)).unwrap().writers, [writer; 2]);
+            access
+        };
+        connect_client(vec![writer; 2], false);
+        let access = connect_client(vec![writer; 2], true);
+        let mut access = connect_client(access.list_writers_absent_after_restart(), true);
+        access.remove_client(CLIENT_IDS[0]);
+        assert_eq!(access.list_writers(), [writer]);
+        access.add_client(CLIENT_IDS[1], writer, None);
+        access.record_request(CLIENT_IDS[1]);
+        access.remove_client(CLIENT_IDS[1]);
+        assert_eq!(access.list_writers(), []);
     }
 
     #[test]

@@ -101,7 +101,7 @@ impl GatewayCore {
             cluster_id: volume.config.cluster_id,
             volume_id: volume.config.volume_id,
             attachment: Attachment { gateway_id: self.gateway_id, generation: volume.get_generation() },
-            record: volume.write_access.build_record(self.boot_id),
+            record: volume.write_access.build_connection_record(self.boot_id),
         }))
     }
 
@@ -139,10 +139,8 @@ impl GatewayCore {
         // A record of this process may list a writer that has closed its connections, if the new attachment has preceded the detach.
         let record = config.find_writer_record(self.gateway_id);
         let record = record.filter(|record| volume.is_none() && record.boot_id != self.boot_id);
-        passed_writers
-            .chain(absent_writers)
-            .chain(record.into_iter().flat_map(|record| record.writers.clone()))
-            .collect()
+        let writers = Vec::from_iter(passed_writers.chain(absent_writers));
+        record.filter(|_| writers.is_empty()).map_or(writers, |record| record.writers.clone())
     }
 
     pub(crate) fn find_client_volume(&mut self, client_id: ClientId) -> Option<&mut AttachedVolume> {

@@ -343,9 +343,9 @@ fn keep_volume_until_each_lost_connection_has_returned() -> Result<()> {
     lost_writers.iter_mut().try_for_each(|writer| writer.write_at(0, &[1]))?;
     cluster.restart_node("gateway-1")?;
     wait_until(TIMEOUT, || volume.connect())?.write_at(0, &[1])?;
-    tervol_harness::known_issue::expect_known_failure("a second process has written", || {
-        write_from_other_process(&volume.uri).err().map(drop).context("a second process has written")
-    })?;
+    assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    volume.connect()?.write_at(0, &[1])?;
+    wait_until_detached(&cluster, "db")?;
     cluster.close();
     Ok(())
 }
