@@ -65,10 +65,11 @@ fn keep_volume_for_writer_whose_stalled_connection_was_closed() -> Result<()> {
     let write_header = [b"\x25\x60\x95\x13\0\0\0\x01".as_slice(), &[0; 16], &(32_u32 << 20).to_be_bytes()].concat();
     let mut socket = std::os::unix::net::UnixStream::connect(socket_path)?;
     socket.write_all(&[handshake, &write_header, &vec![0; 8 << 20]].concat())?;
-    // The second read takes the readers' reserve, and the third waits for the memory of the incomplete write.
+    // The second read waits for the memory of the incomplete write.
+    let other_volume = cluster.create_volume("other", 32 * MIB)?;
     let mut readers = Vec::new();
-    for _ in 0..3 {
-        let (mut sender, receiver) = NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?.split();
+    for _ in 0..2 {
+        let (mut sender, receiver) = other_volume.connect()?.split();
         sender.send_request(1, tervol_nbd::client::Command::Read { offset: 0, length: 32 << 20 })?;
         readers.push((sender, receiver));
     }
