@@ -336,3 +336,23 @@ async fn deliver_a_prefix_and_a_disconnect_when_the_sender_closes_during_large_f
     let expected = messages.into_iter().map(|message| NetworkEvent::Message { source, message });
     assert!(expected.take(second.events.len()).eq(second.events), "the messages are no prefix of those sent");
 }
+
+#[tokio::test]
+async fn enforce_acknowledged_revocation_despite_equal_version_from_previous_cluster() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let source = gateway.id;
+    gateway.credentials.merge_revocations([], 1);
+    leader.network.set_leader_term(Some(1));
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.has_received(source, build_control_request(1))).await;
+
+    let identity = Identity::new("leaked", Role::NbdClient);
+    let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
+    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 1 };
+    leader.credentials.merge_revocations([revocation], 1);
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.credentials.get_acknowledged_version(source) == 1)
+        .await;
+    assert!(gateway.credentials.check_certificate(&certificate).is_err());
+}

@@ -105,7 +105,8 @@ impl AccessMonitor {
                 if *after_version > own_version {
                     let request = ControlRequest::GetRevocations { after_version: own_version };
                     link.enqueue_message(Message::ControlRequest(Box::new(request)));
-                } else if *version > own_version {
+                } else if *version > own_version || !revocations.is_empty() {
+                    // An equal `own_version` may be that of another cluster too.
                     self.credentials.merge_revocations(revocations.iter().cloned(), *version);
                 }
             }

@@ -1,8 +1,10 @@
 //! Every wire and disk format refuses another version, and names both.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::compute_checksum;
 use tervol_transport::Role;
 
@@ -64,4 +66,27 @@ fn refuse_other_versions() -> Result<()> {
     assert_error(cluster.start_node("controller-1"), "format_version=9999 is not supported: expected");
     cluster.close();
     Ok(())
+}
+
+/// A gateway of an earlier node protocol is in this state permanently once the servers are upgraded.
+#[test]
+fn reload_gateway_while_no_server_answers_a_write() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut client = cluster.create_volume("db", MIB)?.connect()?;
+    let servers = cluster.list_node_names("server")?;
+    servers.iter().try_for_each(|server| cluster.pause_node(server))?;
+    let writer = std::thread::spawn(move || client.write_at(0, &[1; 4096]));
+    // A write that arrives after the signal only causes an unexpected pass.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    std::thread::sleep(Duration::from_secs(3));
+    let log = fs::read_to_string(cluster.get_cluster_directory().join("logs/gateway-1.log"))?;
+    servers.iter().try_for_each(|server| cluster.resume_node(server))?;
+    writer.join().expect("the writer does not panic")?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    cluster.close();
+    expect_known_failure("the reload waits for the write", || {
+        anyhow::ensure!(log.contains("graceful restart completed"), "the reload waits for the write");
+        Ok(())
+    })
 }
