@@ -252,7 +252,7 @@ All are new, and on the page controller-recovery.
 | ID | Promise | Page |
 |---|---|---|
 | A1 | Followers return 503 `not_leader`, and errors have the listed statuses | api |
-| A2 | A request with an `idempotency_token` runs once, within 64 snapshot operations and 64 other changes of a volume, and 1,024 deletions | api |
+| A2 | A request with an `idempotency_token` runs once, within 64 snapshot operations and 64 other changes of a volume, 1,024 deletions and 8,192 other requests | api |
 | A3 | `volume_id` keeps a retry off a later volume of that name, and IDs are unique | api, openapi.json |
 | A4 | A change ends or returns `timeout` within 20 s | api |
 | A5 | A creation, clone or `set-primary` returns once its primary is elected | openapi.json |
@@ -270,9 +270,9 @@ All are new, and on the page controller-recovery.
 | G1 | Everything on the network but metrics is mutual TLS 1.3 | security |
 | G2 | A port admits only its roles, and `read-only` only GET | security |
 | G3 | Controllers and servers confine a gateway to its grants | security |
-| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. One failed pattern does not prevent the removal of the others | security |
+| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. An NBD client's revocation waits for the gateways. One failed pattern does not prevent the removal of the others | security |
 | G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
-| G6 | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
+| G6† | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
 | G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
 | G8 | A TLS client is confined to its patterns, and shares a volume with no other name or the socket | security |
 | G9 | Credentials, guest data and by default the socket have mode 0600, and data directories 0700. **Unstated:** the mode of exports and streams | security, configuration |
@@ -282,7 +282,7 @@ All are new, and on the page controller-recovery.
 | G13 | *New.* `socket_isolates_users` confines the user `NAME` to `NAME` and `NAME.*` | security |
 | G14 | *New.* Breaking a guest by `grant remove` or `credentials revoke` needs `--force`, as does revoking an unknown name | security |
 | G15 | *New.* NBD over TLS uses only ChaCha20-Poly1305, which needs no key update | security |
-| G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start | security |
+| G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start. **Weaker:** on a gateway, the leader's list now replaces the stored entries of servers | security |
 | G17 | *New.* A revoked gateway is detached and fenced, unless it has used newer credentials or `--older-than` names some | security |
 
 ## Status and events
