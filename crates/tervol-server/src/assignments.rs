@@ -11,7 +11,9 @@ use tervol_replication::Replica;
 
 use crate::clones::{clone_stored_replica, iter_origin_holders};
 use crate::effects::ReplicaKey;
-use crate::inventory::{compute_last_state, describe_displaced_replica, get_last_position, seal_replicas};
+use crate::inventory::{
+    compute_last_state, describe_displaced_replica, get_last_position, remove_invalid_seal, seal_replicas,
+};
 use crate::replicas::ReplicaSet;
 
 pub(crate) struct Assignments {
@@ -41,7 +43,8 @@ pub(crate) struct Assignments {
 }
 
 impl Assignments {
-    pub fn new(server_id: ServerId, recovered: Vec<StoredReplica>) -> Self {
+    pub fn new(server_id: ServerId, mut recovered: Vec<StoredReplica>) -> Self {
+        recovered.iter_mut().for_each(remove_invalid_seal);
         let cluster_id = recovered.first().map(|replica| replica.header.cluster_id);
         let max_revision = recovered.iter().map(find_max_revision).max().unwrap_or_default();
         let config_position = recovered.iter().map(|replica| replica.header.config_position).max().unwrap_or_default();
