@@ -13,7 +13,7 @@ registrations already advance the restored counter.
 
 **Cost.** One WAL entry per replica and config, for which no acknowledgment waits. Server format 3, controller format 4 and node protocol 3.
 
-**Limits.** A change that no remaining replica has stored leaves no evidence, such as a purge or the removal of an unused grant. The state keeps
+**Limits.** A change that no remaining replica has stored leaves no evidence, such as a purge or a server's mode. The state keeps
 65,536 timelines, and does not check older revisions. A leader that resumes from a copy of its memory continues its timeline.
 
 **Tests.** `refuse_restored_controllers_that_lack_a_*`, the simulator's `refuse_controllers_with_greater_ids_that_lack_a_*`, and
@@ -25,7 +25,4 @@ A later model tester restored controllers that only three of seven servers refus
 the older volume's replicas as surplus copies of the newer one.
 
 Creations and clones are now refused while any connected server has a newer state of this cluster (`create_no_volume_while_a_server_has_a_newer_state`). One such server can
-therefore stop them. If all servers of the lost volume are offline, its ID is still reused: `reuse_no_volume_id_after_a_restore` is an expected failure.
-
-A random gap in the revisions at each new timeline would make that unlikely, and was not tried. It would use up a generation's revisions sooner. A recovery could instead keep
-replicas apart whose timelines have diverged.
+therefore stop them. A [random gap](restored-controllers-reused-ids.md) covers the case that all servers of the lost volume are offline.

@@ -28,6 +28,10 @@ impl RemovedReplicas {
         self.volume_ids.values().copied()
     }
 
+    pub fn contains_replica(&self, replica_id: ReplicaId, volume_id: VolumeId) -> bool {
+        self.volume_ids.get(&replica_id) == Some(&volume_id)
+    }
+
     pub fn insert_replica(&mut self, replica_id: ReplicaId, volume_id: VolumeId) {
         self.volume_ids.insert(replica_id, volume_id);
         if self.volume_ids.len() > MAX_REMOVED_REPLICA_COUNT
@@ -66,7 +70,7 @@ impl ReplicaEvidence {
         // The server's inventory has reported the replicas of earlier generations, and only the operator discards them.
         Revision(self.replica_id.0).get_generation() >= state_revision.get_generation()
             && self.replica_id > removed.max_unlisted_id
-            && removed.volume_ids.get(&self.replica_id) != Some(&self.volume_id)
+            && !removed.contains_replica(self.replica_id, self.volume_id)
     }
 }
 

@@ -210,6 +210,7 @@ impl Transaction<'_> {
         // Until here the entry has provided the name for the events.
         self.state.access.grants.retain(|_, grants| !grants.is_empty());
         self.remove_ungranted_reader(gateway_id);
+        self.publish_grant_removal(pattern);
         Some(())
     }
 

@@ -241,8 +241,9 @@ pub enum Command {
         holder: String,
         serial: u64,
     },
-    /// Every leader starts with this command, and with a random `timeline_id`.
-    StartTimeline {
+    /// Only in entries of format version 4.
+    #[serde(rename = "StartTimeline")]
+    StartTimelineWithoutGap {
         timeline_id: tervol_protocol::TimelineId,
     },
     /// How long each lost server has been lost, for the next leader. The leader corrects the effect of a stale one.
@@ -255,6 +256,11 @@ pub enum Command {
     /// Completes a request that has nothing left to change.
     RecordToken {
         token: u64,
+    },
+    /// Every leader starts with this command, and with a random `timeline_id`.
+    #[serde(rename = "StartTimelineWithGap")]
+    StartTimeline {
+        timeline_id: tervol_protocol::TimelineId,
     },
 }
 

@@ -258,7 +258,14 @@ impl Transaction<'_> {
         let reconstruction = &mut state.reconstruction;
         server.mode = reconstruction.surviving_modes.remove(&server.registration.name).unwrap_or(server.mode);
         let is_unclaimed = |entry: &&InventoryEntry| {
-            state.volumes.get(&entry.volume_id).is_none_or(|record| record.find_server(entry.replica_id).is_none())
+            // A returning disk reports again the replicas that were claimed and have been replaced since.
+            let is_removed = state.timelines.has_format_5_rules
+                && server.removed_replicas.contains_replica(entry.replica_id, entry.volume_id);
+            !is_removed
+                && state
+                    .volumes
+                    .get(&entry.volume_id)
+                    .is_none_or(|record| record.find_server(entry.replica_id).is_none())
         };
         let unclaimed_ids = reconstruction.reported_servers.entry(server_id).or_default();
         for entry in inventory.replicas.iter().filter(is_unclaimed) {

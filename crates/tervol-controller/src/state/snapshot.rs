@@ -237,7 +237,7 @@ impl Transaction<'_> {
         {
             return None;
         }
-        let id = Revision(self.allocate_id());
+        let id = Revision(self.allocate_global_id());
         let existing_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
         let action = match command.kind {
             SnapshotCommandKind::Create | SnapshotCommandKind::ReversibleRollback => {

@@ -101,7 +101,8 @@ impl Transaction<'_> {
                 self.choose_first_revision();
                 self.enable_fences()
             }
-            Command::StartTimeline { timeline_id } => self.start_timeline(*timeline_id),
+            Command::StartTimeline { timeline_id } => self.start_timeline_with_gap(*timeline_id),
+            Command::StartTimelineWithoutGap { timeline_id } => self.start_timeline(*timeline_id),
             Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {

@@ -102,7 +102,7 @@ impl Transaction<'_> {
         {
             return None;
         }
-        let volume_id = VolumeId::new(Revision(self.allocate_id()), shard_key);
+        let volume_id = VolumeId::new(Revision(self.allocate_global_id()), shard_key);
         let members: Vec<_> =
             servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
         self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);

@@ -229,17 +229,14 @@ fn create_no_volume_while_a_server_has_a_newer_state() {
 
 /// The second fixture is a restored copy of the first, and reaches no server of the first one's volume.
 #[test]
-fn reuse_no_volume_id_after_a_restore() -> anyhow::Result<()> {
+fn reuse_no_volume_id_after_a_restore() {
     let volume_ids = [(101, "first"), (102, "second")].map(|(timeline_id, name)| {
         let mut fixture = Fixture::new(3);
         fixture.commit(Command::StartTimeline { timeline_id: TimelineId(timeline_id) });
         fixture.create_volume(name).unwrap();
         fixture.core.get_state().find_volume(name).unwrap().config.volume_id
     });
-    tervol_harness::known_issue::expect_known_failure("two volumes have one ID", || {
-        anyhow::ensure!(volume_ids[0] != volume_ids[1], "two volumes have one ID");
-        Ok(())
-    })
+    assert_ne!(volume_ids[0], volume_ids[1]);
 }
 
 #[test]

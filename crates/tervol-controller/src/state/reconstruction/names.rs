@@ -15,7 +15,9 @@ impl ClusterState {
         let find_claim = |volume_id: VolumeId| {
             let evidence = self.collect_evidence(volume_id);
             let name = evidence.find_name()?;
-            Some((evidence.find_name_revision(name).max(volume_id.get_revision()), name, volume_id))
+            // Restored controllers that lack a purge go on raising the revision of that volume.
+            let may_have_data = !self.timelines.has_format_5_rules || evidence.may_have_data(self);
+            Some(((may_have_data, evidence.find_name_revision(name).max(volume_id.get_revision())), name, volume_id))
         };
         let is_candidate = |volume_id: &VolumeId| {
             self.has_timeline()

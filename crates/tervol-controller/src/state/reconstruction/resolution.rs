@@ -47,6 +47,13 @@ impl<'a> Evidence<'a> {
         entries.map(|entry| entry.config_revision).chain(config_revision).max().unwrap_or_default()
     }
 
+    /// Returns false if all reported replicas are empty and incomplete, and at most one member's server has yet to report.
+    pub fn may_have_data(&self, state: &ClusterState) -> bool {
+        let members = self.find_newest_config().into_iter().flat_map(|config| &config.members);
+        self.replicas.iter().any(|replica| replica.entry.can_vote || replica.entry.last_position.lsn.0 > 0)
+            || members.filter(|member| state.is_inventory_required(member.location.server_id)).count() >= 2
+    }
+
     /// The surviving record decides only if all headers are of an older format.
     fn has_unfinished_import(&self) -> bool {
         let mut entries = self.replicas.iter().map(|replica| &replica.entry);

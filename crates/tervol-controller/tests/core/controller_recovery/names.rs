@@ -157,3 +157,16 @@ fn pass_no_grant_of_missing_volume_through_second_recovery() {
         assert!(!state.is_granted(GatewayId::from_name(TENANT), "db"), "is_discarded={is_discarded}");
     }
 }
+
+/// The survivor was restored from a copy that precedes its volume's purge, and may have created empty replicas of it.
+#[test]
+fn give_name_to_volume_with_data_despite_later_revision_of_purged_one() {
+    let (survivor, volume_id) = build_survivor();
+    let config_revision = survivor.get_revision();
+    let entries =
+        [build_entry(1, 5), InventoryEntry { volume_id, config_revision, can_vote: false, ..build_entry(0, 0) }];
+    for (survivor, entries) in [(Some(&survivor), &entries[..1]), (Some(&survivor), &entries), (None, &entries)] {
+        let state = recover_state(survivor, entries);
+        assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(1)));
+    }
+}
