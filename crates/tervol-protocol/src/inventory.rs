@@ -4,14 +4,11 @@
 //! value recurs, whatever the lost controllers had allocated. A cluster runs in even generations. The odd one before
 //! each only seals the replicas while their inventory is taken.
 
-mod membership;
-
 use serde::{Deserialize, Serialize};
 
-pub use self::membership::StoredMembership;
 use crate::{
     AttachmentGeneration, BootId, ClusterId, Coverage, Epoch, Position, ReplicaHeader, ReplicaId, Revision,
-    VolumeConfig, VolumeId, VolumeState,
+    StoredMembership, VolumeConfig, VolumeId, VolumeState,
 };
 
 const GENERATION_SHIFT: u32 = 36;
@@ -125,6 +122,17 @@ impl InventoryEntry {
             config_revision: header.config_position.revision,
             has_unfinished_import: header.has_unfinished_import,
             membership: header.membership.clone(),
+        }
+    }
+}
+
+impl From<&VolumeConfig> for StoredMembership {
+    fn from(config: &VolumeConfig) -> Self {
+        Self {
+            epoch: config.epoch,
+            primary_id: config.primary.map(|primary| primary.replica_id),
+            member_ids: config.members.iter().map(|member| member.location.replica_id).collect(),
+            learner_ids: config.learners.iter().map(|learner| learner.location.replica_id).collect(),
         }
     }
 }

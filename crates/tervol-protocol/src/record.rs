@@ -134,7 +134,16 @@ pub struct ReplicaHeader {
     pub has_unfinished_import: bool,
     /// As of `config_position`. `None` if the replica has applied no config since server format 3.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
-    pub membership: Option<Box<crate::StoredMembership>>,
+    pub membership: Option<Box<StoredMembership>>,
+}
+
+/// The part of a config from which a controller recovery learns which replicas it must wait for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredMembership {
+    pub epoch: Epoch,
+    pub primary_id: Option<ReplicaId>,
+    pub member_ids: Vec<ReplicaId>,
+    pub learner_ids: Vec<ReplicaId>,
 }
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the
