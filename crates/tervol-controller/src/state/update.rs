@@ -62,7 +62,17 @@ impl VolumeRecord {
             || self.reserved_gateway.as_ref().is_some_and(|name| GatewayId::from_name(name) != gateway_id)
     }
 
-    pub(crate) fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+    /// Adds the checks that a replay must not apply, because released builds have logged updates without them.
+    pub(crate) fn validate_new_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+        // A forced reservation for the destination has fenced the source, which therefore cannot resume.
+        let is_destination_reserved = self.handoff_gateway.is_some() && self.handoff_gateway == self.reserved_gateway;
+        if *update == VolumeUpdate::CancelHandoff && is_destination_reserved {
+            return Err(ApiError::NoHandoff { name: self.config.name.clone() });
+        }
+        self.validate_update(update)
+    }
+
+    fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
         let config = &self.config;
         let name = self.config.name.clone();
         let identify_gateway = |gateway: &String| match validate_name(gateway) {

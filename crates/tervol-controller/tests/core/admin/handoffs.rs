@@ -89,6 +89,16 @@ fn complete_handoff_at_attach_if_source_has_only_reservation() {
 }
 
 #[test]
+fn refuse_cancellation_after_forced_reservation_for_destination() {
+    let mut fixture = create_pending_handoff();
+    reserve_volume(&mut fixture, 2, true);
+    let result = update_volume(&mut fixture, VolumeUpdate::CancelHandoff);
+    assert_eq!(result, Err(ApiError::NoHandoff { name: "db".into() }));
+    attach_gateway(&mut fixture, 2).unwrap();
+    assert_destination_is_holder(&mut fixture);
+}
+
+#[test]
 fn end_unused_handoff_when_source_detaches() {
     let mut fixture = create_pending_handoff();
     detach_holder(&mut fixture);
