@@ -200,8 +200,8 @@ All are new, and on the page controller-recovery.
 | S2 | A snapshot has all writes acknowledged before its command, and none sent after it | snapshots |
 | S3 | Its content is immutable | guarantees |
 | S4† | The commands tolerate a rebuild or one absent replica, up to 250 snapshots. **Weaker:** a rollback now needs a free slot or `--purge`, and a clone two active servers of its source | snapshots, CHANGELOG |
-| S5 | Reading one takes a grant and one member, but no attachment. **Weaker:** a snapshot created just before that member's crash needs a second one | snapshots |
-| S6† | Open exports get EIO after the deletion of their snapshot. **Weaker:** the manual now excepts a gateway that is partitioned together with its replica. **Unstated:** the error after the removal of their grant | snapshots |
+| S5 | Reading one takes a grant and one member, but no attachment. **Weaker:** a snapshot created just before that member's crash needs a second one, and so does every read without the controllers | snapshots |
+| S6† | Open exports get EIO after the deletion of their snapshot. **Weaker:** the manual now excepts a gateway that is partitioned together with a deposed leader, or with two replicas of a deleted volume. **Unstated:** the error after the removal of their grant | snapshots |
 | S7 | A rollback restores the content, and keeps the size and every snapshot | snapshots |
 | S8 | It is refused beside a client, and fences all earlier attachments; new clients wait for it. **Weaker:** all of them waited; beyond 16 per gateway, the oldest now fail after 10 s | snapshots, architecture |
 | S9 | A clone has only the snapshot's size and content, and no operation on the source changes it | snapshots |
@@ -341,7 +341,7 @@ All are new, and on the page controller-recovery.
 | X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
 | X39 | *New.* Earlier builds cannot open upgraded directories | U1 | CHANGELOG |
 | X40 | *New.* Restored controllers are not detected if no replica has stored the change that they lack | D16 | controller-recovery |
-| X41 | *New.* A gateway cannot see a process of another PID namespace exit, and before Linux 6.9 any such process can replace a disconnected writer | M9, M11 | guests |
+| X41 | *New.* A gateway cannot see a process of another PID namespace exit, and before Linux 6.9 no such process can reconnect as the writer | M9, M11 | guests |
 | X42 | *New.* While the socket's directory is full, readers without IDs are refused and writers need the controllers; while it is read-only, writers are refused too | D14, N11 | guests |
 | X43 | *New.* Release 0.1.0 recorded no writers, so a new process can take a volume that it left attached after 17 s | M9, U5 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |

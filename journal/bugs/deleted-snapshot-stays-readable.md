@@ -13,8 +13,6 @@ a new listing. A gateway also refreshes its listings after a lost connection to 
 
 **Cost.** Up to 200 ms per read while the snapshot's deletion is pending.
 
-**Limit.** A gateway that is cut off together with its replica still reads the snapshot's correct content. To both, that looks like an outage of all other nodes, in which
-one replica must suffice. To the controllers it looks like two dead nodes, which must not block a deletion. Only a lease could resolve that, by giving up the first case.
-`fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica` shows it as an expected failure.
+A gateway that is cut off together with its replica needed [another fix](partitioned-gateway-reads-deleted-snapshot.md).
 
 **Tests.** `fail_read_of_deleted_snapshot_on_partitioned_replica` and `confirm_each_read_with_a_listing_while_deletion_is_pending`.

@@ -1,5 +1,7 @@
 //! One client's read-only view of a snapshot. It holds no attachment, and fails over between the in-sync replicas.
 
+mod confirmation;
+
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
@@ -7,6 +9,7 @@ use tervol_protocol::{
     SnapshotAction, SnapshotId, SnapshotListing, SnapshotSummary, Timestamp, VolumeConfig,
 };
 
+use self::confirmation::Confirmations;
 use crate::outputs::Outputs;
 use crate::request_queue::RequestQueue;
 use crate::timeouts::Timeouts;
@@ -37,6 +40,7 @@ pub(crate) struct SnapshotReader {
     pub is_listing_stale: bool,
     /// The snapshot may be gone, so nothing is sent until a listing of at least this revision has arrived.
     awaited_revision: Option<Revision>,
+    confirmations: Confirmations,
 }
 
 impl SnapshotReader {
@@ -58,6 +62,7 @@ impl SnapshotReader {
             damage_times: BTreeMap::new(),
             is_listing_stale: false,
             awaited_revision: None,
+            confirmations: Confirmations::default(),
         }
     }
 
@@ -124,6 +129,9 @@ impl SnapshotReader {
     }
 
     pub fn handle_reply(&mut self, now: Timestamp, reply: ReaderReply, outputs: &mut Outputs) {
+        if reply.tag.is_confirmation() {
+            return self.finish_confirmation(now, reply.tag.attempt, outputs);
+        }
         // A snapshot never changes, so an earlier attempt's data is valid. On a busy disk, no other may ever arrive.
         let is_usable = reply.tag.attempt == self.attempt || matches!(reply.result, Some(Ok(_)));
         if !is_usable || !self.unanswered_operations.contains_key(&reply.tag.sequence) {
@@ -138,7 +146,7 @@ impl SnapshotReader {
                 self.last_progress = now;
                 self.outage_start = None;
                 self.remove_operation(reply.tag.sequence);
-                self.queue.finish_operation(now, reply.tag.sequence, result, outputs);
+                self.finish_once_confirmed(now, reply.tag.sequence, result, outputs);
             }
             // The server may be just about to learn of this reader or of the snapshot.
             None if self.outage_start.is_none() => self.schedule_retry(now, outputs),

@@ -125,13 +125,18 @@ impl ReaderSet {
 
     pub fn handle_listing(
         &mut self,
-        client_id: ClientId,
+        now: Timestamp,
+        request_id: u64,
         cluster_id: ClusterId,
         revision: Revision,
         listing: Option<SnapshotListing>,
         outputs: &mut Outputs,
     ) {
-        let Some(client) = self.clients.get_mut(&client_id) else { return };
+        let is_requester = |(client_id, client): &(&ClientId, &mut ReaderClient)| {
+            client_id.0 == request_id
+                || matches!(&client.state, ReaderState::Open(reader) if reader.find_confirmation_id() == Some(request_id))
+        };
+        let Some((&client_id, client)) = self.clients.iter_mut().find(is_requester) else { return };
         match &mut client.state {
             ReaderState::Opening { snapshot_name, .. } => {
                 let name = format_snapshot_name(&client.volume_name, snapshot_name);
@@ -153,9 +158,12 @@ impl ReaderSet {
             }
             ReaderState::Open(reader) if reader.listing.config.cluster_id == cluster_id => {
                 reader.is_listing_stale = false;
+                let is_current = revision >= reader.listing.config.revision;
                 if let Err(error) = reader.update_listing(revision, listing) {
                     std::mem::take(&mut reader.queue).fail_requests(error, outputs);
                     client.state = ReaderState::Failed(error);
+                } else if is_current {
+                    reader.finish_confirmation(now, request_id, outputs);
                 }
             }
             ReaderState::Open(_) | ReaderState::Failed(_) => {}
@@ -214,7 +222,9 @@ impl ReaderSet {
                 ReaderState::Opening { .. } => (None, true),
                 ReaderState::Open(reader) => {
                     reader.queue.byte_limit = byte_limit;
-                    (reader.send_due_reads(now, outputs), reader.needs_listing())
+                    let deadlines =
+                        [reader.send_due_reads(now, outputs), reader.send_due_confirmation(now, &self.common, outputs)];
+                    (deadlines.into_iter().flatten().min(), reader.needs_listing())
                 }
                 ReaderState::Failed(_) => (None, false),
             };

@@ -47,7 +47,7 @@ pub struct SnapshotListing {
 }
 
 /// Reads a snapshot without an attachment. Snapshots never change, so any in-sync replica may answer, and a duplicate
-/// or a stale epoch does no harm.
+/// or a stale epoch does no harm. Only the primary answers a [confirmation](ReaderTag::is_confirmation).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderRequest {
     pub volume_id: VolumeId,
@@ -64,6 +64,15 @@ pub struct ReaderTag {
     /// An operation keeps it when it is resent.
     pub sequence: u64,
     pub attempt: u64,
+}
+
+impl ReaderTag {
+    pub const CONFIRMATION_SEQUENCE: u64 = 0;
+
+    /// Whether the request only asks if the snapshot still exists. Its operation is ignored, and any reply means that it does.
+    pub fn is_confirmation(self) -> bool {
+        self.sequence == Self::CONFIRMATION_SEQUENCE
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

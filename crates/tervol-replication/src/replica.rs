@@ -239,6 +239,12 @@ impl Replica {
     }
 
     pub fn handle_reader_request(&mut self, context: &mut Context, gateway: GatewayShard, request: ReaderRequest) {
+        if request.tag.is_confirmation() {
+            if let Role::Primary(primary) = &mut self.role {
+                primary.confirm_snapshot(gateway, request);
+            }
+            return;
+        }
         let is_readable = self.is_readable();
         self.snapshot_reads.handle_request(&self.local, context, gateway, request, is_readable);
     }

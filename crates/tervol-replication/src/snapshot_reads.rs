@@ -1,4 +1,6 @@
-//! Serves reads of snapshots, in any role. They need no confirmation of the epoch, because snapshots never change.
+//! Serves reads of snapshots, in any role. Snapshots never change, so only their existence needs a confirmation of the epoch.
+
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
@@ -96,6 +98,35 @@ impl SnapshotReads {
             _ => None,
         };
         send_reply(context, gateway, volume_id, tag, result);
+    }
+}
+
+/// A primary's confirmation requests, each with the first probe that was sent after its arrival.
+#[derive(Default)]
+pub(crate) struct SnapshotConfirmations(VecDeque<(u64, GatewayShard, ReaderRequest)>);
+
+impl SnapshotConfirmations {
+    /// A full queue drops its oldest request, which the gateway repeats.
+    pub fn push_request(&mut self, probe_sequence: u64, gateway: GatewayShard, request: ReaderRequest) {
+        if self.0.len() == MAX_STREAM_REQUESTS {
+            self.0.pop_front();
+        }
+        self.0.push_back((probe_sequence, gateway, request));
+    }
+
+    /// The log of a confirmed primary contains every acknowledged deletion.
+    pub fn send_replies(&mut self, local: &LocalState, context: &mut Context, confirmed_probe_sequence: u64) {
+        while let Some((_, gateway, request)) =
+            self.0.pop_front_if(|(sequence, ..)| *sequence <= confirmed_probe_sequence)
+        {
+            let ReaderRequest { volume_id, snapshot_id, tag, .. } = request;
+            if local.config.readers.contains(&gateway.gateway_id)
+                && local.log.get_applied_state().catalog.find_snapshot(snapshot_id).is_some()
+                && has_intact_snapshot(local, snapshot_id)
+            {
+                send_reply(context, gateway, volume_id, tag, None);
+            }
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, Volume
 use super::GatewayCore;
 use crate::attachment::{AttachedVolume, WriteAccess};
 use crate::control_requests::PendingAttach;
-use crate::{ClientId, ControlError, GuestEvent, IoError, QueryId};
+use crate::{ControlError, GuestEvent, IoError, QueryId};
 
 impl GatewayCore {
     pub(super) fn handle_command(&mut self, now: Timestamp, command: ControlCommand) {
@@ -36,7 +36,7 @@ impl GatewayCore {
                 }
             }
             ControlCommand::SnapshotList { cluster_id, request_id, revision, listing } => {
-                self.readers.handle_listing(ClientId(request_id), cluster_id, revision, listing, &mut self.outputs);
+                self.readers.handle_listing(now, request_id, cluster_id, revision, listing, &mut self.outputs);
             }
             ControlCommand::VolumeList { request_id, volumes } => {
                 self.control_requests.extend_attach_deadlines(now, request_id);

@@ -7,6 +7,7 @@ use tervol_protocol::{
 
 use super::*;
 use crate::GuestEvent;
+use crate::common_state::CommonState;
 
 const BASE_ID: SnapshotId = SnapshotId(1);
 const READ: IoRequest = IoRequest::Read { offset: 0, length: BLOCK_BYTES };
@@ -24,7 +25,7 @@ fn create_reader() -> SnapshotReader {
     reader
 }
 
-/// Sends what is due at `seconds`, and answers the newest operation.
+/// Sends what is due at `seconds`, answers the newest operation, and confirms the snapshot.
 fn answer_read(reader: &mut SnapshotReader, seconds: u64, is_damaged: bool, outputs: &mut Outputs) {
     let now = Timestamp(Duration::from_secs(seconds));
     reader.send_due_reads(now, outputs);
@@ -34,6 +35,8 @@ fn answer_read(reader: &mut SnapshotReader, seconds: u64, is_damaged: bool, outp
         false => Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into()))),
     };
     reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result: Some(result) }, outputs);
+    reader.send_due_confirmation(now, &CommonState::new(Default::default()), outputs);
+    reader.finish_confirmation(now, reader.find_confirmation_id().unwrap_or_default(), outputs);
 }
 
 fn list_errors(outputs: &Outputs) -> Vec<Option<IoError>> {
@@ -93,4 +96,24 @@ fn confirm_each_read_with_a_listing_while_deletion_is_pending() {
         answer_read(&mut reader, 0, false, &mut outputs);
     }
     assert_eq!(list_errors(&outputs), [None; 2]);
+}
+
+#[test]
+fn hold_result_until_a_confirmation_that_follows_its_start() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    let (now, common) = (Timestamp::default(), CommonState::new(Default::default()));
+    reader.queue.byte_limit = 2 * BLOCK_BYTES;
+    for sequence in 1..=2 {
+        reader.submit_request(sequence, READ, 0, BLOCK_BYTES, &mut outputs);
+        reader.send_due_reads(now, &mut outputs);
+        reader.send_due_confirmation(now, &common, &mut outputs);
+        let tag = ReaderTag { reader_id: 1, sequence, attempt: 0 };
+        let result = Some(Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into()))));
+        reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result }, &mut outputs);
+    }
+    for (request_id, expected_count) in [(2, 0), (1, 1), (1, 1), (2, 2)] {
+        reader.finish_confirmation(now, request_id, &mut outputs);
+        reader.send_due_confirmation(now, &common, &mut outputs);
+        assert_eq!(list_errors(&outputs), vec![None; expected_count]);
+    }
 }

@@ -11,11 +11,13 @@ use super::stream::{self, Stream, StreamState};
 use super::writes::{self, WriteQueue};
 use crate::Context;
 use crate::local_state::LocalState;
+use crate::snapshot_reads::SnapshotConfirmations;
 
 pub(super) struct Frontend {
     pub stream: Option<Stream>,
     pub reads: ReadQueue,
     pub writes: WriteQueue,
+    pub snapshot_confirmations: SnapshotConfirmations,
     /// The generation as of the last sequenced record.
     pub generation: AttachmentGeneration,
     /// A stream opens once this record is saved: the epoch's start, a later attachment, or the last one of an unfinished stream.
@@ -28,6 +30,7 @@ impl Frontend {
             stream: None,
             reads: ReadQueue::default(),
             writes: WriteQueue::default(),
+            snapshot_confirmations: SnapshotConfirmations::default(),
             generation: local.log.compute_state(epoch_start_lsn).attachment_generation,
             attachment_lsn: epoch_start_lsn,
         }
@@ -155,6 +158,7 @@ impl Frontend {
         saved_lsn: Lsn,
         confirmed_probe_sequence: u64,
     ) {
+        self.snapshot_confirmations.send_replies(local, context, confirmed_probe_sequence);
         let Some(stream) = &mut self.stream else { return };
         // Two backups can save a rollback before it is applied here, and a partial write needs its content.
         let is_rolling_back =

@@ -1,6 +1,6 @@
 //! The entry point of every guest request: routes it to the frontend of the attachment's holder or of its standby.
 
-use tervol_protocol::{Attachment, GatewayShard, GuestRequest, GuestRequestBody, Operation, Position};
+use tervol_protocol::{Attachment, GatewayShard, GuestRequest, GuestRequestBody, Operation, Position, ReaderRequest};
 
 use super::Primary;
 use super::size_queries::SizeQuery;
@@ -33,6 +33,11 @@ impl Primary {
             self.throttle_monitor.record_backlog(context.server, is_at_limit);
         }
         self.frontend.handle_request(local, context, gateway, request);
+    }
+
+    pub fn confirm_snapshot(&mut self, gateway: GatewayShard, request: ReaderRequest) {
+        let probe_sequence = self.frontend.reads.request_probe();
+        self.frontend.snapshot_confirmations.push_request(probe_sequence, gateway, request);
     }
 
     /// The standby is a handoff's destination. It may only read, so its frontend never sequences a record.

@@ -69,6 +69,43 @@ fn fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica() -> Result<
     let cluster = start_cluster()?;
     let mut reader = open_snapshot_on_partitioned_replica(&cluster, &["gateway-1".into()])?;
     delete_snapshot(&cluster)?;
+    reader.get_socket().set_timeout(Some(Duration::from_secs(1)))?;
+    assert!(reader.read_at(0, 1).is_err(), "the deleted snapshot is readable");
+    reader.get_socket().set_timeout(Some(TIMEOUT))?;
+    cluster.get_network().heal_partitions()?;
+    assert_eq!(reader.split().1.receive_reply()?.error_code, 5);
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn read_snapshot_without_controllers_after_change_of_primary() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let mut reader = cluster.connect_export("db@first")?;
+    reader.get_socket().set_timeout(Some(TIMEOUT))?;
+    reader.read_at(0, 1)?;
+    run_line(&cluster, &format!("volume set-primary db {}", cluster.find_server("db", Role::Backup)?))?;
+    cluster.connect_export("db")?.write_at(0, &[1])?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    assert_eq!(reader.read_at(0, 1)?, [0]);
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn fail_snapshot_read_of_deleted_volume_while_partitioned_from_controllers() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let mut reader = cluster.connect_export("db@first")?;
+    reader.read_at(0, 1)?;
+    let mut nodes = cluster.list_node_names("server")?;
+    nodes.push("gateway-1".into());
+    cluster.partition_nodes(&nodes, &cluster.list_node_names("controller")?)?;
+    run_line(&cluster, "volume delete db --with-snapshots")?;
+    reader.get_socket().set_timeout(Some(Duration::from_secs(15)))?;
     expect_known_failure("is readable", || {
         ensure!(reader.read_at(0, 1).is_err(), "the deleted snapshot is readable");
         Ok(())

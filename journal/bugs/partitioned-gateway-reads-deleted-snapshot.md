@@ -1,0 +1,19 @@
+# A gateway and a replica in one partition read a deleted snapshot
+
+**Found by** a model fixer, as a variant of [a model tester's find](deleted-snapshot-stays-readable.md).
+
+**Symptom.** Both were cut off from all other nodes. After `snapshot delete` had returned, reads still succeeded.
+
+**Cause.** A read relied on one replica's word that the snapshot existed. An earlier note wrongly assumed that only a lease could change that.
+
+**Fix.** The gateway holds each result until a confirmation that it requested after the operation's start. The primary gives one after a probe, if its log has no deletion of the snapshot.
+After 20 ms the gateway also asks the controller, so one member still suffices while the controllers have a leader.
+
+**Cost.** Each batch of reads sends a small request to every member, and causes a probe. Without a primary, it waits 20 ms more. While both the controllers and the volume's quorum are unavailable,
+an open connection waits. That is unavoidable: the gateway cannot tell this outage from the partition. The effect on throughput was not measured.
+
+**Limits.** A deposed leader answers listings for up to two failure timeouts; no test shows that yet. `volume delete` needs no replica, so a primary and a backup that are partitioned with the gateway still confirm
+its snapshots (`fail_snapshot_read_of_deleted_volume_while_partitioned_from_controllers`, an expected failure). To them, that is an outage of the controllers, and to the controllers one of the servers.
+A fix must therefore stop all snapshot reads in the first case, or the deletion of a lost volume in the second.
+
+**Tests.** `fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica`, `read_snapshot_without_controllers_after_change_of_primary` and `hold_result_until_a_confirmation_that_follows_its_start`.
