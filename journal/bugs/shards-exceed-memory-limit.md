@@ -21,6 +21,7 @@ In one run each with four shards, a server's peak was 292 MiB by default, at mos
 
 **Cost.** On such a server, each reuse of a large buffer faults its pages in again. The effect on throughput was not measured. The default `shard_count` is unaffected.
 
-**Still open.** If `memory_limit` is lowered below 64 MiB per existing shard, those shards still run, and can exceed it.
+**Second cause.** Shards that remained after a decrease of `shard_count` escaped that check. A server now refuses to start unless its limit also has 64 MiB for each
+of them that has replicas, which `refuse_a_memory_limit_that_the_shards_with_replicas_exceed` tests.
 
 **Tests.** `refuse_a_shard_count_that_exceeds_the_memory_limit` and `keep_four_busy_shards_within_the_minimum_memory_limit`.

@@ -21,6 +21,9 @@ use crate::{Counters, Gauges, ServerOptions, ShardContent, ShardCore, ShardInput
 /// one of those works at a time.
 const MAX_BATCH_READ_COUNT: usize = 16;
 
+/// The part of `memory_limit` that each shard needs.
+pub const MIN_SHARD_MEMORY_BYTES: u64 = 64 << 20;
+
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
     #[error(transparent)]
@@ -30,6 +33,11 @@ pub enum RuntimeError {
     Fatal(String),
     #[error("cannot start the thread of shard={shard}: {source}")]
     Thread { shard: usize, source: std::io::Error },
+    #[error(
+        "active_shard_count={active_shard_count} needs a memory_limit of at least {required_mib} MiB, because shards beyond \
+         shard_count still have replicas: raise the limit, and drain the server before you lower it"
+    )]
+    MemoryLimit { active_shard_count: usize, required_mib: u64 },
 }
 
 enum ShardRequest {

@@ -42,7 +42,7 @@ const DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::gib(1);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 const FIXED_MEMORY: ByteSize = ByteSize::mib(176);
 /// A busy shard holds 30 to 50 MiB in I/O buffers and in the heaps of its threads, outside the shared budgets.
-const MIN_MEMORY_PER_SHARD: ByteSize = ByteSize::mib(64);
+const MIN_MEMORY_PER_SHARD: ByteSize = ByteSize(tervol_server::runtime::MIN_SHARD_MEMORY_BYTES);
 /// A machine may run a server for each of several disks, and the kernel needs cores for their I/O.
 const CORES_PER_DEFAULT_SHARD: usize = 4;
 const MAX_DEFAULT_SHARD_COUNT: usize = 4;
@@ -77,6 +77,7 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     let (store, limits) = resolve_storage_settings(&config)?;
     let shards = resolve_shard_options(&config)?;
     let affordable_shard_count = count_affordable_shards(&config)?;
+    let memory_limit = config.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT);
     let _log_guard = start_logging()?;
     let credentials = initialize_node(&resolve_path(directory, "credentials", &config.credentials)?, Role::Server)?;
     let failure_timeout = resolve_failure_timeout(config.failure_timeout)?;
@@ -127,9 +128,17 @@ pub async fn run_server(config_path: &Path) -> Result<()> {
     revocation_store.start_saving()?;
     let stop_signal = watch_signals(&STOP_SIGNALS)?;
     limit_freed_memory(&data_directory, shards.count, affordable_shard_count);
-    tervol_server::runtime::run_server(options, &data_directory, network, configure_network, metrics, stop_signal)
-        .await
-        .with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
+    tervol_server::runtime::run_server(
+        options,
+        &data_directory,
+        memory_limit.0,
+        network,
+        configure_network,
+        metrics,
+        stop_signal,
+    )
+    .await
+    .with_context(|| format!("the server of data_directory={} stopped", data_directory.display()))
 }
 
 pub async fn run_gateway(config_path: &Path) -> Result<()> {

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{RuntimeError, ShardEvent, ShardRequest, ShardThread};
+use super::{MIN_SHARD_MEMORY_BYTES, RuntimeError, ShardEvent, ShardRequest, ShardThread};
 use crate::{Coordinator, Counters, Gauges, ServerOptions, ShardContent, SharedResources};
 
 /// The kernel releases a killed predecessor's lock only after its disk requests have completed.
@@ -76,6 +76,17 @@ impl ShardThreads {
         }
     }
 
+    /// A shard beyond the configured count gets no new key, so it needs memory only if it has replicas.
+    fn check_memory_limit(&self, memory_limit_bytes: u64) -> Result<(), RuntimeError> {
+        let surplus_shards = self.contents.iter().skip(self.options.shards.count);
+        let active_shard_count = self.contents.len() - surplus_shards.filter(|content| content.keys.is_empty()).count();
+        let required_bytes = active_shard_count as u64 * MIN_SHARD_MEMORY_BYTES;
+        if required_bytes > memory_limit_bytes {
+            return Err(RuntimeError::MemoryLimit { active_shard_count, required_mib: required_bytes >> 20 });
+        }
+        Ok(())
+    }
+
     /// Returns the configured count, or less if the further WALs would fill the disk.
     fn limit_shard_count(&self) -> Result<usize, RuntimeError> {
         let free_bytes = self.directory.get_free_bytes()?;
@@ -95,6 +106,7 @@ impl ShardThreads {
 pub async fn run_server(
     options: ServerOptions,
     data_directory: &Path,
+    memory_limit_bytes: u64,
     mut network: Network,
     configure_network: impl Fn(&mut Network) + Send + Sync + 'static,
     metrics: MetricsEndpoint,
@@ -122,6 +134,7 @@ pub async fn run_server(
         result = open_all_shards => result?,
         () = &mut stop_signal => return Ok(()),
     }
+    shards.check_memory_limit(memory_limit_bytes)?;
     let mut coordinator =
         Coordinator::new(&shards.options, &shards.contents).map_err(|error| RuntimeError::Fatal(error.to_string()))?;
     network.set_shard_owners(coordinator.get_key_owners());

@@ -38,6 +38,30 @@ fn keep_four_busy_shards_within_the_minimum_memory_limit() -> Result<()> {
 }
 
 #[test]
+fn refuse_a_memory_limit_that_the_shards_with_replicas_exceed() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    for server in scenario.list_node_names("server")? {
+        scenario.kill_node(&server)?;
+        scenario.set_config_value(&server, "memory_limit", "320MiB")?;
+        scenario.set_config_value(&server, "shard_count", 5)?;
+        scenario.set_config_value(&server, "min_shard_replicas", 1)?;
+        scenario.start_node(&server)?;
+        scenario.wait_for_health()?;
+    }
+    (0..10).try_for_each(|index| scenario.create_volume(&format!("idle-{index}"), MIB).map(drop))?;
+    scenario.kill_node("server-1")?;
+    scenario.set_config_value("server-1", "memory_limit", "256MiB")?;
+    scenario.set_config_value("server-1", "shard_count", 1)?;
+    // The start command may return before the server exits.
+    let _ = scenario.start_node("server-1");
+    scenario.wait_for_log("server-1", "active_shard_count=5 needs a memory_limit of at least 320 MiB")?;
+    scenario.set_config_value("server-1", "memory_limit", "320MiB")?;
+    scenario.start_node("server-1")?;
+    scenario.wait_for_health()?;
+    scenario.finish()
+}
+
+#[test]
 fn refuse_a_shard_count_that_exceeds_the_memory_limit() -> Result<()> {
     let scenario = Scenario::start(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
     scenario.kill_node("server-1")?;
