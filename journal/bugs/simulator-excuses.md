@@ -10,8 +10,8 @@ The forced recovery stays, and one of the 3,000 seeds needed it. No general fix 
 lost and A's WAL is damaged at that write, no copy remains, and any automatic recovery serves old data.
 
 In `heal_after_wal_damage_on_the_sole_member`, C happens to hold every saved write. The nodes cannot tell that from the case above, because A's replay ends at the
-damaged batch, and nothing else records A's last saved write. A fix for this case alone is possible, and was not attempted. It needs either a replay that
-continues after a gap which a peer fills, or the position of the last write in the controllers' record of each shrinking set. The test stays an expected failure.
+damaged batch, and nothing else records A's last saved write. The test stays an expected failure, but
+[a checkpoint](sole-member-depended-on-its-wal.md) now keeps that recovery from losing writes.
 
 ## Damage at a promotion
 

@@ -9,7 +9,7 @@ use tervol_protocol::{
 use super::Peer;
 use crate::link::{FollowerLink, LinkState};
 use crate::local_state::LocalState;
-use crate::{Context, ServerState};
+use crate::{Context, Job, JobTag, ServerState};
 
 struct Change {
     members: Vec<ReplicaId>,
@@ -27,6 +27,7 @@ pub(super) struct Membership {
     election_time: Timestamp,
     members: Vec<ReplicaId>,
     change: Option<Change>,
+    was_sole_voter: bool,
 }
 
 /// Returns the greatest value that two of `members` have reached, or the value of a sole member.
@@ -61,7 +62,7 @@ fn list_evictions(server: &ServerState, peers: &[Peer]) -> Vec<Eviction> {
 
 impl Membership {
     pub fn new(election_time: Timestamp) -> Self {
-        Self { election_time, members: Vec::new(), change: None }
+        Self { election_time, members: Vec::new(), change: None, was_sole_voter: false }
     }
 
     pub fn apply_config(&mut self, config: &VolumeConfig) {
@@ -105,6 +106,11 @@ impl Membership {
         epoch_start_lsn: Lsn,
         is_heartbeat: bool,
     ) {
+        // The WAL may now hold the only copy of saved writes, and damage to one batch would lose all later ones.
+        let is_sole_voter = local.config.members.iter().filter(|member| member.has_vote).count() == 1;
+        if !std::mem::replace(&mut self.was_sole_voter, is_sole_voter) && is_sole_voter {
+            context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
+        }
         // The leader's answer then precedes the failure timeout, so it delays no eviction.
         if is_heartbeat && peers.iter().any(|peer| context.server.is_peer_late(peer.link.endpoint.server_id)) {
             context.server.probe_controller(context.io);

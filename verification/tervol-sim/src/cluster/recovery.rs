@@ -30,6 +30,18 @@ impl Simulation {
         }
     }
 
+    /// Flips a bit at the start of every page of each WAL.
+    pub fn corrupt_wals(&mut self, server: usize) {
+        trace!(self, "FAULT corrupt the WALs of server-{server}");
+        let state = &mut self.servers[server];
+        state.record_corruption(None);
+        for disk in &mut state.disks {
+            for offset in disk.content.list_pages(FileName::Wal) {
+                disk.content.flip_bit(FileName::Wal, offset, 0);
+            }
+        }
+    }
+
     /// Plans a recovery and confirms it. Returns `None` if the controller refuses either step.
     pub fn recover_volume(&mut self, name: &str) -> Result<Option<RecoveryPlan>, Violation> {
         self.recover_volume_from(name, None)

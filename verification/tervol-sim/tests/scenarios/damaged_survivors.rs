@@ -18,6 +18,7 @@ define_tests!(
     keep_unreadable_index_frame_despite_outdated_repair,
     heal_clone_after_transient_read_errors_of_its_sole_member,
     heal_after_repair_from_partly_verified_learner,
+    keep_saved_writes_despite_wal_damage_on_the_sole_member,
     elect_after_removal_of_server_with_lost_disk_id,
 );
 
@@ -225,6 +226,34 @@ fn heal_after_repair_from_partly_verified_learner(seed: u64) -> Outcome {
     simulation.disable_rule(chunk_rule);
     simulation.wait_for_promotion(c)?;
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// Only A has the last write, and no periodic checkpoint has covered it.
+fn keep_saved_writes_despite_wal_damage_on_the_sole_member(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.store.wal_bytes = 2 << 20;
+    config.store.checkpoint_interval = Duration::from_secs(30);
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    let expected = simulation.write_block(client, 0)?;
+    let chunk_rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.crash_server(a, CrashKind::Process);
+    simulation.corrupt_wals(a);
+    simulation.disable_rule(chunk_rule);
+    [a, c].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(Duration::from_secs(5))?;
+    let name = simulation.get_volume_config(0).name.clone();
+    let plan = simulation.recover_volume(&name)?.expect("A has no vote");
+    assert_eq!((plan.server, plan.damaged_byte_ranges), (Address::Server(a).to_string(), Vec::new()));
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(1, 0, false)?;
+    assert_eq!(simulation.read_block(client, 0)?, [expected]);
     simulation.finish().map(drop)
 }
 
