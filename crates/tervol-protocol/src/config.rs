@@ -264,6 +264,8 @@ pub struct RebuildSettings {
     pub is_coalescing_enabled: bool,
     /// Whether a running base lane may move to another member.
     pub is_source_balancing_enabled: bool,
+    /// Whether the server has retained items, which the controllers purge if its disk is full.
+    pub has_retained_items: bool,
 }
 
 impl Default for RebuildSettings {
@@ -273,6 +275,7 @@ impl Default for RebuildSettings {
             is_pacing_enabled: true,
             is_coalescing_enabled: true,
             is_source_balancing_enabled: true,
+            has_retained_items: false,
         }
     }
 }

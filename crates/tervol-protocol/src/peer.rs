@@ -149,6 +149,10 @@ pub struct Acknowledgment {
     pub is_disk_full: bool,
     /// Partial trims have taken their share of the reserve of the follower's full disk.
     pub is_trim_reserve_exhausted: bool,
+    /// The WAL has no room for trims until the disk has free space.
+    pub is_wal_exhausted: bool,
+    /// A purge of retained items may soon free space on the full disk.
+    pub is_purge_expected: bool,
     /// The receive window: how much of the log the follower can hold, whether unacknowledged or kept for another member.
     pub window_bytes: u64,
     /// Increases while the follower computes a digest; 0 if it computes none.

@@ -294,6 +294,8 @@ impl Follower {
                 probe_sequence,
                 is_disk_full,
                 is_trim_reserve_exhausted: context.server.reserve.is_exhausted(),
+                is_wal_exhausted: context.server.is_wal_exhausted,
+                is_purge_expected: context.server.is_purge_expected(),
                 window_bytes,
                 digest_step_count,
                 base_lane_count: context.server.link_shaper.lanes.count_lanes(),

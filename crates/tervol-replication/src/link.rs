@@ -91,6 +91,8 @@ pub(crate) struct FollowerLink {
     pub base_lane_count: u64,
     pub is_disk_full: bool,
     pub is_trim_reserve_exhausted: bool,
+    pub is_wal_exhausted: bool,
+    pub is_purge_expected: bool,
     /// False while every acknowledgment has reported a full disk, as in a catch-up that delivers trims.
     pub had_free_space: bool,
     /// The follower is slow, and another backup can commit without it.
@@ -141,6 +143,8 @@ impl FollowerLink {
             base_lane_count: 0,
             is_disk_full: false,
             is_trim_reserve_exhausted: false,
+            is_wal_exhausted: false,
+            is_purge_expected: false,
             had_free_space: false,
             is_bypassed: false,
             announcement: Announcement::default(),
@@ -269,6 +273,8 @@ impl FollowerLink {
         self.base_lane_count = acknowledgment.base_lane_count;
         self.is_disk_full = acknowledgment.is_disk_full;
         self.is_trim_reserve_exhausted = acknowledgment.is_trim_reserve_exhausted;
+        self.is_wal_exhausted = acknowledgment.is_wal_exhausted;
+        self.is_purge_expected = acknowledgment.is_purge_expected;
         self.had_free_space |= !self.is_disk_full;
         self.receive_window_bytes = acknowledgment.window_bytes.max(1);
         self.confirmed_probe_sequence = self.confirmed_probe_sequence.max(acknowledgment.probe_sequence);

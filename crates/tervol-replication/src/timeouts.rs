@@ -31,6 +31,8 @@ pub struct Timeouts {
     pub full_disk_report_delay: Duration,
     /// How long writes wait for the controller to move the primary off a full disk.
     pub full_disk_handover: Duration,
+    /// How long writes wait for the controller to purge the retained items of a disk that has become full.
+    pub full_disk_purge: Duration,
     pub max_repair_backoff: Duration,
     /// How long a read waits for the repair of its blocks.
     pub damaged_read: Duration,
@@ -85,6 +87,7 @@ impl Timeouts {
             handover_pause: period,
             full_disk_report_delay: period / 4,
             full_disk_handover: failure_timeout * 10,
+            full_disk_purge: failure_timeout * 10,
             max_repair_backoff: period * 5,
             damaged_read: failure_timeout * 30,
             scrub_retry_delay: period,

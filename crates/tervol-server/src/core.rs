@@ -243,7 +243,7 @@ impl RunningServer {
         self.set.effects.store.set_pacing(self.set.server.is_disk_paced());
         self.store_task.poll_output().map_or(Ok(()), Err)?;
         let status = self.set.effects.store.get_status();
-        self.set.server.set_disk_full(status.is_disk_full);
+        self.set.server.set_disk_full(status.is_disk_full, status.is_wal_exhausted);
         let is_reserve_low = status.is_disk_full && status.free_bytes < status.reserved_bytes / 2;
         self.set.server.set_low_reserve(is_reserve_low.then_some(status.free_bytes));
         self.is_store_stalled = status.stall_duration > disk_stall;

@@ -117,6 +117,7 @@ impl Leader {
             is_pacing_enabled: limits.is_pacing_enabled,
             is_coalescing_enabled: limits.is_coalescing_enabled,
             is_source_balancing_enabled: limits.base_source == crate::api::BaseSource::Auto,
+            has_retained_items: self.purger.retaining_servers.contains(&server_id),
         };
         let is_update_due = self.servers.poll_settings_update(now, server_id, settings);
         if is_update_due {

@@ -1,6 +1,6 @@
 //! Decides when retained items are purged, and describes them for the API.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tervol_protocol::{ReplicaSpace, ServerId, Timestamp};
@@ -25,11 +25,13 @@ const MAX_BLOCKED_VOLUME_COUNT: usize = 8;
 pub(super) struct Purger {
     next_round_at: Timestamp,
     last_tick_at: Timestamp,
+    /// The servers that had an expiring item in the last round.
+    pub retaining_servers: BTreeSet<ServerId>,
 }
 
 impl Purger {
     pub fn new(now: Timestamp) -> Self {
-        Self { next_round_at: now, last_tick_at: now }
+        Self { next_round_at: now, last_tick_at: now, retaining_servers: BTreeSet::new() }
     }
 
     /// Returns the commands of a round, if one is due. No server can take a replica of `blocked_volumes`.
@@ -45,6 +47,9 @@ impl Purger {
             return Vec::new();
         }
         self.next_round_at = now + timeouts.purge_interval;
+        let records = state.iter_retained_items(0).filter(is_expiring).map(|item| item.record);
+        self.retaining_servers =
+            records.flat_map(|record| record.config.iter_locations()).map(|location| location.server_id).collect();
         let mut expiring_items = state.iter_retained_items(0).filter(is_expiring).peekable();
         if expiring_items.peek().is_none() {
             self.last_tick_at = now;

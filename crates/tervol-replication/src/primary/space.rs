@@ -49,6 +49,12 @@ impl SpaceGate {
         needs_space: bool,
         last_lsn: Lsn,
     ) -> SpaceVerdict {
+        if server.is_wal_exhausted
+            || peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_wal_exhausted)
+        {
+            let is_admitted = self.decide_admission(server, peers) == SpaceVerdict::Admit;
+            return if is_admitted { SpaceVerdict::Admit } else { SpaceVerdict::Wait };
+        }
         if needs_space {
             self.reserve_trim_count += u64::from(std::mem::replace(&mut self.reserve_trim_lsn, last_lsn) != last_lsn);
             let is_limit_reached = self.reserve_trim_count > MAX_RESERVE_TRIM_COUNT
@@ -83,6 +89,10 @@ impl SpaceGate {
                 peers.iter_mut().filter(|peer| is_full_backup(server, peer)).for_each(|peer| peer.link.detach());
                 self.shortage = None;
                 SpaceVerdict::Admit
+            }
+            _ if server.is_purge_expected() => SpaceVerdict::Wait,
+            _ if peers.iter().any(|peer| is_full_backup(server, peer) && peer.link.is_purge_expected) => {
+                SpaceVerdict::Wait
             }
             _ => SpaceVerdict::Refuse,
         }

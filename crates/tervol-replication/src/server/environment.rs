@@ -37,6 +37,8 @@ pub struct ServerEnvironment {
     pub limits: ReplicationLimits,
     pub settings: RebuildSettings,
     pub is_disk_full: bool,
+    /// The rest of the WAL is needed for elections, attachments and deletions until the disk has free space.
+    pub is_wal_exhausted: bool,
     /// The end of this process's last pause or disk stall. Earlier silence does not count against a peer.
     pub responsive_since: Timestamp,
 }

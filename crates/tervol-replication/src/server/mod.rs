@@ -44,6 +44,10 @@ pub struct ServerState {
     pub(crate) repair_budget: RepairBudget,
     pub(crate) reserve: ReserveAccount,
     controller_probe: ControllerProbe,
+    /// When the disk last had free space.
+    free_space_time: Timestamp,
+    /// When the server was last known to have retained items.
+    retention_time: Option<Timestamp>,
 }
 
 impl Deref for ServerState {
@@ -64,6 +68,7 @@ impl ServerState {
             limits,
             settings: RebuildSettings::default(),
             is_disk_full: false,
+            is_wal_exhausted: false,
             responsive_since: Timestamp::default(),
         };
         Self {
@@ -76,6 +81,8 @@ impl ServerState {
             repair_budget: RepairBudget::default(),
             reserve: ReserveAccount::default(),
             controller_probe: ControllerProbe::default(),
+            free_space_time: Timestamp::default(),
+            retention_time: None,
             link_shaper: LinkShaper::new(&Default::default(), 0),
         }
     }
@@ -103,11 +110,22 @@ impl ServerState {
         self.reserve.set_low_free_bytes(free_bytes);
     }
 
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+    pub fn set_disk_full(&mut self, is_disk_full: bool, is_wal_exhausted: bool) {
         self.environment.is_disk_full = is_disk_full;
+        self.environment.is_wal_exhausted = is_wal_exhausted;
         if !is_disk_full {
             self.reserve.block_count = 0;
+            self.free_space_time = self.now;
         }
+        if self.settings.has_retained_items {
+            self.retention_time = Some(self.now);
+        }
+    }
+
+    /// Returns whether the disk has just become full, and a purge of retained items may yet free space.
+    pub(crate) fn is_purge_expected(&self) -> bool {
+        let is_recent = |time: Timestamp| self.now - time < self.timeouts.full_disk_purge;
+        self.is_disk_full && is_recent(self.free_space_time) && self.retention_time.is_some_and(is_recent)
     }
 
     pub(crate) fn count_reserve_use(&mut self, record: &Record) {

@@ -235,6 +235,8 @@ impl<'a> Generator<'a> {
                 probe_sequence: self.choose_below(8),
                 is_disk_full: self.choose_index(16) == 1,
                 is_trim_reserve_exhausted: self.choose_index(16) == 1,
+                is_wal_exhausted: self.choose_index(16) == 1,
+                is_purge_expected: self.choose_index(16) == 1,
             }),
             6 => FollowerMessage::Gap { round: self.choose_below(6), last_lsn: self.choose_lsn() },
             7 => [FollowerMessage::RebuildRequired, FollowerMessage::SessionUnknown][self.choose_index(2)].clone(),

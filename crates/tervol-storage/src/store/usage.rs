@@ -19,6 +19,8 @@ pub struct StoreStatus {
     pub can_create_replica: bool,
     /// Free and reclaimable space is less than the reserve, a write waits for space, or the block maps cannot grow any more.
     pub is_disk_full: bool,
+    /// A write waits for space, so no checkpoint may end, and at most an eighth of the WAL is free.
+    pub is_wal_exhausted: bool,
     /// Size of the entries that are not yet durable.
     pub backlog_bytes: u64,
     /// The longest of: the time without a completed write while a guest waits for one, the time without a completion while I/O is in flight, and the
@@ -77,6 +79,7 @@ impl Store {
             reserved_bytes: space.get_budget().get_reserve_bytes(),
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
             is_disk_full: space.is_disk_full() || map_budget.is_full(),
+            is_wal_exhausted: space.has_blocked_write() && wal.get_status().is_nearly_full(),
             backlog_bytes: self.engine.log.get_backlog_bytes(),
             stall_duration: io.get_disk().get_stall_duration(runtime.get_time()),
         }

@@ -191,6 +191,11 @@ pub(crate) struct WalStatus {
 }
 
 impl WalStatus {
+    /// Returns whether at most an eighth of the ring is free once the queued entries are written.
+    pub fn is_nearly_full(&self) -> bool {
+        self.durable_position + self.backlog_bytes - self.tail >= self.capacity_bytes / 8 * 7
+    }
+
     pub fn get_last_entry(&self) -> EntryId {
         EntryId { boot_generation: self.boot_generation, ticket: self.last_ticket }
     }

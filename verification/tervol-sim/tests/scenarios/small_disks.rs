@@ -25,6 +25,8 @@ define_tests!(
     keep_reserve_during_catch_up_on_full_disk,
     reserve_space_for_later_cloned_snapshots,
     deliver_trims_behind_a_missed_write,
+    read_after_trims_and_restarts_on_exhausted_disks,
+    wait_for_purge_instead_of_failing_a_write,
     leave_filling_server
 );
 
@@ -132,6 +134,44 @@ fn keep_reserve_despite_partial_trims(seed: u64) -> Outcome {
         let trim = simulation.submit_trim(client, block * BLOCK_BYTES..block * BLOCK_BYTES + 512);
         simulation.wait_for_success(TIMEOUT, trim)?;
     }
+    simulation.finish().map(drop)
+}
+
+/// The trims free nothing, and no checkpoint can release their space in the WAL.
+fn read_after_trims_and_restarts_on_exhausted_disks(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
+    config.store.wal_bytes = 2 << 20;
+    let (mut simulation, client, members) = start_cluster(config)?;
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
+    let expected = simulation.write_block(client, INITIAL_BLOCKS[3])?;
+    members.into_iter().for_each(|server| simulation.set_free_space(server, Some(0)));
+    let result = (0..1024).try_for_each(|index| {
+        let trim = simulation.submit_trim(client, get_block_bytes(index % 256));
+        simulation.wait_for_success(OBSERVATION_DURATION, trim)
+    });
+    assert!(result.is_err_and(|violation| violation.to_string().starts_with("timeout")));
+    members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    members.into_iter().for_each(|server| simulation.start_server(server));
+    assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[3])?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// The disks become full before the controllers have seen them filling.
+fn wait_for_purge_instead_of_failing_a_write(seed: u64) -> Outcome {
+    let (mut simulation, client, members) = start_small_cluster(seed, 3)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
+    write_range(&mut simulation, client, 0..2 * DATA_BYTES)?;
+    assert!(simulation.request_forced_detach(0));
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.change_snapshots(0, SnapshotCommandKind::ReversibleRollback, "old")?;
+    let client = simulation.attach_volume(1, 0, false)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    let primary = simulation.find_primary(0).filter(|_| seed % 4 < 2);
+    for server in members.into_iter().filter(|server| Some(*server) != primary) {
+        limit_free_space(&mut simulation, server, -(WRITE_BYTES as i64));
+    }
+    write_range(&mut simulation, client, 0..DATA_BYTES)?;
     simulation.finish().map(drop)
 }
 
