@@ -1,7 +1,7 @@
 # A base chunk hid the versions in a learner's unreadable table page
 
 **Found by** a model fixer, who followed up a simulator seed in which a learner with read errors had wrong content until its proof failed. That seed was not
-available, so its cause is inferred. Both cases below were shown on the store alone, not on a cluster.
+available, so its cause is inferred. Both cases below were shown on the store alone. A model tester also saw such catch-ups end with mismatches on real processes.
 
 **Cause.** A chunk marked its blocks as restored if their table page was unreadable, although it holds only some of their versions. The proof
 normally finds what such a mark hides. It did not cover two cases:

@@ -61,10 +61,8 @@ impl ShardThreads {
             thread.spawn().map_err(|source| RuntimeError::Thread { shard, source })?;
         }
         for _ in new_shards {
-            match self.receive_event().await? {
-                (shard, ShardEvent::Opened(content)) => self.contents[shard] = content,
-                _ => unreachable!("a shard sends no message before its start"),
-            }
+            let (shard, content) = receive_content(async || self.receive_event().await).await?;
+            self.contents[shard] = content;
         }
         Ok(())
     }
@@ -97,6 +95,18 @@ impl ShardThreads {
             tracing::warn!(free_bytes, shard_count, max_count, "the disk lacks the space for the WALs of more shards");
         }
         Ok(shard_count.min(max_count))
+    }
+}
+
+/// Waits until the next shard has opened. Drops the heartbeats with which an open one reports a disk stall meanwhile,
+/// because its first heartbeat after the start repeats that state.
+async fn receive_content(
+    mut receive_event: impl AsyncFnMut() -> Result<(usize, ShardEvent), RuntimeError>,
+) -> Result<(usize, ShardContent), RuntimeError> {
+    loop {
+        if let (shard, ShardEvent::Opened(content)) = receive_event().await? {
+            return Ok((shard, content));
+        }
     }
 }
 
@@ -206,5 +216,22 @@ async fn lock_directory(path: &Path) -> Result<DataDirectory, StoreError> {
             Err(StoreError::DirectoryLocked { .. }) if start.elapsed() < LOCK_TIMEOUT => sleep(LOCK_RETRY_DELAY).await,
             result => return result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::{ClusterId, Message, RepairMessage, VolumeId};
+
+    use super::*;
+
+    #[test]
+    fn wait_for_an_opening_shard_despite_a_message_of_an_open_one() {
+        let message = Message::Repair(RepairMessage::Request { volume_id: VolumeId(1), blocks: 0..1 });
+        let content = ShardContent { cluster_id: Some(ClusterId(7)), ..ShardContent::default() };
+        let mut events = [(0, ShardEvent::ToController(message)), (1, ShardEvent::Opened(content))].into_iter();
+        let (shard, content) =
+            futures::executor::block_on(receive_content(async || Ok(events.next().unwrap()))).unwrap();
+        assert_eq!((shard, content.cluster_id), (1, Some(ClusterId(7))));
     }
 }
