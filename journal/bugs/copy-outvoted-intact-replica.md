@@ -18,7 +18,7 @@ replicas of any other do not move.
 **Rejected, without being built.** Promoting no copy that a backup has not checked would leave a volume down for good after the loss of both backups. Letting the
 minority keep its vote would let a wrong primary go on serving, which takes one fault fewer than a wrong majority.
 
-**Remains.** The copy is still promoted, and the guest reads the primary's wrong block until the operator acts. A former member that is replaced before it returns is
+**Remains.** The copy is still promoted, but [its block is refused](disputed-block-was-served.md) once the difference is known. A former member that is replaced before it returns is
 never compared. A catch-up after the former member's last return counts as independent, although it
 may have copied a recently written block. A scenario for that showed no overwrite, because the returning replica was promoted before any full comparison.
 

@@ -1,9 +1,11 @@
 //! Desired state, as the controllers publish it.
 
+mod disputes;
 mod snapshots;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::disputes::Dispute;
 pub use self::snapshots::*;
 use crate::{
     AttachmentGeneration, ClusterId, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId,
@@ -74,6 +76,8 @@ pub struct VolumeConfig {
     /// Replicas only store it, for a controller recovery.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     pub has_unfinished_import: bool,
+    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    pub disputes: Vec<Dispute>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -174,6 +178,7 @@ impl VolumeConfig {
             standby_writer: None,
             timeline_id: crate::TimelineId::default(),
             has_unfinished_import: false,
+            disputes: Vec::new(),
         }
     }
 

@@ -106,6 +106,12 @@ pub enum ControlRequest {
     GatewayReport(crate::GatewayReport),
     /// From a gateway, until an `AttachmentList` omits the attachment.
     Release(crate::Release),
+    /// From a primary, until its config has `disputes`. Ignored unless `revision` is that of the current config.
+    SetDisputes {
+        volume_id: VolumeId,
+        revision: Revision,
+        disputes: Vec<crate::Dispute>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! The state of a replica that both roles use.
 
+use std::ops::Range;
+
 use tervol_protocol::mutation::{self, Mutation};
-use tervol_protocol::{Coverage, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
+use tervol_protocol::{Coverage, Dispute, Epoch, ReplicaHeader, ReplicaId, Timestamp, VolumeConfig};
 
 use crate::log::Log;
 use crate::{Context, Job, JobTag};
@@ -12,6 +14,8 @@ pub(crate) struct LocalState {
     pub header: ReplicaHeader,
     pub coverage: Coverage,
     pub config: VolumeConfig,
+    /// Those of `config`. A primary changes them before the controller has stored the change.
+    pub disputes: Vec<Dispute>,
     pub log: Log,
     /// The last epoch in which this boot was the primary.
     pub led_epoch: Option<Epoch>,
@@ -29,6 +33,11 @@ impl LocalState {
     /// Returns whether the blocks on disk are exactly those of the applied LSN.
     pub fn is_readable(&self) -> bool {
         self.can_vote() && !self.log.is_recovering()
+    }
+
+    /// Returns whether this replica's content of `blocks` may be wrong although its checksums pass.
+    pub fn has_disputed_blocks(&self, blocks: &Range<u64>) -> bool {
+        self.disputes.iter().any(|dispute| dispute.overlaps_blocks(blocks) && dispute.excludes_replica(self.replica_id))
     }
 
     /// Returns whether the replica follows the log of an admitted rebuild session.

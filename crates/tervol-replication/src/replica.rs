@@ -45,6 +45,7 @@ impl Replica {
             header: stored.header,
             coverage: stored.coverage,
             config,
+            disputes: Vec::new(),
             log: Log::new(stored.applied, stored.state, stored.unapplied),
             led_epoch: None,
             is_confirmed: !is_recovered,
@@ -91,7 +92,8 @@ impl Replica {
     /// recovery may have yet to delete an incomplete one.
     pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {
         let snapshot = self.local.log.get_applied_state().catalog.find_content(id);
-        snapshot.is_some() && self.is_readable() && self.local.config.recovery.is_none()
+        let is_disputed = self.local.disputes.iter().any(|dispute| dispute.excludes_replica(self.local.replica_id));
+        snapshot.is_some() && self.is_readable() && !is_disputed && self.local.config.recovery.is_none()
     }
 
     /// Returns whether the replica has no timer that needs a resolution finer than a quarter of the failure timeout.
@@ -132,6 +134,9 @@ impl Replica {
         let local = &mut self.local;
         if local.config.find_member(local.replica_id).is_some_and(|member| !member.has_vote) {
             local.mark_suspect(context);
+        }
+        if let Role::Follower(_) = self.role {
+            local.disputes.clone_from(&local.config.disputes);
         }
         let elected = tervol_protocol::Primary { replica_id: local.replica_id, boot_id: context.server.boot_id };
         let is_elected = local.config.primary == Some(elected) && local.config.epoch == local.header.sealed_epoch;

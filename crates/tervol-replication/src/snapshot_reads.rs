@@ -77,6 +77,9 @@ impl SnapshotReads {
                 );
             }
         };
+        if local.has_disputed_blocks(&get_touched_blocks(offset, length)) {
+            return send_reply(context, gateway, volume_id, tag, Some(Err(OperationError::Unreadable)));
+        }
         context.server.counters.snapshot_reads += 1;
         self.attempts.insert(key, (tag.attempt, gateway.shard_index));
         self.byte_count += byte_count;

@@ -85,6 +85,7 @@ pub enum EventKind {
     GuestThrottled,
     ControllerRecovery,
     BlocksRepaired,
+    DisputesChanged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display)]

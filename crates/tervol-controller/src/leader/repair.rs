@@ -408,8 +408,7 @@ fn was_member(view: &VolumeView, learner: &Learner) -> bool {
 
 /// Only the operator discards a learner that may have the only right copy, by draining or removing its server.
 fn is_kept_for_dispute(view: &VolumeView, learner: &Learner) -> bool {
-    view.record.replicas[&learner.location.replica_id].is_disputing()
-        && view.get_mode(&learner.location).allows_replicas()
+    view.record.has_disputed_content(learner.location.replica_id) && view.get_mode(&learner.location).allows_replicas()
 }
 
 fn build_removal(view: &VolumeView, learner: &Learner) -> RepairStep {

@@ -255,6 +255,11 @@ impl Leader {
                 let reason = record.classify_session_end(replica_id, reason);
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
+            ControlRequest::SetDisputes { volume_id, revision, disputes }
+                if is_primary && revision == config.revision =>
+            {
+                self.outbox.propose(Command::SetDisputes { volume_id, revision, disputes });
+            }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {
                 let target_server = record.find_server(target)?;
                 let planned_target = self.volumes.find_tracker(volume_id).and_then(|tracker| tracker.handover.target);
@@ -394,6 +399,7 @@ fn find_volume_id(request: &ControlRequest) -> Option<VolumeId> {
         ControlRequest::SuspectPrimary { volume_id, .. }
         | ControlRequest::SurrenderVote { volume_id, .. }
         | ControlRequest::SizeSaved { volume_id, .. }
+        | ControlRequest::SetDisputes { volume_id, .. }
         | ControlRequest::SessionEnded { volume_id, .. }
         | ControlRequest::HandoverReady { volume_id, .. } => Some(*volume_id),
         _ => None,

@@ -173,6 +173,7 @@ impl<'a> VolumeView<'a> {
             || self.has_unconfirmed_voter()
             || self.is_out_of_space()
             || self.has_shared_host()
+            || self.config.disputes.iter().any(|dispute| !dispute.is_decided)
         {
             Health::Degraded
         } else {

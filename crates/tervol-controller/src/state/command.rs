@@ -262,6 +262,11 @@ pub enum Command {
     StartTimeline {
         timeline_id: tervol_protocol::TimelineId,
     },
+    SetDisputes {
+        volume_id: VolumeId,
+        revision: Revision,
+        disputes: Vec<tervol_protocol::Dispute>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

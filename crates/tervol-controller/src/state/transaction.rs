@@ -96,6 +96,9 @@ impl Transaction<'_> {
             Command::EndSession { volume_id, replica_id, session, reason, has_progressed } => {
                 self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
             }
+            Command::SetDisputes { volume_id, revision, disputes } => {
+                self.set_disputes(*volume_id, *revision, disputes)
+            }
             Command::Attach(command) => self.attach_volume(command),
             Command::EnableFences => {
                 self.choose_first_revision();

@@ -140,3 +140,16 @@ fn recopy_no_former_member_that_only_a_copy_and_its_source_contradict() {
         assert_eq!(fixture.get_config().find_learner(replica_id).unwrap().recopy_regions, None);
     }
 }
+
+#[test]
+fn count_replacement_as_copy_after_its_catch_up() {
+    let (mut fixture, [primary, former_member, copy]) = Fixture::with_volume(3);
+    fixture.restart_server(copy, |registration| registration.disk_id = DiskId(2));
+    for backup in [former_member, copy, former_member] {
+        fixture.propose_members(&[primary, backup]);
+        fixture.propose_members(&[primary, former_member, copy]);
+    }
+    fixture.propose_members(&[primary, copy]);
+    fixture.end_session(SessionEndReason::DisputedMismatch { regions: 0..1 });
+    assert_eq!(fixture.get_config().learners[0].recopy_regions, None);
+}

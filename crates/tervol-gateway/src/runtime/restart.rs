@@ -34,7 +34,7 @@ const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
 /// Increment with every change of [`InheritedState`] or of a type in it.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time that guests wait for the requests of other guests to complete.
 const PAUSE_DURATION: Duration = Duration::from_millis(150);
@@ -274,8 +274,8 @@ fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<Inh
     drop(source);
     let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
         (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
-        // Their volume configs are those of versions 2 and 3 of the controller's directory.
-        (format_version @ (1 | 2), remainder) => tervol_protocol::decode_stored(remainder, format_version + 1)?,
+        // Their volume configs are those of versions 2 to 4 of the controller's directory.
+        (format_version @ 1..=3, remainder) => tervol_protocol::decode_stored(remainder, format_version + 1)?,
         (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
     };
     if state.identity != *identity {

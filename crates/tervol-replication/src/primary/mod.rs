@@ -3,6 +3,7 @@
 mod admission;
 pub(crate) mod authorization;
 mod bypass;
+mod disputes;
 mod frontend;
 mod guest_requests;
 mod hedging;
@@ -78,6 +79,7 @@ pub(crate) struct Primary {
     size: size::VolumeSize,
     size_queries: size_queries::SizeQueries,
     verification: Option<Verification>,
+    dispute_monitor: disputes::DisputeMonitor,
     snapshot_operation: Option<snapshots::SequencedOperation>,
     handover: Option<Handover>,
     handover_time: Option<Timestamp>,
@@ -123,6 +125,7 @@ impl Primary {
             size: size::VolumeSize::new(local, epoch_start_lsn),
             size_queries: size_queries::SizeQueries::default(),
             verification: None,
+            dispute_monitor: disputes::DisputeMonitor::default(),
             snapshot_operation: None,
             handover: None,
             handover_time: None,
@@ -246,7 +249,9 @@ impl Primary {
     fn iter_provers(&mut self) -> impl Iterator<Item = &mut Prover> {
         let rebuilds =
             self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut()).map(|rebuild| &mut rebuild.prover);
-        rebuilds.chain(self.verification.as_mut().map(|verification| &mut verification.prover))
+        rebuilds
+            .chain(self.verification.as_mut().map(|verification| &mut verification.prover))
+            .chain(self.dispute_monitor.find_prover())
     }
 
     fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
@@ -259,9 +264,11 @@ impl Primary {
             JobTag::GuestRead { epoch, read_id, .. } if epoch == current_epoch => {
                 let is_standby = reads::ReadQueue::STANDBY_READ_IDS.contains(&read_id);
                 let frontend = if is_standby { &mut self.standby } else { &mut self.frontend };
-                frontend.reads.handle_job_result(context.server, read_id, output);
+                frontend.reads.handle_job_result(local, context.server, read_id, output);
             }
             JobTag::PartialWriteRead { epoch, block, read_id } if epoch == current_epoch => {
+                let output =
+                    if local.has_disputed_blocks(&(block..block + 1)) { JobOutput::Unrepairable } else { output };
                 self.frontend.writes.handle_job_result(context.server, block, read_id, output);
             }
             JobTag::PrimaryDigest { epoch, lsn } if epoch == current_epoch => {
@@ -326,6 +333,7 @@ impl Primary {
             self.sample_throttle(local, context.server, throttle);
         }
         let is_rebuild_waiting = self.advance_proofs(local, context);
+        self.advance_disputes(local, context, is_heartbeat);
         let probe_sequence = self.frontend.reads.take_probe_sequence();
         let is_probe_waiting =
             self.probe_router.route_probe(context.server, &self.peers, probe_sequence, confirmed_probe_sequence);

@@ -63,7 +63,7 @@ impl Verification {
         None
     }
 
-    fn poll_outcome(&mut self, local: &LocalState, context: &Context, peers: &[Peer]) -> Option<VerifyOutcome> {
+    fn poll_outcome(&mut self, local: &mut LocalState, context: &Context, peers: &[Peer]) -> Option<VerifyOutcome> {
         while let Some(verdict) = self.prover.poll_verdict() {
             let end_region = match verdict {
                 Verdict::RegionsMatch { end_region } => end_region,
@@ -77,6 +77,7 @@ impl Verification {
                 // The comparison continues, because reading a damaged block is what starts its repair.
                 Verdict::Differs(mismatch) => {
                     self.record_mismatch(&mismatch);
+                    local.record_dispute(context, &mismatch);
                     mismatch.get_regions().end
                 }
             };

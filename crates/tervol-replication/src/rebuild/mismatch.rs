@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tervol_protocol::{Digest, END_REGION, Lsn, ReplicaId, SessionEndReason};
+use tervol_protocol::{Digest, Dispute, END_REGION, Lsn, ReplicaId, SessionEndReason};
 
 /// The answers to a digest record that are not all equal.
 pub(crate) struct Mismatch {
@@ -53,6 +53,36 @@ impl Mismatch {
         let majority = self.find_reference().filter(|reference| self.count_votes(*reference) >= 2);
         let is_outvoted = move |digest: Option<Digest>| digest.zip(majority).is_some_and(|(own, other)| own != other);
         self.answers.iter().filter(move |(_, digest)| is_outvoted(*digest)).map(|(id, _)| *id)
+    }
+
+    /// Returns `None` for the barrier, and if all replicas that could read the regions agree.
+    pub fn find_dispute(&self) -> Option<Dispute> {
+        let reference = self.find_reference();
+        let list_ids = |is_majority: bool| {
+            let answers =
+                self.answers.iter().filter(|(_, digest)| digest.is_some() && (*digest == reference) == is_majority);
+            let mut ids: Vec<_> = answers.map(|(id, _)| *id).collect();
+            ids.sort_unstable();
+            ids
+        };
+        let is_decided = reference
+            .is_some_and(|reference| self.iter_digests().all(|own| own == reference || self.is_behind(own, reference)));
+        let dispute = Dispute {
+            regions: self.regions.clone()?,
+            majority_ids: list_ids(true),
+            minority_ids: list_ids(false),
+            is_decided,
+        };
+        (!dispute.minority_ids.is_empty()).then_some(dispute)
+    }
+
+    /// Returns the comparison of a session's members alone.
+    pub fn exclude_learner(&self) -> Self {
+        Self {
+            lsn: self.lsn,
+            regions: self.regions.clone(),
+            answers: [&self.answers[..1], &self.answers[2..]].concat(),
+        }
     }
 
     /// Decides for a session that follows no failed proof. `is_new_copy` is true if the learner held nothing

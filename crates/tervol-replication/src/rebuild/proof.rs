@@ -87,6 +87,11 @@ impl Prover {
         }
     }
 
+    /// Omits the regions before `region`. Must precede the first digest.
+    pub fn skip_to_region(&mut self, region: u64) {
+        self.next_region = region;
+    }
+
     pub fn get_replicas(&self) -> &[ReplicaId] {
         &self.replicas
     }

@@ -84,7 +84,9 @@ impl Rebuild {
         is_epoch_committed: bool,
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
-        let is_witnessed = local.config.has_failed_proof;
+        let is_outvoted = (local.disputes.iter())
+            .any(|dispute| dispute.is_decided && dispute.excludes_replica(learner.location.replica_id));
+        let is_witnessed = local.config.has_failed_proof || is_outvoted;
         let create_audience = if is_witnessed { DigestAudience::LearnerAndMembers } else { DigestAudience::Learner };
         let audience = create_audience(link.endpoint.session.id);
         let mut rebuild = Self {
@@ -272,7 +274,7 @@ impl Rebuild {
             _ if link.has_failed(context.server) => self.end_session(context, link, SessionEndReason::LearnerStalled),
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
-        self.handle_verdicts(context, link);
+        self.handle_verdicts(local, context, link);
         let backups = if self.is_witnessed { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
@@ -380,7 +382,7 @@ impl Rebuild {
         }
     }
 
-    fn handle_verdicts(&mut self, context: &mut Context, link: &mut FollowerLink) {
+    fn handle_verdicts(&mut self, local: &mut LocalState, context: &mut Context, link: &mut FollowerLink) {
         while matches!(self.phase, Phase::Copying(_))
             && let Some(verdict) = self.prover.poll_verdict()
         {
@@ -401,13 +403,25 @@ impl Rebuild {
                         Phase::Completing(Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest });
                     self.send_phase_request(context, link);
                 }
-                Verdict::Differs(mismatch) => self.handle_mismatch(context, link, &mismatch),
+                Verdict::Differs(mismatch) => self.handle_mismatch(local, context, link, &mismatch),
             }
         }
     }
 
-    fn handle_mismatch(&mut self, context: &mut Context, link: &mut FollowerLink, mismatch: &Mismatch) {
+    fn handle_mismatch(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        link: &mut FollowerLink,
+        mismatch: &Mismatch,
+    ) {
         let is_new_copy = find_watermark(&self.learner_watermarks, mismatch.get_regions().start).lsn == Lsn(0);
+        // Any other digest omits old data and may span many regions. A witnessed session follows it.
+        if is_new_copy {
+            local.record_dispute(context, &mismatch.exclude_learner());
+        } else if self.is_witnessed {
+            local.record_dispute(context, mismatch);
+        }
         let is_primary_damaged = mismatch.answers[0].1.is_none();
         context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
         // A learner that cannot read what it has just written fails its proof. Other damage has started a repair.

@@ -22,6 +22,7 @@ mod clones;
 mod controller_recovery;
 mod damaged_survivors;
 mod damaged_winners;
+mod disputes;
 mod diverged_controllers;
 mod elections;
 mod failure_detection;

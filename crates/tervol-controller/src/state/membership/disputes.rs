@@ -3,10 +3,13 @@
 //! A rebuild copies the primary's content even if no backup can check it. Two members that agree may therefore have one
 //! source, and the former member may have the only right copy. It is then neither overwritten nor removed.
 
-use tervol_protocol::{Member, ReplicaId, Revision, SessionEndReason};
+use tervol_protocol::{Dispute, Member, REGION_BYTES, REPLICA_COUNT, ReplicaId, Revision, SessionEndReason, VolumeId};
 
 use super::MAX_MISMATCH_COUNT;
-use crate::state::{ReplicaRecord, VolumeRecord};
+use crate::api::EventKind;
+use crate::state::{ReplicaRecord, Transaction, VolumeRecord};
+
+const MAX_LOGGED_RANGE_COUNT: usize = 8;
 
 impl ReplicaRecord {
     pub fn was_member(&self) -> bool {
@@ -25,10 +28,26 @@ impl VolumeRecord {
     /// lost that history.
     fn is_later_copy(&self, member_id: ReplicaId, learner_id: ReplicaId) -> bool {
         let (member, learner) = (&self.replicas[&member_id], &self.replicas[&learner_id]);
-        let is_replacement = Some(Revision(member_id.0)) > learner.joined_revision;
+        // The first members of a volume have consecutive IDs. A catch-up does not make a replacement independent.
+        let is_replacement =
+            Some(Revision(member_id.0)) > learner.joined_revision || member_id.0 >= learner_id.0 + REPLICA_COUNT as u64;
         Revision(learner_id.0).get_generation() < self.config.revision.get_generation()
             || member.proof.is_some_and(|proof| proof.session.id.0 > learner_id.0)
                 && (is_replacement || member.joined_revision < learner.joined_revision)
+    }
+
+    fn has_independent_majority(&self, dispute: &Dispute) -> bool {
+        let is_copy = |id: &ReplicaId| dispute.minority_ids.iter().any(|other_id| self.is_later_copy(*id, *other_id));
+        dispute.majority_ids.len() >= 2
+            && dispute.iter_replica_ids().all(|id| self.replicas.contains_key(&id))
+            && dispute.majority_ids.iter().all(|id| self.replicas[id].was_member() && !is_copy(id))
+    }
+
+    /// Returns whether `replica_id` may have the only right copy of some region.
+    pub(crate) fn has_disputed_content(&self, replica_id: ReplicaId) -> bool {
+        let replica = &self.replicas[&replica_id];
+        let is_undecided = |dispute: &Dispute| !dispute.is_decided && dispute.has_replica(replica_id);
+        replica.is_disputing() || replica.was_member() && self.config.disputes.iter().any(is_undecided)
     }
 
     /// Returns the reason to commit for the session of `replica_id`, for which the primary has reported `reason`.
@@ -47,5 +66,27 @@ impl VolumeRecord {
             }
             reason => reason,
         }
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn set_disputes(&mut self, volume_id: VolumeId, revision: Revision, disputes: &[Dispute]) -> Option<()> {
+        let mut record = self.copy_volume(volume_id).filter(|record| record.config.revision == revision)?;
+        let mut disputes = disputes.to_vec();
+        for dispute in &mut disputes {
+            dispute.is_decided |= record.has_independent_majority(dispute);
+        }
+        let undecided: Vec<_> = disputes.iter().filter(|dispute| !dispute.is_decided).collect();
+        let mut detail = format!("dispute_count={} undecided_count={}", disputes.len(), undecided.len());
+        if !undecided.is_empty() {
+            let compute_offset = |region: u64| region.saturating_mul(REGION_BYTES).min(record.config.size_bytes);
+            let byte_ranges: Vec<_> = (undecided.iter().take(MAX_LOGGED_RANGE_COUNT))
+                .map(|dispute| compute_offset(dispute.regions.start)..compute_offset(dispute.regions.end))
+                .collect();
+            detail += &format!(": reads of byte_ranges={byte_ranges:?} fail; see TervolProofFailed in docs/runbook.md");
+        }
+        self.log_event(EventKind::DisputesChanged, Some(&record.config.name), record.find_primary_server(), detail);
+        record.config.disputes = disputes;
+        self.publish_volume(record)
     }
 }

@@ -167,6 +167,7 @@ impl<'a> Evidence<'a> {
         }
         if let Some(previous) = self.find_newest_config() {
             config.limits = previous.limits;
+            config.disputes = previous.disputes.clone();
             config.is_multi_writer = previous.is_multi_writer;
             config.has_rebuild_priority = previous.has_rebuild_priority;
             config.origin = previous.origin;

@@ -1,0 +1,89 @@
+//! Has the controller store the disputes, and compares their regions again until the replicas agree.
+
+use std::ops::Range;
+
+use tervol_protocol::{ControlRequest, DigestAudience, Lsn, ReplicaId, Revision, Timestamp};
+
+use super::Primary;
+use crate::Context;
+use crate::local_state::LocalState;
+use crate::rebuild::proof::{Prover, Verdict};
+
+const MAX_PENDING_DIGESTS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct DisputeMonitor {
+    /// The running comparison, and the regions that it has yet to answer.
+    comparison: Option<(Box<Prover>, Range<u64>)>,
+    queued_regions: Vec<Range<u64>>,
+    next_comparison_time: Timestamp,
+    /// The config revision in the last `SetDisputes`.
+    reported_revision: Revision,
+}
+
+impl DisputeMonitor {
+    pub fn find_prover(&mut self) -> Option<&mut Prover> {
+        self.comparison.as_mut().map(|(prover, _)| &mut **prover)
+    }
+}
+
+impl Primary {
+    pub(super) fn advance_disputes(&mut self, local: &mut LocalState, context: &mut Context, is_heartbeat: bool) {
+        if local.disputes.is_empty() {
+            self.dispute_monitor.comparison = None;
+            self.dispute_monitor.queued_regions.clear();
+        } else if self.handover.is_none() && self.is_epoch_committed(local) && self.can_commit(local, context.server) {
+            self.compare_disputed_regions(local, context);
+        }
+        local.adopt_dispute_decisions();
+        let revision = local.config.revision;
+        if local.disputes != local.config.disputes
+            && (is_heartbeat || self.dispute_monitor.reported_revision != revision)
+        {
+            self.dispute_monitor.reported_revision = revision;
+            let (volume_id, disputes) = (local.header.volume_id, local.disputes.clone());
+            context.send_to_controller(ControlRequest::SetDisputes { volume_id, revision, disputes });
+        }
+    }
+
+    fn compare_disputed_regions(&mut self, local: &mut LocalState, context: &mut Context) {
+        let backups = self.peers.iter().filter(|peer| peer.is_healthy_backup(context.server));
+        let backup_ids = backups.clone().map(|peer| peer.link.endpoint.replica_id);
+        let replica_ids: Vec<ReplicaId> = std::iter::once(local.replica_id).chain(backup_ids).collect();
+        let delivered_lsn = backups.map(|peer| peer.link.acknowledged_lsn).fold(local.log.get_applied_lsn(), Lsn::min);
+        let monitor = &mut self.dispute_monitor;
+        if let Some((prover, regions)) = &mut monitor.comparison {
+            while let Some(verdict) = prover.poll_verdict() {
+                regions.start = match verdict {
+                    Verdict::RegionsMatch { end_region } => {
+                        local.resolve_disputes(&(regions.start..end_region), prover.get_replicas());
+                        end_region
+                    }
+                    Verdict::Differs(mismatch) => {
+                        local.record_dispute(context, &mismatch);
+                        mismatch.get_regions().end
+                    }
+                    Verdict::BarrierMatches { .. } => unreachable!("this prover sequences no barrier"),
+                };
+            }
+            let is_timed_out = prover.poll_timeout(context, delivered_lsn);
+            if regions.is_empty() || is_timed_out || prover.get_replicas() != replica_ids {
+                monitor.comparison = None;
+                monitor.next_comparison_time = context.server.now + context.server.timeouts.dispute_comparison_interval;
+            }
+        } else if context.server.now >= monitor.next_comparison_time {
+            let disputes = local.disputes.iter().filter(|dispute| local.can_resolve_dispute(dispute, &replica_ids));
+            monitor.queued_regions = disputes.map(|dispute| dispute.regions.clone()).collect();
+        }
+        if monitor.comparison.is_none()
+            && let Some(regions) = monitor.queued_regions.pop()
+        {
+            let mut prover = Box::new(Prover::new(context, DigestAudience::Members, replica_ids));
+            prover.skip_to_region(regions.start);
+            monitor.comparison = Some((prover, regions));
+        }
+        if let Some((prover, regions)) = &mut monitor.comparison {
+            prover.sequence_digests(local, context, regions.end, MAX_PENDING_DIGESTS);
+        }
+    }
+}
