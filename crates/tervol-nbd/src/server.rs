@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::connection::suspension::{IdleConnection, Phase};
 use crate::{Backend, ConnectionError, Export, Listener, cancel_at_hangup};
@@ -16,6 +17,8 @@ use crate::{Backend, ConnectionError, Export, Listener, cancel_at_hangup};
 const MAX_CONNECTIONS: usize = 1024;
 /// Lets one system call send a whole large reply. The kernel caps the value at `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// For this many pause durations, a suspension accepts connections beside an unfinished handshake.
+const HANDSHAKE_OVERLAP_PAUSE_COUNT: u32 = 200;
 
 /// Dropping it closes all connections.
 pub struct Server<B: Backend> {
@@ -52,7 +55,7 @@ impl<B: Backend> Server<B> {
 
     /// Resumes all connections and accepts new ones. Cancel-safe.
     pub async fn serve_connections(&mut self) -> Infallible {
-        self.run_phase(Phase::Running).await
+        self.run_phase(Phase::Running, true).await
     }
 
     /// Returns at a moment when no connection is in its handshake or has a request in flight. All stay
@@ -60,6 +63,7 @@ impl<B: Backend> Server<B> {
     ///
     /// Each attempt suspends connections for at most `pause_duration`, and then lets them run for four times as long.
     pub async fn suspend_connections(&mut self, pause_duration: Duration) {
+        let overlap_deadline = Instant::now() + HANDSHAKE_OVERLAP_PAUSE_COUNT * pause_duration;
         loop {
             self.phase.send_replace(Phase::Draining);
             let collect_connections = async {
@@ -70,7 +74,9 @@ impl<B: Backend> Server<B> {
             if tokio::time::timeout(pause_duration, collect_connections).await.is_ok() {
                 return;
             }
-            let _ = tokio::time::timeout(4 * pause_duration, self.run_phase(Phase::Retrying)).await;
+            // Slow handshakes that overlap would prevent a suspension indefinitely.
+            let may_accept = Instant::now() < overlap_deadline || Arc::strong_count(&self.handshake_counter) == 1;
+            let _ = tokio::time::timeout(4 * pause_duration, self.run_phase(Phase::Retrying, may_accept)).await;
         }
     }
 
@@ -78,9 +84,7 @@ impl<B: Backend> Server<B> {
         &self.idle_connections
     }
 
-    async fn run_phase(&mut self, phase: Phase) -> Infallible {
-        // Slow handshakes that overlap would prevent a suspension indefinitely.
-        let may_accept = matches!(phase, Phase::Running) || Arc::strong_count(&self.handshake_counter) == 1;
+    async fn run_phase(&mut self, phase: Phase, may_accept: bool) -> Infallible {
         self.phase.send_replace(phase);
         loop {
             for connection in self.idle_connections.drain(..) {

@@ -116,11 +116,31 @@ async fn suspend_despite_overlapping_handshakes() {
         result = first_client.readable() => result.unwrap(),
     }
     let mut suspension = std::pin::pin!(server.suspend_connections(PAUSE_DURATION));
+    for pause_count in [200, 20] {
+        assert!(timeout(pause_count * PAUSE_DURATION, &mut suspension).await.is_err());
+    }
     let _second_client = UnixStream::connect(&path).await.unwrap();
     assert!(timeout(20 * PAUSE_DURATION, &mut suspension).await.is_err());
     drop(first_client);
     // Shorter than the timeout of a handshake.
     timeout(Duration::from_secs(20), suspension).await.expect("the second handshake prevents the suspension");
+}
+
+#[tokio::test]
+async fn accept_connection_while_silent_client_delays_suspension() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(4096)));
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend, Vec::new());
+    let silent_client = UnixStream::connect(&path).await.unwrap();
+    tokio::select! {
+        never = server.serve_connections() => match never {},
+        result = silent_client.readable() => result.unwrap(),
+    }
+    let second_client = UnixStream::connect(&path).await.unwrap();
+    tokio::select! {
+        () = server.suspend_connections(Duration::from_millis(150)) => panic!("the second client got no greeting"),
+        result = second_client.readable() => result.unwrap(),
+    }
 }
 
 #[test]
