@@ -4,7 +4,7 @@ use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
 use crate::support::{Outcome, list_seeds};
-use crate::{elections, fencing, old_disks, proof, read_probes, snapshots, stale_sessions, writes};
+use crate::{elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writes};
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
 /// after `besides` are enabled in both runs.
@@ -23,8 +23,6 @@ macro_rules! define_mutation_tests {
     ($($test:ident: $mutation:ident { $($(besides $other:ident:)? ($scenario:path, $violation:pat);)+ })*) => {
         const _: fn(Mutation) = |mutation| match mutation {
             $(Mutation::$mutation => {})*
-            // Second defenses, which would mask the removal of another rule.
-            Mutation::SkipVoterWait | Mutation::SkipLearnerRepair => {}
         };
         $(
             #[test]
@@ -83,6 +81,12 @@ define_mutation_tests! {
     remove_old_disk_check: SkipOldDiskCheck {
         besides SkipVoterWait:
         (old_disks::wait_for_holder_after_rollback, SavedWriteLost { .. });
+    }
+    remove_voter_wait: SkipVoterWait {
+        (old_disks::lost_tails::wait_for_paused_holder_in_set_of_three, SavedWriteLost { .. });
+    }
+    remove_learner_repair: SkipLearnerRepair {
+        (repairs::scrub_replica_after_its_catch_up, Timeout { .. });
     }
     remove_coalescing_barrier: CoalesceAcrossSnapshot {
         (snapshots::send_payload_that_a_snapshot_keeps, ReplicaDiffers { occasion: "in its proof", .. });

@@ -1,6 +1,6 @@
 //! A holder of a saved write comes back without it, while the other holder is paused.
 
-mod lost_tails;
+pub mod lost_tails;
 
 use std::time::Duration;
 

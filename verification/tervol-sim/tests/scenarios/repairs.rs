@@ -110,7 +110,7 @@ fn repair_more_ranges_than_the_queue_holds(seed: u64) -> Outcome {
 }
 
 /// B is a learner when its pass starts.
-fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
+pub fn scrub_replica_after_its_catch_up(seed: u64) -> Outcome {
     let (mut simulation, _, [_, b, _]) = start_cluster(configure_one_scrub(seed, TIMEOUT / 3))?;
     corrupt_blocks(&mut simulation, b, &[0])?;
     simulation.tolerate_corruption(b);

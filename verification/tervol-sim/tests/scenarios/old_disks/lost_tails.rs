@@ -37,7 +37,7 @@ fn check_wait_for_holder(mut simulation: Simulation, expected: WriteId) -> Outco
     simulation.finish().map(drop)
 }
 
-fn wait_for_paused_holder_in_set_of_three(seed: u64) -> Outcome {
+pub fn wait_for_paused_holder_in_set_of_three(seed: u64) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
     let append_rule = simulation.drop_appends_to(c);
     let expected = roll_back_saved_write(&mut simulation, client, b)?;
