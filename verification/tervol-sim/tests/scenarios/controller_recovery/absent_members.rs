@@ -2,7 +2,11 @@
 
 use super::*;
 
-define_tests!(wait_for_members_that_a_stale_replica_has_stored, wait_for_member_that_no_reported_replica_knows);
+define_tests!(
+    wait_for_members_that_a_stale_replica_has_stored,
+    wait_for_member_that_no_reported_replica_knows,
+    keep_holder_if_only_the_primary_has_lost_its_disk
+);
 
 /// Recovers from two restarted stale replicas, and expects the last write once `primary` has reported.
 fn check_recovery(
@@ -57,4 +61,20 @@ fn wait_for_member_that_no_reported_replica_knows(seed: u64) -> Outcome {
     [b, c].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::PowerLoss));
     let d = wait_for_replacement(&mut simulation, [a, b, c])?;
     check_recovery(simulation, client, [a, d], [b, c])
+}
+
+/// The backups' inventories are those of the previous scenario, but their servers have kept running.
+fn keep_holder_if_only_the_primary_has_lost_its_disk(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, ..]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    let expected = simulation.write_block(client, 0)?;
+    let volume_id = simulation.get_volume_config(0).volume_id;
+    simulation.destroy_controllers(&[]);
+    simulation.wipe_disk(a);
+    simulation.start_server(a);
+    recover_from_servers(&mut simulation, 3)?;
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id });
+    assert_eq!(simulation.read_block(client, 0)?, [expected]);
+    simulation.finish().map(drop)
 }
