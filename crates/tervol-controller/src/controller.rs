@@ -109,7 +109,7 @@ impl Node for ControllerCore {
         let Some(leader) = &mut self.leader else { return };
         match (source, message) {
             (_, Message::ControlRequest(request)) => leader.handle_request(now, &self.state, source, *request),
-            (NodeId::Server(_), Message::Ping) => leader.answer_ping(source),
+            (NodeId::Server(server_id), Message::Ping) => leader.answer_ping(&self.state, server_id),
             (_, Message::Pong) => leader.handle_pong(now, source),
             _ => {}
         }

@@ -15,8 +15,11 @@ use crate::state::{AttachCommand, is_proposal_resolved};
 use crate::{ClusterState, Command, ElectionCause, VolumeRecord};
 
 impl Leader {
-    pub fn answer_ping(&mut self, source: NodeId) {
-        self.outbox.extend([tervol_protocol::NetworkOutput::build_pong(source)]);
+    /// The answer lets the server propose evictions, so a leader that would ignore them sends none.
+    pub fn answer_ping(&mut self, state: &ClusterState, server_id: ServerId) {
+        if self.gate.is_server_accepted(server_id) && !state.is_collecting_inventories() {
+            self.outbox.extend([tervol_protocol::NetworkOutput::build_pong(NodeId::Server(server_id))]);
+        }
     }
 
     pub fn handle_request(&mut self, now: Timestamp, state: &ClusterState, source: NodeId, request: ControlRequest) {

@@ -35,6 +35,10 @@ impl ServerGate {
         self.refused_servers.len() > self.accepted_servers.len().max(1)
     }
 
+    pub(super) fn is_server_accepted(&self, server_id: ServerId) -> bool {
+        self.accepted_servers.contains(&server_id)
+    }
+
     pub(super) fn iter_connected_servers(&self) -> impl Iterator<Item = ServerId> {
         self.accepted_servers.iter().chain(self.refused_servers.keys()).copied()
     }

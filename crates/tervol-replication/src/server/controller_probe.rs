@@ -1,19 +1,27 @@
 //! Tracks whether a controller leader is known to be responsive.
 
-use tervol_protocol::{Lane, Message, NodeId, Timestamp};
+use tervol_protocol::{ControlCommand, Lane, Message, NodeId, Timestamp};
 
 use super::ServerState;
 use crate::ReplicaIo;
 
 #[derive(Default)]
 pub(crate) struct ControllerProbe {
-    /// When the last message from a leader arrived. `None` once that connection has ended.
+    /// When the last message that satisfies [`implies_acceptance`] arrived. `None` once that connection has ended.
     pub receive_time: Option<Timestamp>,
     next_ping_time: Timestamp,
 }
 
+/// Returns whether a leader sends `message` only to the servers whose proposals it handles.
+pub(super) fn implies_acceptance(message: &Message) -> bool {
+    match message {
+        Message::ControlCommand(command) => matches!(**command, ControlCommand::Volume(_)),
+        message => matches!(message, Message::Pong),
+    }
+}
+
 impl ServerState {
-    /// Returns whether a connected leader has sent a message within `Timeouts::heartbeat`. Pings it before that ends.
+    /// Returns whether a connected leader has sent such a message within `Timeouts::heartbeat`. Pings it before that ends.
     pub(crate) fn probe_controller(&mut self, io: &mut dyn ReplicaIo) -> bool {
         let (now, timeouts) = (self.now, self.timeouts);
         let probe = &mut self.controller_probe;

@@ -147,7 +147,7 @@ impl ServerState {
     /// Base lanes use the capacity that the server's other messages leave, so each of those is counted.
     /// Returns the reply if `message` is a probe.
     pub fn record_received_message(&mut self, source: NodeId, message: &Message) -> Option<NetworkOutput> {
-        if source == NodeId::Controller {
+        if source == NodeId::Controller && controller_probe::implies_acceptance(message) {
             self.controller_probe.receive_time = Some(self.now);
         }
         self.link_shaper.handle_message(self.now, source, message)

@@ -9,6 +9,7 @@ use crate::support::*;
 define_tests!(
     rebuild_from_sole_survivor,
     count_recovered_backup_without_controllers,
+    count_recovered_backup_while_controllers_are_empty,
     count_recovered_backup_while_controllers_are_paused,
     rebuild_backup_behind_retained_log,
     reelect_primary_without_backups,
@@ -160,4 +161,20 @@ fn count_recovered_backup_while_controllers_are_paused(seed: u64) -> Outcome {
     simulation.crash_server(c, CrashKind::Process);
     simulation.write_block(client, 2)?;
     simulation.finish().map(drop)
+}
+
+/// As above, but a leader runs that lacks the volume.
+fn count_recovered_backup_while_controllers_are_empty(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    simulation.destroy_controllers(&[]);
+    simulation.replace_controllers(Vec::new())?;
+    simulation.pause_node(Address::Server(b));
+    simulation.write_block(client, 1)?;
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.resume_node(Address::Server(b));
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    simulation.crash_server(c, CrashKind::Process);
+    let expected = simulation.write_block(client, 2)?;
+    assert_eq!(simulation.read_block(client, 2)?, [expected]);
+    Ok(())
 }
