@@ -412,7 +412,7 @@ fn match_log(
 fn commit_former_member_log(local: &mut LocalState, context: &mut Context, history: &[Position], commit_lsn: Lsn) {
     let is_idle_learner =
         local.config.find_learner(local.replica_id).is_some_and(|learner| learner.session_id.is_none());
-    let common_lsn = local.log.find_common_lsn(history, commit_lsn);
+    let common_lsn = local.log.find_common_prefix(history, commit_lsn);
     let Some(common_lsn) = common_lsn.filter(|_| is_idle_learner && local.can_vote()) else { return };
     // Another record is committed at the next LSN.
     if common_lsn < local.log.get_last_lsn().min(commit_lsn) {

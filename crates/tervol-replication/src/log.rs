@@ -183,6 +183,14 @@ impl Log {
         })
     }
 
+    /// Like [`Self::find_common_lsn`], but the result may precede `history`. One primary has sequenced all records of an
+    /// epoch, so a log that has one of them also has the earlier ones.
+    pub fn find_common_prefix(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
+        let mut history = history.to_vec();
+        history.first_mut()?.lsn = Lsn(0);
+        self.find_common_lsn(&history, other_last_lsn)
+    }
+
     fn push_entry(&mut self, record: Arc<Record>) {
         assert_eq!(record.position.lsn, self.get_last_lsn().next(), "appended record is not consecutive");
         let start_offset = self.entries.back().map_or(self.floor_offset, |entry| entry.end_offset);

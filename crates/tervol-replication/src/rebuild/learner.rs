@@ -62,7 +62,7 @@ impl Learner {
             return None;
         }
         // This log may hold the only intact copy of a saved write, so the reset drops no record that is known to be committed.
-        if let Some(lsn) = local.log.find_common_lsn(&start.history, start.base.lsn).filter(|_| local.can_vote()) {
+        if let Some(lsn) = local.log.find_common_prefix(&start.history, start.base.lsn).filter(|_| local.can_vote()) {
             local.log.commit_through(lsn);
             while local.log.apply_until_digest(context).is_some() {}
         }

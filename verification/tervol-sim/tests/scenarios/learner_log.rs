@@ -7,6 +7,8 @@ use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, Simula
 
 use crate::support::*;
 
+mod released_records;
+
 define_tests!(
     never_apply_uncommitted_record_on_learner,
     never_replay_dropped_record,
