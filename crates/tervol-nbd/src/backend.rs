@@ -53,6 +53,11 @@ pub trait Export: Send + 'static {
         false
     }
 
+    /// Whether the content never changes, so that a read may be executed in parts.
+    fn is_immutable(&self) -> bool {
+        false
+    }
+
     /// Called before the server closes the connection of a client that may still run, and so reconnect.
     fn mark_client_unreachable(&self) {}
 

@@ -284,12 +284,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
     }
 
     /// Stopped clients can hold the memory of read-only connections without a timeout.
-    fn split_delayed_read(&mut self, context: &mut Context<'_>, header: Header) {
-        let can_split = self.parser.get_negotiated().is_read_only && self.parser.can_split_read(header);
-        if can_split && self.admission.poll_split(context).is_ready() {
-            let prefix = self.parser.split_read(header);
-            self.is_read_split = true;
-            self.start_command(prefix, Command::Read { offset: prefix.offset, length: prefix.length });
+    fn split_delayed_request(&mut self, context: &mut Context<'_>, header: Header) {
+        if self.parser.can_split_request(header)
+            && self.export.is_immutable()
+            && self.admission.poll_split(context).is_ready()
+        {
+            let (prefix, command) = self.parser.split_request(header);
+            self.is_read_split = matches!(command, Command::Read { .. });
+            self.start_command(prefix, command);
         }
     }
 
@@ -329,7 +331,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, E: Export> Transmission<S, E> {
             if let Some(header) = self.parser.peek_valid_header() {
                 let is_idle = self.get_request_count() == 0;
                 let Poll::Ready(reservation) = self.admission.poll_admission(context, header, is_idle) else {
-                    self.split_delayed_read(context, header);
+                    self.split_delayed_request(context, header);
                     break;
                 };
                 self.reservation = reservation;

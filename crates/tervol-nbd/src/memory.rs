@@ -25,7 +25,7 @@ pub struct MemoryPool {
     tiers: [Arc<Budget>; 3],
     /// The part of the last tier that rate-limited exports may hold. The rest fits any request of another export.
     rate_limited_share: Arc<Budget>,
-    /// The same for the other read-only exports, whose stopped clients hold memory without a timeout.
+    /// The same for the read-only exports, whose stopped clients hold memory without a timeout.
     read_only_share: Arc<Budget>,
     /// In addition to the tiers. A read-only connection without an unanswered request may use it for one request, so it
     /// progresses while stopped clients hold the tiers with their unsent replies.
@@ -97,7 +97,7 @@ pub struct ExportMemory {
 
 /// Dropping it returns the memory.
 pub struct Reservation {
-    permits: [Option<Permit>; 3],
+    permits: [Option<Permit>; 4],
     waiting_write_guard: Option<OwnedRwLockReadGuard<()>>,
 }
 
@@ -170,7 +170,7 @@ impl ExportMemory {
         let reserve_chunk = |chunk: &[u8]| {
             self.try_reserve_bytes(chunk.len() as u32).or_else(|| {
                 let permit = self.reader_reserve.try_acquire_bytes(chunk.len() as u32)?;
-                Some(Reservation { permits: [Some(permit), None, None], waiting_write_guard: None })
+                Some(Reservation { permits: [Some(permit), None, None, None], waiting_write_guard: None })
             })
         };
         let reservations: Vec<_> = data.chunks(EXPORT_TIER_BYTES[0]).map_while(reserve_chunk).collect();
@@ -187,7 +187,7 @@ impl ExportMemory {
             reservation = self.tiers[1].reserve_bytes(byte_count, is_rate_limited), if fits_tier(1) => reservation,
             reservation = self.tiers[2].reserve_bytes(byte_count, is_rate_limited) => reservation,
             permit = self.reader_reserve.acquire_bytes(byte_count), if is_read_only => {
-                Reservation { permits: [Some(permit), None, None], waiting_write_guard: None }
+                Reservation { permits: [Some(permit), None, None, None], waiting_write_guard: None }
             }
         };
         Reservation { waiting_write_guard, ..reservation }
@@ -211,12 +211,12 @@ impl Tier {
     /// In the order of acquisition.
     fn iter_budgets(&self, is_rate_limited: bool) -> impl Iterator<Item = &Arc<Budget>> {
         let share = self.rate_limited_share.as_ref().filter(|_| is_rate_limited);
-        let share = share.or(self.read_only_share.as_ref().filter(|_| self.is_read_only.load(Ordering::Relaxed)));
-        std::iter::once(&self.export).chain(share).chain([&self.pool])
+        let read_only_share = self.read_only_share.as_ref().filter(|_| self.is_read_only.load(Ordering::Relaxed));
+        std::iter::once(&self.export).chain(read_only_share).chain(share).chain([&self.pool])
     }
 
     fn try_reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Option<Reservation> {
-        let mut permits = [None, None, None];
+        let mut permits = [None, None, None, None];
         for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
             *permit = Some(budget.try_acquire_bytes(byte_count)?);
         }
@@ -224,7 +224,7 @@ impl Tier {
     }
 
     async fn reserve_bytes(&self, byte_count: u32, is_rate_limited: bool) -> Reservation {
-        let mut permits = [None, None, None];
+        let mut permits = [None, None, None, None];
         for (permit, budget) in permits.iter_mut().zip(self.iter_budgets(is_rate_limited)) {
             *permit = Some(budget.acquire_bytes(byte_count).await);
         }
@@ -292,6 +292,18 @@ mod tests {
         assert_eq!(reserve_requests(2, None, Some(10_000_000)).len(), 2);
         assert_eq!(reserve_requests(3, Some(3), None).len(), 3);
         assert_eq!(reserve_requests(4, Some(1_000_000), None).len(), 8);
+    }
+
+    #[test]
+    fn admit_largest_write_beside_throttled_and_unthrottled_readers() {
+        let pool = MemoryPool::new(96 << 20);
+        let _reservations = [(0, Some(1)), (1, None)].map(|(key, max_iops)| {
+            let memory = pool.get_export_memory(key);
+            memory.set_read_only(true);
+            memory.set_rate_limits(max_iops, None);
+            std::iter::from_fn(|| memory.try_reserve_bytes(4 << 20)).collect::<Vec<_>>()
+        });
+        assert!(pool.get_export_memory(2).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
     }
 
     #[test]

@@ -164,22 +164,31 @@ impl RequestParser {
         (header.command_type != CMD_DISC && self.validate_header(header).is_ok()).then_some(header)
     }
 
-    /// Returns whether the reply to `header` may have several chunks, and needs more than one without a reservation.
-    pub fn can_split_read(&self, header: Header) -> bool {
+    /// Returns whether `header` needs a reservation, and a prefix of its range can be answered separately.
+    pub fn can_split_request(&self, header: Header) -> bool {
         let is_fragmentable = self.negotiated.has_structured_replies && header.flags & FLAG_DF == 0;
-        header.command_type == CMD_READ && is_fragmentable && header.length > UNRESERVED_BYTES
+        matches!(header.command_type, CMD_READ | CMD_BLOCK_STATUS)
+            && is_fragmentable
+            && header.get_memory_bytes() > UNRESERVED_BYTES.into()
     }
 
-    /// Removes and returns a prefix of the peeked read `header`. The remainder stays in the input as a shorter request.
-    pub fn split_read(&mut self, header: Header) -> Header {
-        let length = UNRESERVED_BYTES - (header.offset % u64::from(UNRESERVED_BYTES)) as u32;
-        let mut range_fields = &mut self.input[REQUEST_HEADER_BYTES - size_of::<u64>() - size_of::<u32>()..];
-        range_fields.put_u64(header.offset + u64::from(length));
-        range_fields.put_u32(header.length - length);
-        Header { length, ..header }
+    /// Removes and returns a prefix of the peeked `header` that needs no reservation. The remainder of a read stays in the
+    /// input as a shorter request. That of a BLOCK_STATUS needs no answer.
+    pub fn split_request(&mut self, header: Header) -> (Header, Command) {
+        let mut prefix = header;
+        if header.command_type == CMD_READ {
+            prefix.length = UNRESERVED_BYTES - (header.offset % u64::from(UNRESERVED_BYTES)) as u32;
+            let mut range_fields = &mut self.input[REQUEST_HEADER_BYTES - size_of::<u64>() - size_of::<u32>()..];
+            range_fields.put_u64(header.offset + u64::from(prefix.length));
+            range_fields.put_u32(header.length - prefix.length);
+        } else {
+            prefix.length = UNRESERVED_BYTES / MAX_SELECTED_CONTEXT_COUNT as u32 * 512;
+            self.discard_remainder();
+        }
+        (prefix, build_command(prefix, &self.negotiated))
     }
 
-    /// Drops the request that [`Self::split_read`] has left.
+    /// Drops the request that [`Self::split_request`] has left.
     pub fn discard_remainder(&mut self) {
         self.input.advance(REQUEST_HEADER_BYTES);
     }

@@ -398,6 +398,10 @@ impl Export for VolumeExport {
         self.is_read_only
     }
 
+    fn is_immutable(&self) -> bool {
+        self.shared.lock_state().core.find_snapshot_listing(self.client_id).is_some()
+    }
+
     fn mark_client_unreachable(&self) {
         self.guard.mark_unreachable();
     }

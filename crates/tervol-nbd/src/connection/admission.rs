@@ -14,7 +14,7 @@ use crate::ExportMemory;
 use crate::memory::{Reservation, needs_reservation};
 use crate::request::Header;
 
-/// A read that has waited this long is split. So is one that finds no memory within this time after a split.
+/// A snapshot's request that has waited this long is split. So is one that finds no memory within this time after a split.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Admission {
@@ -47,7 +47,7 @@ impl Admission {
         }
     }
 
-    /// For a read that [`Self::poll_admission`] has delayed. Ready if it must continue in parts that need no reservation.
+    /// For a request that [`Self::poll_admission`] has delayed. Ready if it must continue in parts that need no reservation.
     pub fn poll_split(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let State::AwaitingMemory(_) = self.state else { return Poll::Pending };
         if self.last_split_time.is_none_or(|time| time.elapsed() > SPLIT_TIMEOUT) {

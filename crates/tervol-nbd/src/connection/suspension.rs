@@ -74,7 +74,9 @@ pub struct IdleConnection<E> {
 
 impl<E: Export> IdleConnection<E> {
     pub fn restore(socket: OwnedFd, export: E, state: ConnectionState) -> io::Result<Self> {
-        let output = export.get_memory().reserve_existing_data(state.output.into());
+        let memory = export.get_memory();
+        memory.set_read_only(state.is_read_only());
+        let output = memory.reserve_existing_data(state.output.into());
         let export = OpenExport { export, negotiated: state.negotiated, input: state.input.into() };
         let mut connection = Self::new(socket, export)?;
         connection.transmission.replies.push_encoded_replies(output);

@@ -21,6 +21,7 @@ pub struct Disk {
     /// While set, completions are withheld.
     pub is_stalled: bool,
     pub is_read_only: bool,
+    pub is_immutable: bool,
     /// A read that starts here fails.
     pub failing_offset: Option<u64>,
     stalled_wakers: Vec<Waker>,
@@ -142,6 +143,10 @@ impl Export for MemoryExport {
 
     fn is_read_only(&self) -> bool {
         self.disk.lock().unwrap().is_read_only
+    }
+
+    fn is_immutable(&self) -> bool {
+        self.disk.lock().unwrap().is_immutable
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {

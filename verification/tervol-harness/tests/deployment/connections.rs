@@ -187,10 +187,14 @@ fn read_snapshot_from_only_restarted_replica() -> Result<()> {
     Ok(())
 }
 
-/// Returns the URI of `db+read-only`, and its stopped clients.
-fn fill_reader_reserve(cluster: &tervol_harness::LocalCluster) -> Result<(String, impl Sized + use<>)> {
+/// Creates `db` and its snapshot `first`. Returns the URI of `export_name`, and its stopped clients.
+fn fill_reader_reserve(
+    cluster: &tervol_harness::LocalCluster,
+    export_name: &str,
+) -> Result<(String, impl Sized + use<>)> {
     minimize_gateway_memory(cluster)?;
-    let uri = cluster.create_volume("db", 32 * MIB)?.uri.replace("/db?", "/db+read-only?");
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri.replace("/db?", &format!("/{export_name}?"));
+    run_line(cluster, "snapshot create db first")?;
     let mut readers = Vec::new();
     for _ in 0..3 {
         let (mut sender, receiver) = NbdClient::connect(&uri)?.split();
@@ -206,7 +210,7 @@ fn fill_reader_reserve(cluster: &tervol_harness::LocalCluster) -> Result<(String
 #[test]
 fn read_with_simple_reply_while_stopped_readers_fill_reader_reserve() -> Result<()> {
     let cluster = start_cluster()?;
-    let (uri, _readers) = fill_reader_reserve(&cluster)?;
+    let (uri, _readers) = fill_reader_reserve(&cluster, "db@first")?;
     let mut client = NbdClient::connect(&uri)?;
     client.get_socket().set_timeout(Some(Duration::from_secs(5)))?;
     tervol_harness::known_issue::expect_known_failure("the read has no reply", || {
@@ -219,7 +223,18 @@ fn read_with_simple_reply_while_stopped_readers_fill_reader_reserve() -> Result<
 #[test]
 fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
     let cluster = start_cluster()?;
-    let (uri, _readers) = fill_reader_reserve(&cluster)?;
+    let (uri, _readers) = fill_reader_reserve(&cluster, "db+read-only")?;
+    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
+        run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn read_snapshot_while_stopped_readers_fill_reader_reserve() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (uri, _readers) = fill_reader_reserve(&cluster, "db@first")?;
     run_qemu_io(&["-r", "-c", "read 0 4M", &uri], TIMEOUT)?;
     cluster.close();
     Ok(())
