@@ -13,7 +13,11 @@ A record of an earlier version matches the process with its PID and start time. 
 **Rejected.** Extending that file fails whenever it is lost. Packing the namespace into the start ID leaves too few bits to recognize a reboot.
 
 **Cost.** The record has new variants, so it needs node protocol 4. A volume needs `volume detach --force` and `volume attach` in three more cases: a container restarts with the gateway and its guests, and gets another
-namespace inode; a guest of another namespace loses its connection before Linux 6.9; or a writer is disconnected during the upgrade, and is hidden in `/proc` or exits in the gateway's container.
+namespace inode; a guest of another namespace loses its connection before Linux 6.9; or a writer is disconnected during the upgrade, and exits or is hidden in the gateway's container.
+`release_volume_after_restart_of_container_with_gateway_and_writer` shows the first as an expected failure. From the new container, it looks like a move of the gateway alone.
+
+**Regression.** A model tester upgraded by a restart with `hidepid`, and the running guest was locked out. An earlier version's record without a start time is now taken for one of the initial namespace.
+That is wrong if such an upgrade also moves the gateway out of a container.
 
 **Limit.** Another kernel boot ID still counts as a reboot, although a container runtime can present its own.
 

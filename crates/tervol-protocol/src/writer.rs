@@ -42,6 +42,9 @@ pub enum NbdPeer {
 }
 
 impl NbdPeer {
+    /// `PROC_PID_INIT_INO` in the kernel. That PID namespace contains every process.
+    pub const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+
     /// Whether no other process equals it.
     pub fn is_identified(self) -> bool {
         matches!(self, Self::Process { .. } | Self::ForeignProcess { .. } | Self::LocalProcess { .. })
@@ -50,7 +53,10 @@ impl NbdPeer {
     /// Whether this connecting peer equals `recorded`, or is the peer that an earlier version has recorded so.
     pub fn matches_record(self, recorded: Self) -> bool {
         match (self, recorded) {
-            (Self::LocalProcess { pid, start_id: start_id @ 1.., .. }, Self::Process { .. }) => {
+            // A record without a start time is taken for one of the initial namespace.
+            (Self::LocalProcess { pid, start_id, namespace_inode, .. }, Self::Process { .. })
+                if start_id != 0 || namespace_inode == Self::INITIAL_NAMESPACE_INODE =>
+            {
                 recorded == Self::Process { pid, start_id }
             }
             (Self::Host(address), Self::Host(recorded_address)) => address == recorded_address.to_canonical(),

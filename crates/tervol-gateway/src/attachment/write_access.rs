@@ -324,12 +324,14 @@ mod tests {
 
     #[test]
     fn readmit_process_that_an_earlier_version_recorded_without_its_namespace() {
-        let peer = NbdPeer::LocalProcess { kernel_boot_id: 1, namespace_inode: 1, pid: 7, start_id: 1 };
-        let writer = Writer { peer, lock_token: None };
-        let mut access = WriteAccess::new([build_process(7)]);
-        access.upgrade_record(writer);
-        assert_eq!(access.find_conflicting_writer(writer, None, false), None);
-        assert_eq!(access.list_writers(), [writer]);
+        for (namespace_inode, start_id) in [(1, 1), (NbdPeer::INITIAL_NAMESPACE_INODE, 0)] {
+            let peer = NbdPeer::LocalProcess { kernel_boot_id: 1, namespace_inode, pid: 7, start_id };
+            let writer = Writer { peer, lock_token: None };
+            let mut access = WriteAccess::new([Writer { peer: NbdPeer::Process { pid: 7, start_id }, ..writer }]);
+            access.upgrade_record(writer);
+            assert_eq!(access.find_conflicting_writer(writer, None, false), None);
+            assert_eq!(access.list_writers(), [writer]);
+        }
     }
 
     #[test]

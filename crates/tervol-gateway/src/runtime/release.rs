@@ -35,7 +35,7 @@ pub(super) fn plan_release(
     }
     let is_exit_proved = |peer: &NbdPeer| match peer {
         // A `start_id` of 0 means that `/proc` hides the process.
-        NbdPeer::LocalProcess { start_id: 0, .. } => false,
+        NbdPeer::LocalProcess { start_id: 0, .. } | NbdPeer::Process { start_id: 0, .. } => false,
         _ => has_process_exited(*peer),
     };
     let has_writer_exited = !is_multi_writer && !writers.is_empty() && writers.iter().all(is_exit_proved);

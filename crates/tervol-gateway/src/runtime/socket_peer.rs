@@ -31,8 +31,6 @@ pub fn get_kernel_boot_id() -> u64 {
 
 /// The file system of pidfds since Linux 6.9. Before it, all pidfds have one inode.
 const PIDFS_MAGIC: FsWord = 0x5049_4446;
-/// `PROC_PID_INIT_INO` in the kernel. That namespace contains every process.
-const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
 /// Exceeds every uptime, so a greater difference between a `start_id` and the kernel's boot ID shows another boot.
 const MAX_UPTIME_TICKS: u64 = 1 << 36;
 
@@ -40,7 +38,7 @@ const MAX_UPTIME_TICKS: u64 = 1 << 36;
 fn read_namespace_inode() -> io::Result<u64> {
     match std::fs::metadata("/proc/self/ns/pid") {
         // The kernel was built without PID namespaces.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(INITIAL_NAMESPACE_INODE),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(NbdPeer::INITIAL_NAMESPACE_INODE),
         result => Ok(result?.ino()),
     }
 }
@@ -104,9 +102,13 @@ pub(super) fn read_process_state(peer: NbdPeer) -> ProcessState {
     match read_namespace_inode() {
         Ok(inode) if !is_pid_released && recorded_inode.unwrap_or(inode) == inode => ProcessState::Running,
         Ok(inode) if recorded_inode == Some(inode) => ProcessState::Exited,
-        Ok(INITIAL_NAMESPACE_INODE) if start_id != 0 && matches!(is_in_any_namespace(pid, start_id), Ok(false)) => {
+        Ok(NbdPeer::INITIAL_NAMESPACE_INODE)
+            if start_id != 0 && matches!(is_in_any_namespace(pid, start_id), Ok(false)) =>
+        {
             ProcessState::Exited
         }
+        // An earlier version's record without a start time is taken for one of the initial namespace.
+        Ok(NbdPeer::INITIAL_NAMESPACE_INODE) if start_id == 0 && recorded_inode.is_none() => ProcessState::Exited,
         _ => ProcessState::Unobservable,
     }
 }
@@ -226,9 +228,13 @@ mod tests {
         child.kill().unwrap();
         child.wait().unwrap();
         assert_eq!(states_before_exit, [Running, Unobservable, Running, Unobservable, Unobservable]);
-        let can_list_all = inode == INITIAL_NAMESPACE_INODE && read_start_id(1).is_ok();
+        let can_list_all = inode == NbdPeer::INITIAL_NAMESPACE_INODE && read_start_id(1).is_ok();
         let listed_state = if can_list_all { Exited } else { Unobservable };
         assert_eq!(peers.map(read_process_state), [Exited, listed_state, listed_state, Unobservable, Unobservable]);
+        assert_eq!(
+            has_process_exited(NbdPeer::Process { pid, start_id: 0 }),
+            inode == NbdPeer::INITIAL_NAMESPACE_INODE
+        );
 
         let kernel_boot_id = kernel_boot_id ^ 1 << 63;
         let peers = [

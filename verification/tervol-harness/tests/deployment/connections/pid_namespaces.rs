@@ -77,23 +77,47 @@ fn refuse_second_process_without_pidfd_until_forced_detach() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn refuse_second_writer_after_gateway_leaves_container_without_its_state_files() -> Result<()> {
-    let cluster = start_cluster()?;
+/// Runs the gateway and the writer of `db` in one container, and kills the gateway. Returns the container and the URI.
+fn crash_gateway_in_container(cluster: &LocalCluster) -> Result<(ChildGuard, String)> {
     let uri = cluster.create_volume("db", MIB)?.uri;
     let socket_path = find_socket_path(&uri)?;
     cluster.kill_node("gateway-1")?;
     // `qemu-io` becomes the container's first process, so it outlives the gateway.
     let script = r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; exec qemu-io -f raw "$URI""#;
     let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", script, "sh"]].concat();
-    let mut command = create_gateway_command(&cluster, socket_path, &wrapper)?;
+    let mut command = create_gateway_command(cluster, socket_path, &wrapper)?;
     command.env("URI", &uri).env("READER_URI", uri.replace("/db?", "/db+read-only?"));
     let mut container = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
     // The first prompt follows the handshake.
     container.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
-    wait_for_recorded_writer(&cluster, "db")?;
+    wait_for_recorded_writer(cluster, "db")?;
     let gateway_pid: Pid = rustix::net::sockopt::socket_peercred(UnixStream::connect(socket_path)?)?.pid;
     kill_process(gateway_pid, Signal::KILL)?;
+    Ok((container, uri))
+}
+
+#[test]
+fn release_volume_after_restart_of_container_with_gateway_and_writer() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (container, uri) = crash_gateway_in_container(&cluster)?;
+    // Keeps the next namespace from reusing the inode, which would prove the exit.
+    let _namespace = std::fs::File::open(format!("/proc/{}/ns/pid_for_children", container.id()))?;
+    drop(container);
+    let _gateway =
+        ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&uri)?, &UNSHARE_COMMAND)?)?;
+    let _reader = connect_reader(&uri)?;
+    tervol_harness::known_issue::expect_known_failure("Permission denied", || {
+        write_from_other_process(&uri).map(drop)
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_second_writer_after_gateway_leaves_container_without_its_state_files() -> Result<()> {
+    let cluster = start_cluster()?;
+    let (_container, uri) = crash_gateway_in_container(&cluster)?;
+    let socket_path = find_socket_path(&uri)?;
     let mut command = create_gateway_command(&cluster, socket_path, &["env"])?;
     std::fs::remove_file(format!("{socket_path}.writers"))?;
     let _gateway = ChildGuard::spawn(&mut command)?;
