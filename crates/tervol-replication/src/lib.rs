@@ -20,6 +20,7 @@ mod repair;
 mod replica;
 mod server;
 mod snapshot_reads;
+mod snapshot_replies;
 mod timeouts;
 mod upstream;
 

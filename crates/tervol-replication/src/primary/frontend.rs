@@ -11,7 +11,7 @@ use super::stream::{self, Stream, StreamState};
 use super::writes::{self, WriteQueue};
 use crate::Context;
 use crate::local_state::LocalState;
-use crate::snapshot_reads::SnapshotConfirmations;
+use crate::snapshot_replies::SnapshotConfirmations;
 
 pub(super) struct Frontend {
     pub stream: Option<Stream>,
