@@ -8,8 +8,9 @@
 
 **Fix.** The gateway holds each result until a confirmation that it requested after the operation's start. The primary gives one after a probe, if its log has no deletion of the snapshot.
 After 20 ms the gateway also asks the controller, so one member still suffices while the controllers have a leader.
+It then does so at once until the primary answers again: with that delay for every read, a model tester measured 45 ms each.
 
-**Cost.** Each batch of reads sends a small request to every member, and causes a probe. Without a primary, it waits 20 ms more. While both the controllers and the volume's quorum are unavailable,
+**Cost.** Each batch of reads sends a small request to every member, and causes a probe. Without a primary, it requests a listing. While both the controllers and the volume's quorum are unavailable,
 an open connection waits. That is unavoidable: the gateway cannot tell this outage from the partition. The effect on throughput was not measured.
 
 **Limits.** A deposed leader answers listings for up to two failure timeouts; no test shows that yet. `volume delete` needs no replica, so a primary and a backup that are partitioned with the gateway still confirm

@@ -10,7 +10,8 @@
 
 **Rejected.** Keeping the count current on the controllers costs a commit per connection. Keeping every such process until its exit would refuse a guest's disk to others after it was unplugged.
 
-**Cost.** A process that opens fewer connections than it has lost keeps the volume until it exits.
+**Cost.** A process that opens fewer connections than it has lost keeps the volume until it exits. So does one whose returned connection closes without a further request after a reload,
+if another was still lost at that reload (`release_volume_after_reload_between_two_reconnections`, an expected failure).
 
 **Limit.** NBD has no connection ID, so any new connection of the process counts as a returning one. Without the file, the count is one.
 

@@ -130,6 +130,7 @@ impl SnapshotReader {
 
     pub fn handle_reply(&mut self, now: Timestamp, reply: ReaderReply, outputs: &mut Outputs) {
         if reply.tag.is_confirmation() {
+            self.confirmations.is_primary_late = false;
             return self.finish_confirmation(now, reply.tag.attempt, outputs);
         }
         // A snapshot never changes, so an earlier attempt's data is valid. On a busy disk, no other may ever arrive.

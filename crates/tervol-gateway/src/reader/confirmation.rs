@@ -16,6 +16,8 @@ use crate::outputs::Outputs;
 #[derive(Default)]
 pub(super) struct Confirmations {
     confirmed_sequence: u64,
+    /// A request was repeated since the primary's last answer, so the controller gets each one too.
+    pub is_primary_late: bool,
     pending: Option<PendingConfirmation>,
     /// By sequence. The queue counts them as in flight, which bounds them.
     held_results: BTreeMap<u64, Result<OperationOutput, OperationError>>,
@@ -95,7 +97,8 @@ impl SnapshotReader {
                 .push_back(NetworkOutput::SetAddress { node_id: destination, address: location.address.clone() });
             outputs.network.push_back(NetworkOutput::Send { destination, lane: Lane::Base, message });
         }
-        if now > pending.start_time {
+        self.confirmations.is_primary_late |= now > pending.start_time;
+        if self.confirmations.is_primary_late {
             outputs.send_control(ControlRequest::ListSnapshots { request_id, name: config.name.clone() });
         }
         // The delay doubles, so that a slow link causes few repetitions.

@@ -349,3 +349,22 @@ fn keep_volume_until_each_lost_connection_has_returned() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn release_volume_after_reload_between_two_reconnections() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_writers = [volume.connect()?, volume.connect()?];
+    cluster.restart_node("gateway-1")?;
+    let mut writer = wait_until(TIMEOUT, || volume.connect())?;
+    writer.write_at(0, &[1])?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    drop(writer);
+    volume.connect()?.write_at(0, &[1])?;
+    tervol_harness::known_issue::expect_known_failure("Permission denied", || {
+        write_from_other_process(&volume.uri).map(drop)
+    })?;
+    cluster.close();
+    Ok(())
+}
