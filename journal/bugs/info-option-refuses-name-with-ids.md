@@ -6,8 +6,10 @@
 
 **Cause.** The gateway looked up the name together with its IDs.
 
-**Fix.** A listing has no IDs, so the gateway attaches the volume as for a read-only client, compares the IDs, and releases it.
+**Fix.** It looks up the name alone.
 
-**Cost.** That query is refused while another gateway holds the volume, as the connection would be.
+**Failed attempt.** A listing has no IDs, so the first fix attached the volume to compare them. A query must not affect holders or handoffs.
 
-**Test.** `describe_volume_only_with_its_own_ids`.
+**Cost.** `NBD_OPT_INFO` ignores a volume's IDs, so it can describe a later volume that `NBD_OPT_GO` then refuses.
+
+**Test.** `describe_volume_with_ids_without_attaching_it`.

@@ -244,11 +244,6 @@ impl Backend for VolumeBackend {
         }
         self.check_export(strip_pin(name))?;
         let locked_name = self.build_locked_name(strip_pin(name));
-        if name != strip_pin(name) {
-            // Only an attachment states the IDs.
-            let export = self.attach_client(&locked_name, false).await.map_err(convert_control_error)?;
-            return Ok(export.check_pin(name)?.get_size_bytes());
-        }
         let volumes =
             self.query_volumes(Some(split_locked_name(&locked_name).0)).await.map_err(convert_control_error)?;
         volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })

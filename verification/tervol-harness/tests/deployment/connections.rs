@@ -235,7 +235,7 @@ fn read_while_stopped_readers_fill_reader_reserve() -> Result<()> {
 fn read_snapshot_while_stopped_readers_fill_reader_reserve() -> Result<()> {
     let cluster = start_cluster()?;
     let (uri, _readers) = fill_reader_reserve(&cluster, "db@first")?;
-    run_qemu_io(&["-r", "-c", "read 0 4M", &uri], TIMEOUT)?;
+    run_qemu_io(&["-r", "-c", "read 0 4M", &uri], Duration::from_secs(10))?;
     cluster.close();
     Ok(())
 }
@@ -256,22 +256,21 @@ fn write_while_stopped_readers_of_other_volumes_hold_memory() -> Result<()> {
     wait_until(TIMEOUT, || {
         (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no reader waits for memory")
     })?;
-    run_qemu_io(&["-c", "write 0 4M", &uri], TIMEOUT)?;
+    run_qemu_io(&["-c", "write 0 4M", &uri], Duration::from_secs(10))?;
     cluster.close();
     Ok(())
 }
 
 #[test]
-fn describe_volume_only_with_its_own_ids() -> Result<()> {
+fn describe_volume_with_ids_without_attaching_it() -> Result<()> {
     const REP_INFO: u32 = 3;
-    const REP_ERR_POLICY: u32 = 0x8000_0002;
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
     run_line(&cluster, "snapshot create db first")?;
     let uri = run_line(&cluster, "snapshot uri db first")?.replace("%3A", ":");
     let (export, socket_path) = uri.split_once("?socket=").context("the URI has no socket")?;
     let (ids, _) = export.rsplit(':').next().and_then(|ids| ids.rsplit_once('.')).context("the URI has no IDs")?;
-    for (name, expected) in [(format!("db:{ids}"), REP_INFO), (format!("db:{ids}0"), REP_ERR_POLICY)] {
+    for name in [format!("db:{ids}"), format!("db+read-only:{ids}")] {
         let mut socket = std::os::unix::net::UnixStream::connect(socket_path)?;
         let lengths = [name.len() as u32 + 6, name.len() as u32].map(u32::to_be_bytes);
         socket
@@ -279,9 +278,10 @@ fn describe_volume_only_with_its_own_ids() -> Result<()> {
         // The greeting, and the reply's magic, option and type.
         let mut output = [0; 18 + 16];
         socket.read_exact(&mut output)?;
-        assert_eq!(output[30..], expected.to_be_bytes(), "name={name}");
+        assert_eq!(output[30..], REP_INFO.to_be_bytes(), "name={name}");
     }
-    wait_until_detached(&cluster, "db")?;
+    let events = run_line(&cluster, "events --volume db --json")?;
+    assert!(!events.contains("attached"), "events={events}");
     cluster.close();
     Ok(())
 }
