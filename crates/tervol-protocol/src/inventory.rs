@@ -96,6 +96,9 @@ pub struct InventoryEntry {
     /// As of `config_revision`. `None` if the replica has applied no config since server format 3.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     pub membership: Option<Box<StoredMembership>>,
+    /// The timeline of `config_revision`.
+    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    pub timeline_id: crate::TimelineId,
 }
 
 impl InventoryEntry {
@@ -122,6 +125,7 @@ impl InventoryEntry {
             config_revision: header.config_position.revision,
             has_unfinished_import: header.has_unfinished_import,
             membership: header.membership.clone(),
+            timeline_id: header.config_position.timeline_id,
         }
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct Reconstruction {
     /// The unresolved volume to which the grants of each name belong.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
     granted_volume_ids: BTreeMap<String, VolumeId>,
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    surviving_timeline_ids: BTreeSet<tervol_protocol::TimelineId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

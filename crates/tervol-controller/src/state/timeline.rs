@@ -29,6 +29,10 @@ impl ClusterState {
         !self.timelines.ids_by_first_revision.is_empty()
     }
 
+    pub(super) fn iter_timeline_ids(&self) -> impl Iterator<Item = TimelineId> {
+        self.timelines.ids_by_first_revision.values().copied()
+    }
+
     /// Returns `None` if `revision` precedes the oldest recorded timeline.
     pub(super) fn find_timeline_id(&self, revision: Revision) -> Option<TimelineId> {
         self.timelines.ids_by_first_revision.range(..=revision).next_back().map(|(_, timeline_id)| *timeline_id)

@@ -17,7 +17,17 @@ impl ClusterState {
             let name = evidence.find_name()?;
             // Restored controllers that lack a purge go on raising the revision of that volume.
             let may_have_data = !self.timelines.has_format_5_rules || evidence.may_have_data(self);
-            Some(((may_have_data, evidence.find_name_revision(name).max(volume_id.get_revision())), name, volume_id))
+            let revision = evidence.find_name_revision(name).max(volume_id.get_revision());
+            // A timeline that the survivor lacks either follows all of its own, or was lost by a restore. In the second
+            // case their revisions are not comparable.
+            let surviving_ids = &self.reconstruction.surviving_timeline_ids;
+            let has_unknown_timeline = !surviving_ids.is_empty()
+                && evidence.replicas.iter().map(|replica| &replica.entry).any(|entry| {
+                    entry.config_revision == revision
+                        && entry.timeline_id.0 != 0
+                        && !surviving_ids.contains(&entry.timeline_id)
+                });
+            Some(((may_have_data, revision.get_generation(), has_unknown_timeline, revision), name, volume_id))
         };
         let is_candidate = |volume_id: &VolumeId| {
             self.has_timeline()

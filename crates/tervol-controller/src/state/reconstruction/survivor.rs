@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::VolumeId;
+use tervol_protocol::{TimelineId, VolumeId};
 
 use super::RecoveryCommand;
 use crate::api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
@@ -23,6 +23,8 @@ pub struct SurvivingSettings {
     server_modes: BTreeMap<String, ServerMode>,
     #[serde(default)]
     fenced_names: BTreeSet<String>,
+    #[serde(default)]
+    timeline_ids: BTreeSet<TimelineId>,
 }
 
 impl ClusterState {
@@ -39,6 +41,7 @@ impl ClusterState {
             retention: self.retention.settings,
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
             fenced_names: fenced_names.cloned().collect(),
+            timeline_ids: self.iter_timeline_ids().collect(),
         };
         // The volumes that an earlier recovery left unresolved still own their names and grants.
         let records: Vec<_> =
@@ -66,6 +69,7 @@ impl Transaction<'_> {
         self.state.retention.settings = settings.retention;
         self.state.limits_version += 1;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
+        self.state.reconstruction.surviving_timeline_ids.clone_from(&settings.timeline_ids);
         self.state.reconstruction.fenced_names.extend(settings.fenced_names.iter().cloned());
         Some(())
     }

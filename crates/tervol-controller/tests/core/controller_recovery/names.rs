@@ -170,3 +170,42 @@ fn give_name_to_volume_with_data_despite_later_revision_of_purged_one() {
         assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(1)));
     }
 }
+
+/// The survivor was restored, and has skipped a greater gap than timeline 101, in which the name was reused.
+#[test]
+fn give_name_to_volume_of_lost_timeline() {
+    let mut survivor = Fixture::new(3).core.get_state().clone();
+    survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
+    let volume_id = create_volume(&mut survivor);
+    let build_claim = |volume_id: VolumeId, timeline_id| InventoryEntry {
+        volume_id,
+        config_revision: Revision(volume_id.get_revision().0 + 4),
+        timeline_id: TimelineId(timeline_id),
+        ..build_entry(1, 5)
+    };
+    // With timeline 1001, the survivor is only old, and its volume has regained the name since.
+    for (timeline_id, expected) in [(1000, VolumeId(101)), (1001, volume_id)] {
+        let entries = [build_claim(VolumeId(101), 101), build_claim(volume_id, timeline_id)];
+        let mut state = recover_state(Some(&survivor), &entries);
+        // The reported replica IDs are not those of the surviving config.
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+        assert_eq!(state.find_volume("db").unwrap().config.volume_id, expected);
+    }
+}
+
+/// Restored controllers have run the purged volume 1 in timeline 1000. Their directory is not imported.
+#[test]
+fn give_no_name_to_purged_volume_without_restored_directory() {
+    let entries = [(1, 1000), (101, 101)].map(|(id, timeline_id)| InventoryEntry {
+        volume_id: VolumeId(id),
+        config_revision: Revision(timeline_id + 4),
+        timeline_id: TimelineId(timeline_id),
+        ..build_entry(1, 5)
+    });
+    let owner_id = recover_state(None, &entries).find_volume("db").map(|record| record.config.volume_id);
+    let check_owner = || {
+        assert!(owner_id != Some(VolumeId(1)), "the purged volume has the name");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("the purged volume has the name", check_owner).unwrap();
+}
