@@ -7,6 +7,7 @@ use tervol_protocol::{ControlRequest, DigestAudience, Lsn, ReplicaId, Revision, 
 use super::Primary;
 use crate::Context;
 use crate::local_state::LocalState;
+use crate::rebuild::disputes::{adopt_dispute_decisions, can_resolve_dispute, record_dispute, resolve_disputes};
 use crate::rebuild::proof::{Prover, Verdict};
 
 const MAX_PENDING_DIGESTS: usize = 2;
@@ -35,7 +36,7 @@ impl Primary {
         } else if self.handover.is_none() && self.is_epoch_committed(local) && self.can_commit(local, context.server) {
             self.compare_disputed_regions(local, context);
         }
-        local.adopt_dispute_decisions();
+        adopt_dispute_decisions(local);
         let revision = local.config.revision;
         if local.disputes != local.config.disputes
             && (is_heartbeat || self.dispute_monitor.reported_revision != revision)
@@ -56,11 +57,11 @@ impl Primary {
             while let Some(verdict) = prover.poll_verdict() {
                 regions.start = match verdict {
                     Verdict::RegionsMatch { end_region } => {
-                        local.resolve_disputes(&(regions.start..end_region), prover.get_replicas());
+                        resolve_disputes(local, &(regions.start..end_region), prover.get_replicas());
                         end_region
                     }
                     Verdict::Differs(mismatch) => {
-                        local.record_dispute(context, &mismatch);
+                        record_dispute(local, context, &mismatch);
                         mismatch.get_regions().end
                     }
                     Verdict::BarrierMatches { .. } => unreachable!("this prover sequences no barrier"),
@@ -72,7 +73,7 @@ impl Primary {
                 monitor.next_comparison_time = context.server.now + context.server.timeouts.dispute_comparison_interval;
             }
         } else if context.server.now >= monitor.next_comparison_time {
-            let disputes = local.disputes.iter().filter(|dispute| local.can_resolve_dispute(dispute, &replica_ids));
+            let disputes = local.disputes.iter().filter(|dispute| can_resolve_dispute(local, dispute, &replica_ids));
             monitor.queued_regions = disputes.map(|dispute| dispute.regions.clone()).collect();
         }
         if monitor.comparison.is_none()

@@ -10,6 +10,7 @@ use tervol_protocol::{
 use super::Peer;
 use crate::Context;
 use crate::local_state::LocalState;
+use crate::rebuild::disputes::record_dispute;
 use crate::rebuild::mismatch::Mismatch;
 use crate::rebuild::proof::{Prover, Verdict};
 
@@ -77,7 +78,7 @@ impl Verification {
                 // The comparison continues, because reading a damaged block is what starts its repair.
                 Verdict::Differs(mismatch) => {
                     self.record_mismatch(&mismatch);
-                    local.record_dispute(context, &mismatch);
+                    record_dispute(local, context, &mismatch);
                     mismatch.get_regions().end
                 }
             };

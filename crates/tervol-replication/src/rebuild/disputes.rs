@@ -45,50 +45,48 @@ fn insert_dispute(disputes: &mut Vec<Dispute>, dispute: Dispute) {
     disputes.sort_by_cached_key(|known| (known.regions.start, known.majority_ids.clone(), known.minority_ids.clone()));
 }
 
-impl LocalState {
-    /// Returns whether a comparison of `replica_ids` supersedes `dispute`. Replicas that the volume has lost do not count.
-    pub fn can_resolve_dispute(&self, dispute: &Dispute, replica_ids: &[ReplicaId]) -> bool {
-        let is_omitted = |id: &ReplicaId| {
-            !replica_ids.contains(id) && self.config.iter_locations().any(|location| location.replica_id == *id)
-        };
-        let has_reference = dispute.is_decided && dispute.majority_ids.iter().any(|id| replica_ids.contains(id));
-        !dispute.minority_ids.iter().any(is_omitted) && (has_reference || !dispute.majority_ids.iter().any(is_omitted))
-    }
+/// Returns whether a comparison of `replica_ids` supersedes `dispute`. Replicas that the volume has lost do not count.
+pub fn can_resolve_dispute(local: &LocalState, dispute: &Dispute, replica_ids: &[ReplicaId]) -> bool {
+    let is_omitted = |id: &ReplicaId| {
+        !replica_ids.contains(id) && local.config.iter_locations().any(|location| location.replica_id == *id)
+    };
+    let has_reference = dispute.is_decided && dispute.majority_ids.iter().any(|id| replica_ids.contains(id));
+    !dispute.minority_ids.iter().any(is_omitted) && (has_reference || !dispute.majority_ids.iter().any(is_omitted))
+}
 
-    /// Removes `regions`, all of whose data `replica_ids` have compared, from the start of each superseded dispute.
-    pub fn resolve_disputes(&mut self, regions: &Range<u64>, replica_ids: &[ReplicaId]) {
-        let mut disputes = std::mem::take(&mut self.disputes);
-        disputes.retain_mut(|dispute| {
-            if regions.contains(&dispute.regions.start) && self.can_resolve_dispute(dispute, replica_ids) {
-                dispute.regions.start = regions.end;
-            }
-            !dispute.regions.is_empty()
+/// Removes `regions`, all of whose data `replica_ids` have compared, from the start of each superseded dispute.
+pub fn resolve_disputes(local: &mut LocalState, regions: &Range<u64>, replica_ids: &[ReplicaId]) {
+    let mut disputes = std::mem::take(&mut local.disputes);
+    disputes.retain_mut(|dispute| {
+        if regions.contains(&dispute.regions.start) && can_resolve_dispute(local, dispute, replica_ids) {
+            dispute.regions.start = regions.end;
+        }
+        !dispute.regions.is_empty()
+    });
+    local.disputes = disputes;
+}
+
+/// The digests of `mismatch` must cover all data of its regions.
+pub fn record_dispute(local: &mut LocalState, context: &Context, mismatch: &Mismatch) {
+    let Some(dispute) = mismatch.find_dispute() else { return };
+    resolve_disputes(local, &dispute.regions, &Vec::from_iter(dispute.iter_replica_ids()));
+    if dispute.is_decided {
+        return insert_dispute(&mut local.disputes, dispute);
+    }
+    // With equal stamps the holes are equal, and the guest must be able to read what it later writes to them.
+    let first_region = context.io.find_allocated_region(dispute.regions.start);
+    let regions = std::iter::successors(first_region, |region| context.io.find_allocated_region(region + 1));
+    for region in regions.take_while(|region| *region < dispute.regions.end) {
+        insert_dispute(&mut local.disputes, Dispute { regions: region..region + 1, ..dispute.clone() });
+    }
+}
+
+/// Only the controller knows whether a majority is independent.
+pub fn adopt_dispute_decisions(local: &mut LocalState) {
+    for dispute in &mut local.disputes {
+        dispute.is_decided |= local.config.disputes.iter().any(|stored| {
+            stored.is_decided && covers_regions(stored, &dispute.regions) && have_same_replicas(stored, dispute)
         });
-        self.disputes = disputes;
-    }
-
-    /// The digests of `mismatch` must cover all data of its regions.
-    pub fn record_dispute(&mut self, context: &Context, mismatch: &Mismatch) {
-        let Some(dispute) = mismatch.find_dispute() else { return };
-        self.resolve_disputes(&dispute.regions, &Vec::from_iter(dispute.iter_replica_ids()));
-        if dispute.is_decided {
-            return insert_dispute(&mut self.disputes, dispute);
-        }
-        // With equal stamps the holes are equal, and the guest must be able to read what it later writes to them.
-        let first_region = context.io.find_allocated_region(dispute.regions.start);
-        let regions = std::iter::successors(first_region, |region| context.io.find_allocated_region(region + 1));
-        for region in regions.take_while(|region| *region < dispute.regions.end) {
-            insert_dispute(&mut self.disputes, Dispute { regions: region..region + 1, ..dispute.clone() });
-        }
-    }
-
-    /// Only the controller knows whether a majority is independent.
-    pub fn adopt_dispute_decisions(&mut self) {
-        for dispute in &mut self.disputes {
-            dispute.is_decided |= self.config.disputes.iter().any(|stored| {
-                stored.is_decided && covers_regions(stored, &dispute.regions) && have_same_replicas(stored, dispute)
-            });
-        }
     }
 }
 

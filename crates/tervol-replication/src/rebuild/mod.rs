@@ -3,7 +3,7 @@
 mod base_lane;
 mod checkpoints;
 pub(crate) mod delegation;
-mod disputes;
+pub(crate) mod disputes;
 mod known_versions;
 pub(crate) mod learner;
 pub(crate) mod log_lane;

@@ -11,6 +11,7 @@ use tervol_protocol::{
 
 use super::checkpoints::LearnerCheckpoints;
 use super::delegation::{BackupSource, BaseCopy};
+use super::disputes::record_dispute;
 use super::log_lane::Coalescer;
 use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
@@ -418,9 +419,9 @@ impl Rebuild {
         let is_new_copy = find_watermark(&self.learner_watermarks, mismatch.get_regions().start).lsn == Lsn(0);
         // Any other digest omits old data and may span many regions. A witnessed session follows it.
         if is_new_copy {
-            local.record_dispute(context, &mismatch.exclude_learner());
+            record_dispute(local, context, &mismatch.exclude_learner());
         } else if self.is_witnessed {
-            local.record_dispute(context, mismatch);
+            record_dispute(local, context, mismatch);
         }
         let is_primary_damaged = mismatch.answers[0].1.is_none();
         context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
