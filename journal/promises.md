@@ -282,7 +282,7 @@ All are new, and on the page controller-recovery.
 | G13 | *New.* `socket_isolates_users` confines the user `NAME` to `NAME` and `NAME.*` | security |
 | G14 | *New.* Breaking a guest by `grant remove` or `credentials revoke` needs `--force`, as does revoking an unknown name | security |
 | G15 | *New.* NBD over TLS uses only ChaCha20-Poly1305, which needs no key update | security |
-| G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start. **Weaker:** on a gateway, the leader's list now replaces the stored entries of servers | security |
+| G16 | *New.* Every node and the command line store the revocations that they receive, and enforce them from their start | security |
 | G17 | *New.* A revoked gateway is detached and fenced, unless it has used newer credentials or `--older-than` names some | security |
 
 ## Status and events

@@ -5,10 +5,9 @@
 
 **Cause.** The gateway enforced the stored list of the previous cluster for its whole life, so it refused every server.
 
-**Fix.** Once a gateway has the leader's whole list, it stops enforcing the stored entries of servers. It dials only servers that this leader names.
-Entries of controllers and NBD clients stay: a revoked controller could otherwise pose as a new cluster, and a refused client gets an error.
+**Not fixed.** A first fix replaced the stored entries of servers with the leader's list. It was reverted, because it
+[accepted revoked servers](gateway-discards-stored-revocations.md). A correct fix needs the cluster's ID in the message and in the stored list, and neither has it.
 
-**Cost.** If a controller recovery loses a server's revocation, a restarted gateway accepts that server, as the controllers do. A gateway that has kept running
-since the previous cluster still needs a restart.
+**Cost.** A new cluster with the same authority needs new credentials.
 
-**Test.** `serve_guest_despite_server_revocations_from_previous_cluster`.
+**Test.** `serve_guest_despite_server_revocations_from_previous_cluster` is an expected failure.

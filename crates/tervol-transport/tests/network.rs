@@ -356,3 +356,44 @@ async fn enforce_acknowledged_revocation_despite_equal_version_from_previous_clu
         .await;
     assert!(gateway.credentials.check_certificate(&certificate).is_err());
 }
+
+#[tokio::test]
+async fn keep_stored_server_revocation_that_the_leader_lacks() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let source = gateway.id;
+    let identity = Identity::new("leaked", Role::Server);
+    let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
+    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 2 };
+    gateway.credentials.restore_revocations([revocation].iter());
+    leader.credentials.merge_revocations([], 1);
+    leader.network.set_leader_term(Some(1));
+    gateway.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+    run_until([&mut gateway, &mut leader], |[_, leader]| leader.credentials.get_acknowledged_version(source) == 1)
+        .await;
+    assert!(gateway.credentials.check_certificate(&certificate).is_err());
+}
+
+#[tokio::test]
+async fn enforce_acknowledged_revocation_after_connecting_with_equal_version() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut leader = TestNode::start(&authority, "leader", Role::Controller, &[]).await;
+    let mut gateway = TestNode::start(&authority, "gateway", Role::Gateway, &[&leader]).await;
+    let mut server = TestNode::start(&authority, "server", Role::Server, &[&leader]).await;
+    let identity = Identity::new("leaked", Role::NbdClient);
+    let certificate = authority.issue_credentials(&identity, &[]).unwrap().get_certificate();
+    let revocation = Revocation { holder: identity.get_holder(), min_serial: u64::MAX, version: 1 };
+    leader.credentials.merge_revocations([revocation], 1);
+    leader.network.set_leader_term(Some(1));
+    // The first node may connect before the push. The second cannot.
+    for node in [&mut server, &mut gateway] {
+        node.credentials.merge_revocations([], 1);
+        node.network.send(NodeId::Controller, Lane::Foreground, build_control_request(1));
+        run_until([&mut *node, &mut leader], |[node, leader]| {
+            leader.credentials.get_acknowledged_version(node.id) == 1
+        })
+        .await;
+        assert!(node.credentials.check_certificate(&certificate).is_err());
+    }
+}

@@ -1,7 +1,7 @@
 //! Keeps a network's connections consistent with its credentials, and spreads the revocation list.
 //!
-//! The leader pushes each change. After that, and on every new connection, it announces its version. The node answers with
-//! its own version, which acknowledges the list, or requests the rest if the node is behind.
+//! The leader sends the whole list on every new connection, and pushes each change. After either, it announces its version.
+//! The node answers with its own version, which acknowledges the list, or requests the rest if the node is behind.
 
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
@@ -44,10 +44,6 @@ impl AccessMonitor {
         self.credentials.get_identity().role == Role::Controller
     }
 
-    fn is_gateway(&self) -> bool {
-        self.credentials.get_identity().role == Role::Gateway
-    }
-
     /// The handshake may precede a revocation, in the case of a standby connection by far.
     pub fn admit_peer(&mut self, peer: &CertificateInfo) -> Result<(), TrustError> {
         self.credentials.check_certificate(peer)?;
@@ -55,14 +51,17 @@ impl AccessMonitor {
         Ok(())
     }
 
-    pub fn announce_version(&self, link: &mut PeerLink) {
+    /// The peer's version proves nothing on a new connection: it may refer to a list that the controllers have lost.
+    pub fn send_all_revocations(&self, link: &mut PeerLink) {
+        if self.is_controller() && self.credentials.get_revocation_version() > 0 {
+            link.enqueue_message(self.build_revocations(0).0);
+            self.announce_version(link);
+        }
+    }
+
+    fn announce_version(&self, link: &mut PeerLink) {
         let version = self.credentials.get_revocation_version();
-        if self.is_gateway() && link.peer == NodeId::Controller && version == 0 {
-            // An empty list is not announced, but it replaces the stored one too.
-            link.enqueue_message(Message::ControlRequest(Box::new(ControlRequest::GetRevocations {
-                after_version: 0,
-            })));
-        } else if self.is_controller() && version > 0 {
+        if self.is_controller() && version > 0 {
             // Every node is behind this `after_version`, so it answers.
             let command = ControlCommand::Revocations { after_version: u64::MAX, version, revocations: Vec::new() };
             link.enqueue_message(Message::ControlCommand(Box::new(command)));
@@ -97,11 +96,6 @@ impl AccessMonitor {
                 // A lower version comes from a deposed leader or another cluster, whose numbering may differ.
                 let own_version =
                     Some(self.credentials.get_revocation_version()).filter(|own| own <= version).unwrap_or(0);
-                // A gateway dials only the servers that the leader names, so a stored list of another cluster would only
-                // stall its guests.
-                if own_version == *version && self.is_gateway() {
-                    self.credentials.trust.discard_restored_revocations(Role::Server);
-                }
                 if *after_version > own_version {
                     let request = ControlRequest::GetRevocations { after_version: own_version };
                     link.enqueue_message(Message::ControlRequest(Box::new(request)));

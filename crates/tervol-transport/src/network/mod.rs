@@ -478,7 +478,7 @@ impl Network {
             self.expire_leader_queue(index);
         }
         self.links[index].add_connection(established, &self.connector);
-        self.access.announce_version(&mut self.links[index]);
+        self.access.send_all_revocations(&mut self.links[index]);
     }
 
     /// Bounds the age of the messages that wait for a leader. Their senders repeat them.

@@ -7,7 +7,7 @@ use tervol_protocol::{NodeId, Revocation};
 use tokio::sync::watch;
 
 use super::material::TlsMaterial;
-use super::{CertificateInfo, Role, TrustError};
+use super::{CertificateInfo, TrustError};
 
 /// By holder.
 type MinSerials = FxHashMap<String, u64>;
@@ -146,11 +146,6 @@ impl Trust {
     pub fn restore_revocations<'a>(&self, revocations: impl Iterator<Item = &'a Revocation>) {
         let min_serials = revocations.map(|revocation| (revocation.holder.clone(), revocation.min_serial));
         self.update_state(|state| state.restored_min_serials = min_serials.collect());
-    }
-
-    pub fn discard_restored_revocations(&self, role: Role) {
-        let suffix = format!(".{role}");
-        self.update_state(|state| state.restored_min_serials.retain(|holder, _| !holder.ends_with(&suffix)));
     }
 
     pub fn record_acknowledged_version(&self, node_id: NodeId, version: u64) {

@@ -114,11 +114,18 @@ fn serve_guest_despite_server_revocations_from_previous_cluster() -> Result<()> 
     cluster.restart_node("gateway-1")?;
     cluster.create_volume("db", MIB)?;
     let uri = run_line(&cluster, "volume uri db")?;
-    wait_until(TIMEOUT, || {
-        run_command(cluster.get_network().create_command("timeout").args(["10", "nbdcopy", &uri, "null:"]))
+    let is_read = wait_until(TIMEOUT, || {
+        let result =
+            run_command(cluster.get_network().create_command("timeout").args(["10", "nbdcopy", &uri, "null:"]));
+        let log = std::fs::read_to_string(cluster.get_cluster_directory().join("logs/gateway-1.log"))?;
+        ensure!(result.is_ok() || log.contains("invalid peer certificate: Revoked"), "result={result:?}");
+        Ok(result.is_ok())
     })?;
     cluster.close();
-    Ok(())
+    expect_known_failure("the gateway refuses the servers", || {
+        ensure!(is_read, "the gateway refuses the servers");
+        Ok(())
+    })
 }
 
 #[test]
