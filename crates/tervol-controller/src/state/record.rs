@@ -111,6 +111,9 @@ pub struct VolumeRecord {
     /// The latest values of `update_token`, newest first.
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
     pub(crate) recent_update_tokens: VecDeque<u64>,
+    /// The gateway that held the volume when the last handoff started.
+    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    pub(super) handoff_source_id: Option<tervol_protocol::GatewayId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

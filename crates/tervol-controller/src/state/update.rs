@@ -62,11 +62,19 @@ impl VolumeRecord {
             || self.reserved_gateway.as_ref().is_some_and(|name| GatewayId::from_name(name) != gateway_id)
     }
 
+    fn can_source_resume(&self) -> bool {
+        match self.handoff_source_id {
+            Some(source_id) => {
+                !self.is_held_by_other(source_id) && self.fences.iter_gateways().all(|id| id != source_id)
+            }
+            // Format 4 recorded no source, but a reservation for the destination implies its fence.
+            None => self.handoff_gateway.is_none() || self.handoff_gateway != self.reserved_gateway,
+        }
+    }
+
     /// Adds the checks that a replay must not apply, because released builds have logged updates without them.
     pub(crate) fn validate_new_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
-        // A forced reservation for the destination has fenced the source, which therefore cannot resume.
-        let is_destination_reserved = self.handoff_gateway.is_some() && self.handoff_gateway == self.reserved_gateway;
-        if *update == VolumeUpdate::CancelHandoff && is_destination_reserved {
+        if *update == VolumeUpdate::CancelHandoff && !self.can_source_resume() {
             return Err(ApiError::NoHandoff { name: self.config.name.clone() });
         }
         self.validate_update(update)
@@ -201,6 +209,8 @@ impl Transaction<'_> {
                 record.fences.lift_fence(GatewayId::from_name(gateway));
                 record.handoff_gateway = Some(gateway.clone());
                 record.cancelled_destination_id = None;
+                let holder_id = record.config.attachment.map(|holder| holder.gateway_id);
+                record.handoff_source_id = holder_id.or(record.reserved_gateway.as_deref().map(GatewayId::from_name));
                 (EventKind::Handoff, format!("gateway={gateway} may take over"))
             }
             VolumeUpdate::SetHandoff { gateway: None } => {

@@ -45,6 +45,7 @@ impl VolumeRecord {
             handoff_gateway: None,
             cancelled_destination_id: None,
             recent_update_tokens: Default::default(),
+            handoff_source_id: None,
             update_token: 0,
             fences: Default::default(),
             import_token: None,

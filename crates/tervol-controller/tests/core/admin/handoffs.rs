@@ -240,3 +240,42 @@ fn detach_gateway_only_with_its_last_credentials() {
     assert_eq!(attach_gateway(&mut fixture, 1), Err(AttachError::Fenced { name: "db".into() }));
     attach_gateway(&mut fixture, 2).unwrap();
 }
+
+fn cancel_handoff(fixture: &mut Fixture) {
+    update_volume(fixture, VolumeUpdate::CancelHandoff).unwrap();
+}
+
+fn remove_grant(fixture: &mut Fixture, index: u64) {
+    fixture.commit(Command::RemoveGrant { gateway_id: get_gateway_id(index), pattern: "*".into() });
+    for command in fixture.core.get_state().list_release_commands(&format_gateway_name(index), 1) {
+        fixture.commit(command);
+    }
+}
+
+#[test]
+fn refuse_cancellation_if_source_cannot_resume() {
+    let sequences: [&[fn(&mut Fixture)]; 5] = [
+        &[cancel_handoff, |fixture| reserve_volume(fixture, 2, true)],
+        &[|fixture| reserve_volume(fixture, 2, true), |fixture| remove_grant(fixture, 2)],
+        &[|fixture| remove_grant(fixture, 1)],
+        &[cancel_handoff, |fixture| update_volume(fixture, VolumeUpdate::Detach { is_forced: true }).unwrap()],
+        &[detach_holder, |fixture| assert!(attach_gateway(fixture, 3).is_ok())],
+    ];
+    let results = sequences.map(|steps| {
+        let mut fixture = create_pending_handoff();
+        steps.iter().for_each(|run_step| run_step(&mut fixture));
+        update_volume(&mut fixture, VolumeUpdate::CancelHandoff)
+    });
+    assert_eq!(results, sequences.map(|_| Err(ApiError::NoHandoff { name: "db".into() })));
+}
+
+#[test]
+fn accept_cancellations_despite_fenced_source_of_previous_handoff() {
+    let mut fixture = create_pending_handoff();
+    reserve_volume(&mut fixture, 2, true);
+    attach_gateway(&mut fixture, 2).unwrap();
+    set_handoff(&mut fixture, Some(3)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(update_volume(&mut fixture, VolumeUpdate::CancelHandoff), Ok(()));
+    }
+}
