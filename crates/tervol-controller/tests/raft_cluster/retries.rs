@@ -241,3 +241,13 @@ async fn keep_later_cluster_settings_after_retries() -> anyhow::Result<()> {
     assert_eq!(settings, (ServerMode::Active, Some(200), Some(200), 200));
     Ok(())
 }
+
+/// No retry can succeed, so the first attempt must.
+#[tokio::test]
+async fn confirm_revocation_of_own_credentials() -> anyhow::Result<()> {
+    let cluster = Cluster::start();
+    let client = cluster.build_client(&cluster.issue_credentials("alice", Role::Admin));
+    let entry = RevocationEntry { name: "alice".into(), role: "admin".into(), min_serial: get_current_serial() };
+    client.revoke_credentials(&entry, true, true).await?;
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! `tervol grant`
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Error, Result};
 use tervol_protocol::matches_volume_pattern;
 
 use super::Client;
@@ -57,18 +57,24 @@ impl GrantCommand {
 async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_forced: bool) -> Result<()> {
     let grants = client.api.list_grants().await?.into_iter().find(|grants| grants.gateway == gateway);
     let mut granted = grants.map(|grants| grants.patterns).unwrap_or_default();
-    if let Some(pattern) = patterns.iter().find(|pattern| !granted.contains(pattern)) {
+    let mut failures = Vec::new();
+    for pattern in patterns.iter().filter(|pattern| !granted.contains(pattern)) {
         let message = format!("gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
         // An earlier command may have stored the removal and then failed. This request completes it.
-        client.api.remove_grant(gateway, pattern, false).await.context(message.clone())?;
-        bail!(message);
+        failures.push(match client.api.remove_grant(gateway, pattern, false).await {
+            Ok(()) => Error::msg(message),
+            Err(error) => Error::from(error).context(message),
+        });
+    }
+    if !failures.is_empty() {
+        return report_failures(failures);
     }
     granted.retain(|pattern| !patterns.contains(pattern));
-    let mut failures = Vec::new();
     for pattern in patterns {
         // An unreachable server of one volume must not prevent the removal of the other grants.
         if let Err(error) = client.api.remove_grant(gateway, pattern, is_forced).await {
-            failures.push((pattern, error));
+            let error = Error::from(error);
+            failures.push(if patterns.len() > 1 { error.context(format!("grant {pattern:?}")) } else { error });
             continue;
         }
         print_line(format_args!("Removed {pattern} from {gateway}"))?;
@@ -80,10 +86,14 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
             eprintln!("warning: {gateway} keeps access through its grant {other:?}");
         }
     }
-    let Some((last_pattern, last_error)) = failures.pop() else { return Ok(()) };
-    for (pattern, error) in failures {
-        eprintln!("error: grant {pattern:?}: {error}");
+    report_failures(failures)
+}
+
+/// Returns the last of `failures`, and prints the others.
+fn report_failures(mut failures: Vec<Error>) -> Result<()> {
+    let Some(last_error) = failures.pop() else { return Ok(()) };
+    for error in failures {
+        eprintln!("error: {error:#}");
     }
-    let error = anyhow::Error::from(last_error);
-    Err(if patterns.len() > 1 { error.context(format!("grant {last_pattern:?}")) } else { error })
+    Err(last_error)
 }

@@ -201,3 +201,44 @@ fn report_pending_enforcement_in_repeated_grant_removal() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn wait_for_every_pattern_in_repeated_grant_removal() -> Result<()> {
+    let cluster = start_cluster()?;
+    let _writer = cluster.create_volume("db", MIB)?.connect()?;
+    run_line(&cluster, "grant add gateway-1 web* db")?;
+    run_line(&cluster, "grant remove gateway-1 *")?;
+    partition_from_controllers(&cluster, 3)?;
+    map_in_parallel(&[false, true], |is_repetition| {
+        wait_until(TIMEOUT, || {
+            ensure!(!is_repetition || !run_line(&cluster, "grant list")?.contains("gateway-1"), "a grant remains");
+            Ok(())
+        })?;
+        assert_error(run_line(&cluster, "grant remove gateway-1 web* db --force"), "volume=db to enforce the removal");
+        Ok(())
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn report_no_stored_removal_for_mistyped_gateway() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let _reader = connect_partitioned_reader(&cluster)?;
+    assert_error(run_line(&cluster, "grant remove gatewy-1 *"), "the removal, if an earlier request has stored one");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn revoke_nbd_client_after_revocation_of_snapshot_reader() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db nightly")?;
+    NbdClient::connect(&run_line(&cluster, "snapshot uri db nightly")?)?.read_at(0, 4096)?;
+    run_line(&cluster, "credentials revoke gateway-1 --role gateway")?;
+    run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
+    cluster.close();
+    Ok(())
+}

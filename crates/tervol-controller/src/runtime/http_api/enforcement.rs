@@ -20,6 +20,8 @@ pub(super) struct AffectedVolumes {
     pub gateway_ids: BTreeSet<GatewayId>,
     /// The version of the revocations that each of these nodes must acknowledge.
     pub revocation_version: u64,
+    /// Whether the request has changed nothing, and waits only because an earlier one may have.
+    pub is_change_unknown: bool,
 }
 
 impl AffectedVolumes {
@@ -51,7 +53,9 @@ impl AffectedVolumes {
                     return Err(ApiError::NotLeader);
                 }
                 if now - commit_time >= context.timeouts.admin_operation / 2 {
-                    let condition = format!("{nodes} to enforce the {change}, which is stored");
+                    let clause =
+                        if self.is_change_unknown { "if an earlier request has stored one" } else { "which is stored" };
+                    let condition = format!("{nodes} to enforce the {change}, {clause}");
                     return Err(ApiError::Timeout { condition });
                 }
             }

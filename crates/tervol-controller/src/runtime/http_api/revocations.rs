@@ -125,9 +125,15 @@ fn list_accessible_volumes(state: &ClusterState, identity: &Identity) -> Affecte
                 list_volume_names(state, |record| record.config.readers.contains(&gateway_id));
         }
         Role::NbdClient => {
+            // A revoked reader cannot acknowledge anything. Its own revocation waits for its servers.
+            let is_revoked = |gateway_id| {
+                state
+                    .find_gateway_name(gateway_id)
+                    .is_some_and(|name| state.is_holder_revoked(&Identity::new(name, Role::Gateway).get_holder()))
+            };
             for config in state.iter_volumes_after("").map(|record| &record.config) {
                 volumes.gateway_ids.extend(config.iter_attachments().map(|attachment| attachment.gateway_id));
-                volumes.gateway_ids.extend(&config.readers);
+                volumes.gateway_ids.extend(config.readers.iter().filter(|id| !is_revoked(**id)));
             }
         }
         _ => {}
@@ -190,7 +196,8 @@ async fn revoke_credentials(
     if identity.role == Role::Gateway && !query.has_replacement {
         release_volumes(&context, &identity.name, ReleaseScope::All).await?;
     }
-    let volumes = read_state(&context, |state| list_accessible_volumes(state, &identity)).await?;
+    // `read_state` would refuse a client that has just revoked its own credentials.
+    let volumes = list_accessible_volumes(context.shared.lock().0.core.get_state(), &identity);
     volumes.wait_for_enforcement(&context, "revocation").await?;
     Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }
