@@ -23,8 +23,10 @@ because it created its volume before a restarted server had registered. It now w
 
 **Fourth fix.** The third one was a regression. A model tester wrote into the pending size, and the next attachment took the smaller, committed size from
 the controllers. Now only a committed size is ever reported. The controllers commit a resize only after the primary's report, so a primary that has sequenced the
-record and not reported it knows that the old size holds. It does not report while it has no leader. The test now restarts the controllers and compares the sizes.
-If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return.
+record and not reported it knows that the old size holds. It reports only after a leader's message that follows the save;
+another model tester showed that a merely recent message is not enough. The test now restarts the controllers and compares the sizes.
+If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return
+(`connect_after_controllers_fail_during_commit_of_resize`, an expected failure).
 
 **Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 

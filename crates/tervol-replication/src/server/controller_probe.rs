@@ -21,6 +21,15 @@ pub(super) fn implies_acceptance(message: &Message) -> bool {
 }
 
 impl ServerState {
+    /// Returns whether a connected leader has sent a message after `time`, and otherwise probes it.
+    pub(crate) fn probe_controller_since(&mut self, time: Timestamp, io: &mut dyn ReplicaIo) -> bool {
+        let is_confirmed = self.controller_probe.receive_time > Some(time);
+        if !is_confirmed {
+            self.probe_controller(io);
+        }
+        is_confirmed
+    }
+
     /// Returns whether a connected leader has sent such a message within `Timeouts::heartbeat`. Pings it before that ends.
     pub(crate) fn probe_controller(&mut self, io: &mut dyn ReplicaIo) -> bool {
         let (now, timeouts) = (self.now, self.timeouts);

@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result, ensure};
 use tervol_harness::process::ChildGuard;
-use tervol_harness::{Role, wait_until};
+use tervol_harness::{LocalCluster, Role, wait_until};
 
 use crate::support::*;
 
@@ -43,6 +43,15 @@ fn report_same_export_for_info_and_go() -> Result<()> {
 
 #[test]
 fn connect_during_pending_resize_without_controllers() -> Result<()> {
+    check_pending_resize(LocalCluster::kill_node)
+}
+
+#[test]
+fn connect_during_pending_resize_with_paused_controllers() -> Result<()> {
+    check_pending_resize(LocalCluster::pause_node)
+}
+
+fn check_pending_resize(stop_controller: fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
     let cluster = start_cluster()?;
     // The primary must not evict the paused backups.
     for server in cluster.list_node_names("server")? {
@@ -62,7 +71,7 @@ fn connect_during_pending_resize_without_controllers() -> Result<()> {
     wait_until(TIMEOUT, || {
         show_volume(&cluster, "db")?["pending_size_bytes"].as_u64().context("no resize is pending")
     })?;
-    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| stop_controller(&cluster, name))?;
     backups.iter().try_for_each(|name| cluster.resume_node(name))?;
     guest.write_at(0, &[2; 4096])?;
     // Both sizes are correct, because the resize has not returned.
@@ -72,7 +81,11 @@ fn connect_during_pending_resize_without_controllers() -> Result<()> {
 
     // The controllers return before any server can report the saved size.
     drop((guest, client));
-    cluster.list_node_names("server")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    for node in cluster.list_nodes()? {
+        if node.role != "gateway" && cluster.find_running_pid(&node.name)?.is_some() {
+            cluster.kill_node(&node.name)?;
+        }
+    }
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
     wait_until_detached(&cluster, "db")?;
     let later_size_bytes = volume.connect()?.get_size_bytes();

@@ -5,6 +5,8 @@ use std::thread;
 
 use anyhow::Result;
 use tervol_harness::faults::FaultOptions;
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::ChildGuard;
 use tervol_nbd::client::ClientError;
 use tervol_protocol::{ControlRequest, Message};
 
@@ -49,6 +51,27 @@ fn resize_with_replica_down_and_during_rebuild() -> Result<()> {
     scenario.limit_rebuild_rate(None)?;
     scenario.wait_for_health()?;
     scenario.set_primary(&backup)?;
+    scenario.finish()
+}
+
+/// Only the controllers know whether they have committed the size that the primary has reported.
+#[test]
+fn connect_after_controllers_fail_during_commit_of_resize() -> Result<()> {
+    let scenario = Scenario::start(FaultOptions { has_proxy: true, ..FaultOptions::default() })?;
+    let rule = scenario.get_proxy().drop_messages(|envelope| {
+        let Message::ControlRequest(request) = &envelope.message else { return false };
+        matches!(**request, ControlRequest::SizeSaved { .. })
+    });
+    let _resize =
+        ChildGuard::spawn(scenario.create_tervol_command().args(["volume", "resize", VOLUME, "--size=48MiB"]))?;
+    wait_for_condition("the primary has reported the size", || Ok(!rule.list_matches().is_empty()))?;
+    let controllers = scenario.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| scenario.kill_node(name))?;
+    expect_known_failure("neither the primary nor a controller confirmed the size", || {
+        scenario.volume.connect().map(drop)
+    })?;
+    drop(rule);
+    controllers.iter().try_for_each(|name| scenario.start_node(name))?;
     scenario.finish()
 }
 
