@@ -81,8 +81,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
 - [Dropping the old authority failed the I/O of NBD clients over TLS](bugs/authority-rotation-closes-nbd-connections.md)
+- [A base chunk hid the versions in a learner's unreadable table page](bugs/base-chunk-hid-unreadable-versions.md)
 - [A file system that buffers `O_DIRECT` writes could hide a writeback error](bugs/buffered-direct-writes.md)
 - [A busy disk counted as stalled or slow](bugs/busy-disk-counted-as-failed.md)
+- [A handoff's cancellation ignored the fence of the source](bugs/cancellation-ignores-fence-of-source.md)
+- [A handoff's cancellation succeeded although the source was fenced](bugs/cancellation-succeeded-after-forced-attach.md)
 - [A cancelled handoff did not fence a destination that had not connected](bugs/cancelled-handoff-leaves-destination-unfenced.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
@@ -99,9 +102,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
+- [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)
 - [A dead standby took the volume from its source](bugs/dead-standby-takes-volume.md)
 - [A killed guest's write changed a block that its successor had read](bugs/dead-writer-changes-read-block.md)
 - [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
+- [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
 - [`server drain` waited for an offline server without naming it](bugs/drain-named-no-offline-server.md)
 - [Drains that never ended](bugs/drains-that-never-end.md)
@@ -109,6 +114,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After 3 s, an election trusted a restarted replica that had lost saved writes](bugs/election-trusted-a-restarted-replica.md)
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
+- [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
+- [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
 - [`NBD_OPT_INFO` disagreed with `NBD_OPT_GO`](bugs/export-info-disagrees-with-go.md)
 - [`replica export` of a diverged replica wrote another replica's content](bugs/export-selects-other-replica.md)
@@ -118,43 +125,58 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
 - [A controller accepted another cluster's snapshot](bugs/foreign-controller-snapshot.md)
 - [Small writes and trims put all servers into an endless loop](bugs/free-slot-loop.md)
+- [A gateway read from a server whose revocation it had stored](bugs/gateway-discards-stored-revocations.md)
 - [A gateway kept a volume after losing its credentials or its grant](bugs/gateway-keeps-volume-without-access.md)
+- [A gateway refused a client that had the right to its volume](bugs/gateway-refuses-entitled-client.md)
 - [`grant remove` succeeded while the gateway kept writing](bugs/grant-removal-not-enforced.md)
 - [`grant remove` left the remaining grants after a timeout](bugs/grant-removal-stops-at-timeout.md)
 - [The grants of a discarded volume passed to a later one](bugs/grants-outlived-a-discarded-volume.md)
-- [A volume is healthy before its restarted backup is confirmed (open)](bugs/healthy-before-confirmation.md)
+- [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
+- [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)
+- [A volume was healthy before its restarted backup was confirmed](bugs/healthy-before-confirmation.md)
 - [A server of an earlier cluster wrote into new volumes](bugs/ids-shared-between-clusters.md)
 - [An import's steps and cleanup affected later volumes, imports and guests](bugs/import-cleanup-destroys-later-data.md)
+- [`NBD_OPT_INFO` reported a volume name with IDs as unknown](bugs/info-option-refuses-name-with-ids.md)
 - [A sequential writer took twice `memory_limit`](bugs/inline-piece-pins-payload.md)
 - [An interrupted transfer left a volume behind, or could not be repeated](bugs/interrupted-transfer-leaves-remains.md)
 - [A killed guest kept the right to write](bugs/killed-guest-keeps-write-access.md)
 - [A killed client over TLS holds its volume](bugs/killed-tls-client-holds-volume.md)
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
+- [The leader started a transfer to both followers at once](bugs/leader-transfers-to-both-followers.md)
 - [A learner's crash damaged blocks that it had held intact](bugs/learner-crash-damages-old-blocks.md)
 - ["Safe to stop" while the remaining replicas could not reach each other](bugs/maintenance-with-a-cut-link.md)
 - [A growing manifest blocked deletions on a full disk](bugs/manifest-growth-blocks-deletions.md)
 - [A migrated guest that had only read did not hold its volume](bugs/migrated-guest-without-holder.md)
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)
+- [A mistyped grant removal was reported as stored](bugs/mistyped-grant-removal-reported-as-stored.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
 - [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
 - [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
+- [An admin's revocation of its own credentials reported a failure](bugs/own-revocation-reports-failure.md)
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)
 - [The partial trims of many volumes could use up the reserve of a full disk](bugs/partial-trims-of-many-volumes.md)
+- [A gateway and a replica in one partition read a deleted snapshot](bugs/partitioned-gateway-reads-deleted-snapshot.md)
 - [A short connection released the volume of a guest that had yet to reconnect](bugs/probe-releases-absent-writer.md)
 - [A migrated guest's reads hung without the controllers](bugs/promoted-standby-hung.md)
+- [After a restore, a purged volume took the name of a live one](bugs/purged-volume-kept-name-after-restore.md)
 - [The test of priority queues depended on one placement](bugs/queue-test-depended-on-placement.md)
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
+- [After a reload, a read overtook a closed connection's write](bugs/read-overtakes-write-after-reload.md)
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
+- [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
+- [An interrupted rebuild sent more than 5% again on an overloaded machine (open)](bugs/rebuild-resent-more-under-overload.md)
 - [A rebuild saturates the link of a busy primary (open)](bugs/rebuild-saturates-primary-link.md)
 - [A guest over TLS got a read-only disk at its reconnection](bugs/reconnecting-tls-guest-is-read-only.md)
 - [A guest whose volume had been released reconnected and overwrote newer data](bugs/reconnection-of-released-guest.md)
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)
 - [A correctly recopied region of a clone failed its proof](bugs/recopied-clone-region-fails-proof.md)
 - [A controller recovery counted a server without its disk as a present member](bugs/recovery-counted-server-without-its-disk.md)
+- [After a controller recovery, a copy and its source outvoted an intact replica](bugs/recovery-forgot-copies.md)
+- [A controller recovery that knew no members confirmed a stale volume](bugs/recovery-knew-no-members.md)
 - [A new volume took the name of an unconfirmed one](bugs/recovery-left-name-of-unconfirmed-volume-free.md)
 - [A controller recovery lost a rename that most replicas had missed](bugs/recovery-lost-a-rename.md)
 - [A controller recovery misassigned names, and lost fences, grants and import marks](bugs/recovery-lost-names-and-fences.md)
@@ -169,21 +191,35 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reload asked for `reload_closes_tls` although it was set](bugs/reload-ignores-reload-closes-tls.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
 - [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
+- [A repair discarded unreadable metadata that it did not replace](bugs/repair-discarded-unreadable-metadata.md)
 - [A retried forced detach fenced the next guest, and a retried cancellation reported a takeover](bugs/repeated-attachment-commands.md)
+- [No command confirmed a grant removal that had timed out](bugs/repeated-grant-removal-does-not-wait.md)
+- [A repeated removal of several grants waited only for the first](bugs/repeated-grant-removal-skips-patterns.md)
+- [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
 - [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)
 - [Servers obeyed controllers that had lost changes](bugs/replicas-deleted-by-omission.md)
+- [A `volume attach` that raced a `grant remove` left a reservation](bugs/reservation-outlives-grant-removal.md)
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)
+- [A catch-up dropped a saved write that preceded the primary's history](bugs/reset-dropped-write-before-history.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
+- [Restored controllers that lacked a volume reported `Safe`](bugs/restored-controllers-reported-safety.md)
+- [Restored controllers reused the IDs of volumes and snapshots](bugs/restored-controllers-reused-ids.md)
+- [Restored controllers revived a removed grant](bugs/restored-controllers-revived-grant.md)
 - [Protection and retention did not keep what they promised](bugs/retention-and-protection-gaps.md)
 - [A recovery command reported a refusal after it had taken effect](bugs/retried-recovery-reports-refusal.md)
 - [A retried update changed a later volume of the same name](bugs/retried-update-reaches-later-volume.md)
 - [A retry recreated a deleted volume, or returned a later snapshot](bugs/retry-reaches-later-object.md)
+- [A retried request undid a later change](bugs/retry-undoes-later-change.md)
+- [After a controller recovery, a replaced replica returned as `diverged`](bugs/returning-disk-listed-as-diverged.md)
 - [A returning replica that held lost writes was overwritten](bugs/returning-replica-with-lost-writes-was-overwritten.md)
+- [A node acknowledged a revocation that it had not received](bugs/revocation-acknowledged-but-not-received.md)
 - [A revocation covered too many or too few serials](bugs/revocation-covers-wrong-serials.md)
+- [A revocation succeeded although a node had not received it](bugs/revocation-not-acknowledged.md)
 - [Revoking only the older credentials of a gateway fenced it](bugs/revocation-of-older-credentials-fences-gateway.md)
 - [The command line did not store the revocations of a new cluster](bugs/revocation-version-repeats-in-new-cluster.md)
+- [A revoked gateway made every revocation of an NBD client fail](bugs/revocation-waits-for-revoked-gateway.md)
 - [A restarted server or gateway accepted revoked credentials](bugs/revocations-lost-at-restart.md)
 - [Controllers accepted revoked credentials](bugs/revoked-credentials-accepted.md)
 - [A revocation succeeded while the gateway still read snapshots](bugs/revoked-gateway-reads-snapshots.md)
@@ -198,18 +234,25 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A slow name lookup made every dial fail](bugs/slow-name-lookup.md)
 - [One unapplied snapshot operation blocked all snapshot reads of a lone replica](bugs/snapshot-operation-blocked-lone-replica.md)
 - [The only running replica served no snapshot after its restart](bugs/snapshot-read-on-restarted-replica.md)
+- [One damaged WAL batch cost a sole member its recent writes](bugs/sole-member-depended-on-its-wal.md)
 - [A restart just after the last clone's deletion leaked its shared blocks](bugs/space-leak-after-clone-deletion.md)
 - [A stale table page made saved blocks read as zeros](bugs/stale-metadata-frames.md)
 - [A gateway kept an old size and old limits](bugs/stale-size-at-gateway.md)
 - [A stalled computation caused no failover](bugs/stalled-computation-caused-no-failover.md)
 - [A migrated guest lost its right to write in a gateway restart](bugs/standby-writer-not-recorded.md)
+- [A server panicked if its disk stalled during its start](bugs/start-panicked-on-disk-stall.md)
 - [Stopped read-only clients blocked a guest](bugs/stopped-readers-block-guest.md)
 - [Stopped readers of one snapshot blocked the export of another](bugs/stopped-readers-block-other-snapshots.md)
 - [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)
+- [Stopped readers filled the gateway's memory](bugs/stopped-readers-fill-gateway-memory.md)
+- [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
+- [A gateway did not expect or recognize a returning TLS client](bugs/tls-client-not-recognized.md)
 - [A guest over TLS could not follow the documented resize](bugs/tls-guest-cannot-follow-resize.md)
+- [A reboot or an abandoned handshake lost a reader's IDs](bugs/tls-reader-forgotten-after-reboot.md)
 - [An unaligned write within the atomic size was torn](bugs/torn-unaligned-write.md)
 - [A backup or restore exited with 0 and was wrong](bugs/transfer-succeeds-with-wrong-content.md)
 - [Queued trims exceeded the gateway's memory limit](bugs/trims-exceed-gateway-memory.md)
+- [Trims filled the WAL of an exhausted disk, and all reads hung after a restart](bugs/trims-filled-the-wal.md)
 - [Trims on a full disk had no bound on memory](bugs/trims-without-backpressure.md)
 - [Two replicas stayed on one host, reported as safe](bugs/two-replicas-on-one-host.md)
 - [Repairs flooded the intact replicas](bugs/unbounded-repairs.md)
@@ -217,9 +260,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A new command line repeated its requests to old controllers](bugs/undecodable-response-is-retried.md)
 - [One manifest copy that could not be opened stopped the start](bugs/unopenable-manifest-copy.md)
 - [One replica file that cannot be opened stops the server's start (kept)](bugs/unopenable-replica-file.md)
+- [A gateway assumed a writer's exit or identity across PID namespaces](bugs/unproved-writer-identity.md)
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
+- [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A dead connection's write overwrote its successor's](bugs/write-of-dead-connection.md)
 - [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)
 - [A gateway that restarted in its own PID namespace released running writers](bugs/writer-released-after-pid-namespace-change.md)
+- [One returning connection ended the claim of a process with two](bugs/writer-released-with-second-connection-lost.md)

@@ -10,34 +10,30 @@ Model testers and model fixers noted these. None has a test.
   `rebuild_sparse_volume_of_16_tib` once exceeded its space bound in release 0.1.0. All four tests run unchanged.
 - In release 0.1.0: requests of 11 s and 24 s under faults, and a small rebuild that was unfinished after 170 s.
 - In recorded histories, requests took up to 16 s under faults, and one took 6.9 s without a fault on a loaded machine.
-- In one simulator seed of an unfinished build, a learner with read errors had wrong content in a region that it had just copied. The proof caught it.
-- After one recovery of restored controllers, a purged volume kept its name as `unconfirmed`, and the live one became `recovered-ID`.
-- In simulator seed 9327569 at commit b806e6e, a primary with damaged files evicted both backups after an election. No catch-up ended within 30 s, and a snapshot was unreadable.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
+- Once, at a high load, `volume delete` was refused as attached just after a disconnection. It then passed 150 times.
+- Once, `status` said `healthy` just after three full servers had restarted.
+- In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
+- With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
 
 ## Reproduced, without a test
 
-- A new cluster that reuses an old one's authority inherits the revocations that gateways and clients have stored, so its guests can hang.
-- While a replica's server is dead, `grant remove` times out for a gateway that once read a snapshot. The removal is stored.
-- If the servers are upgraded although a gateway's reload has failed, its guests stall until that gateway is restarted.
+- An eviction that is proposed just as the controllers stop or lose their quorum keeps that backup out of quorums until they return.
 
 ## By reading
 
-- A node that has not yet received or stored a revocation learns it only from a leader.
-- Credentials with a future date escape `credentials revoke` if no leader has seen them and the authority's serial log is absent.
+- A second writer remains possible if a container presents its own boot ID, or if an upgrade moves a gateway with `hidepid` out of a container.
 - A gateway that was upgraded from 0.1.0 by a restart cannot tell which of two earlier clients was the writer.
-- A controller recovery forgets which members are copies of each other, so two of them can outvote an intact replica.
-- Restored controllers are accepted if they lack only a change that no replica has stored, such as the removal of an unused grant.
-- Retries of `set-primary`, server modes and cluster-wide limits have no token, so they may undo a later change.
-- A `volume attach` that races a `grant remove` can leave a reservation.
-- A revocation does not wait for the servers if the gateway has already used newer credentials.
-- A reconnecting reader that leaves during its handshake may lose its saved IDs.
-- A learner that has verified one region of a group might replace the whole group's unreadable index frame.
-- While a resize is pending and all controllers are paused, the volume refuses new connections.
-- The leader can start to transfer its role to both followers at once.
-- Existing shards can exceed a `memory_limit` that was lowered below 64 MiB per shard.
-- On disks of a few GB, fast writes may get ENOSPC before retained items are purged.
-- `NBD_OPT_INFO` reports a volume name with IDs as unknown.
+- Under `hidepid`, an upgrade by restart may lose a reader's saved IDs.
+- A deposed leader can confirm a deleted snapshot for two failure timeouts.
+- Restored controllers are accepted if they lack only a change that no replica has stored, such as a purge, an added grant or a server's mode.
+  `grant remove` does not wait until a replica has stored it.
+- A controller recovery compares the revisions of configs and memberships across timelines.
+- Unreadable metadata can be discarded after 10 minutes of errors, 131,072 further changes or 4,096 dead deltas.
+- A set still shrinks to a damaged primary if all its backups need a rebuild.
+- A dispute is forgotten if the primary fails before the controllers store it, and a rebuild session finds only its first difference.
+- A retry that is older than 8,192 other tokens executes again.
+- A reload through a changed symbolic link may run the old program, and one that removes the TLS listener skips the check for open connections.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
