@@ -8,7 +8,7 @@ went on reading the primary's wrong block, whose CRC32C was valid. A partial wri
 **Fix.** The config has a list of disputes: regions in which a comparison of all data has found a difference, with the replicas on each side.
 
 - The primary adds a dispute at once, and repeats `SetDisputes` until the controller has stored it. It thus outlasts failovers and restarts.
-- Lower stamps or an independent majority decide a dispute, and only the minority is then excluded. In an undecided one, every replica is.
+- Lower stamps or an independent majority decide a dispute, and only replicas outside the majority are then excluded. In an undecided one, every replica is.
 - An excluded replica treats the region as unreadable for guest reads, partial writes and snapshot reads, and no clone starts from it. No such read is hedged.
 - A former member in an undecided dispute is kept until its server is drained or removed. The minority of a decided one returns only through a proof of all data.
 - The primary compares the regions again every 2 s. A dispute ends once those of its replicas that the volume still has agree.
@@ -26,6 +26,5 @@ Beyond 64 disputes, ranges are merged and include intact regions. The config has
   and a volume would stay unavailable after the loss of both backups.
 
 A dispute is also forgotten until the next comparison if the primary fails before the controller has stored it. A session finds only its first difference.
-After an interrupted verification, the minority stays a member that refuses the region until the next one.
 
 **Tests.** The simulator's `disputes`, and the controller's `count_replacement_as_copy_after_its_catch_up`. `promote_no_unwitnessed_copy_of_wrong_primary` remains an expected failure.

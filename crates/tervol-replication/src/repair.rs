@@ -271,6 +271,10 @@ impl Repairer {
             return;
         }
         let applied_lsn = local.log.get_applied_lsn();
+        // A primary knows of a dispute before its peers do, so both sides check.
+        let is_excluded = |replica_id, blocks: &Range<u64>| {
+            local.disputes.iter().any(|dispute| dispute.overlaps_blocks(blocks) && dispute.excludes_replica(replica_id))
+        };
         match message {
             // Even a learner answers: after the set has shrunk to one member, no one else has an intact copy.
             RepairMessage::Request { blocks, .. } => {
@@ -282,7 +286,9 @@ impl Repairer {
             }
             RepairMessage::Reply { replica_id, .. }
                 if local.config.iter_locations().all(|peer| peer.replica_id != replica_id) => {}
-            RepairMessage::Reply { blocks, end_block, .. } if end_block == blocks.start => {
+            RepairMessage::Reply { replica_id, blocks, end_block, .. }
+                if end_block == blocks.start || is_excluded(replica_id, &blocks) =>
+            {
                 for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks && !repair.is_refused) {
                     repair.is_refused = true;
                     repair.due_peers =
@@ -333,7 +339,9 @@ impl Repairer {
         match (tag, output) {
             (JobTag::RepairRead { requester, blocks, current_lsn, known_lsns }, output) => {
                 let (versions, end_block) = match output {
-                    JobOutput::Versions { versions, end_block } => (versions, end_block),
+                    JobOutput::Versions { versions, end_block } if !local.has_disputed_blocks(&blocks) => {
+                        (versions, end_block)
+                    }
                     _ => (BlockVersions::default(), blocks.start),
                 };
                 let reply = RepairMessage::Reply {

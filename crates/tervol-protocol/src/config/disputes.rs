@@ -31,8 +31,8 @@ impl Dispute {
             && blocks.start / BLOCKS_PER_REGION < self.regions.end
     }
 
-    /// Returns whether `replica_id` must not serve its content of `regions`.
+    /// Returns whether `replica_id` must not serve its content of `regions`. A replica in neither list may be a copy of the minority.
     pub fn excludes_replica(&self, replica_id: ReplicaId) -> bool {
-        !self.is_decided || self.minority_ids.contains(&replica_id)
+        !self.is_decided || !self.majority_ids.contains(&replica_id)
     }
 }

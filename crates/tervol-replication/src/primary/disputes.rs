@@ -2,12 +2,16 @@
 
 use std::ops::Range;
 
-use tervol_protocol::{ControlRequest, DigestAudience, Lsn, ReplicaId, Revision, Timestamp};
+use tervol_protocol::{ControlRequest, DigestAudience, Dispute, Lsn, ReplicaId, Revision, Timestamp};
 
 use super::Primary;
 use crate::Context;
 use crate::local_state::LocalState;
-use crate::rebuild::disputes::{adopt_dispute_decisions, can_resolve_dispute, record_dispute, resolve_disputes};
+use crate::rebuild::disputes::{
+    adopt_dispute_decisions, can_extend_majority, can_resolve_dispute, extend_majorities, record_dispute,
+    resolve_disputes,
+};
+use crate::rebuild::mismatch::Mismatch;
 use crate::rebuild::proof::{Prover, Verdict};
 
 const MAX_PENDING_DIGESTS: usize = 2;
@@ -16,6 +20,8 @@ const MAX_PENDING_DIGESTS: usize = 2;
 pub(super) struct DisputeMonitor {
     /// The running comparison, and the regions that it has yet to answer.
     comparison: Option<(Box<Prover>, Range<u64>)>,
+    /// The first region since which the running comparison has found no difference.
+    first_matching_region: u64,
     queued_regions: Vec<Range<u64>>,
     next_comparison_time: Timestamp,
     /// The config revision in the last `SetDisputes`.
@@ -26,6 +32,17 @@ impl DisputeMonitor {
     pub fn find_prover(&mut self) -> Option<&mut Prover> {
         self.comparison.as_mut().map(|(prover, _)| &mut **prover)
     }
+}
+
+/// Returns the member that `mismatch` outvotes, if the other members may serve every disputed region.
+fn find_replaceable_member(local: &LocalState, mismatch: &Mismatch) -> Option<ReplicaId> {
+    let wrong_id = mismatch.iter_outvoted_members().next()?;
+    let is_only_excluded = |disputes: &[Dispute]| {
+        (mismatch.answers.iter())
+            .all(|(id, _)| disputes.iter().any(|dispute| dispute.excludes_replica(*id)) == (*id == wrong_id))
+    };
+    // The next primary must know the disputes too.
+    (is_only_excluded(&local.disputes) && is_only_excluded(&local.config.disputes)).then_some(wrong_id)
 }
 
 impl Primary {
@@ -52,16 +69,21 @@ impl Primary {
         let backup_ids = backups.clone().map(|peer| peer.link.endpoint.replica_id);
         let replica_ids: Vec<ReplicaId> = std::iter::once(local.replica_id).chain(backup_ids).collect();
         let delivered_lsn = backups.map(|peer| peer.link.acknowledged_lsn).fold(local.log.get_applied_lsn(), Lsn::min);
+        let mut wrong_member = None;
         let monitor = &mut self.dispute_monitor;
         if let Some((prover, regions)) = &mut monitor.comparison {
             while let Some(verdict) = prover.poll_verdict() {
                 regions.start = match verdict {
                     Verdict::RegionsMatch { end_region } => {
                         resolve_disputes(local, &(regions.start..end_region), prover.get_replicas());
+                        extend_majorities(local, &(monitor.first_matching_region..end_region), prover.get_replicas());
                         end_region
                     }
                     Verdict::Differs(mismatch) => {
                         record_dispute(local, context, &mismatch);
+                        wrong_member =
+                            find_replaceable_member(local, &mismatch).filter(|_| prover.get_replicas() == replica_ids);
+                        monitor.first_matching_region = mismatch.get_regions().end;
                         mismatch.get_regions().end
                     }
                     Verdict::BarrierMatches { .. } => unreachable!("this prover sequences no barrier"),
@@ -73,7 +95,9 @@ impl Primary {
                 monitor.next_comparison_time = context.server.now + context.server.timeouts.dispute_comparison_interval;
             }
         } else if context.server.now >= monitor.next_comparison_time {
-            let disputes = local.disputes.iter().filter(|dispute| can_resolve_dispute(local, dispute, &replica_ids));
+            let disputes = local.disputes.iter().filter(|dispute| {
+                can_resolve_dispute(local, dispute, &replica_ids) || can_extend_majority(dispute, &replica_ids)
+            });
             monitor.queued_regions = disputes.map(|dispute| dispute.regions.clone()).collect();
         }
         if monitor.comparison.is_none()
@@ -81,10 +105,15 @@ impl Primary {
         {
             let mut prover = Box::new(Prover::new(context, DigestAudience::Members, replica_ids));
             prover.skip_to_region(regions.start);
+            monitor.first_matching_region = regions.start;
             monitor.comparison = Some((prover, regions));
         }
         if let Some((prover, regions)) = &mut monitor.comparison {
             prover.sequence_digests(local, context, regions.end, MAX_PENDING_DIGESTS);
+        }
+        // A running verification may yet need that member to outvote another.
+        if self.verification.as_ref().is_none_or(|verification| verification.outcome.is_some()) {
+            self.mark_member_suspect(local, context, wrong_member);
         }
     }
 }

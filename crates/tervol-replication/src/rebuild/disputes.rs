@@ -66,9 +66,32 @@ pub fn resolve_disputes(local: &mut LocalState, regions: &Range<u64>, replica_id
     local.disputes = disputes;
 }
 
+/// Returns whether `replica_ids` include a replica that is known to be right, and one that `dispute` excludes.
+pub fn can_extend_majority(dispute: &Dispute, replica_ids: &[ReplicaId]) -> bool {
+    replica_ids.iter().any(|id| !dispute.excludes_replica(*id))
+        && replica_ids.iter().any(|id| dispute.excludes_replica(*id))
+}
+
+/// Adds `replica_ids`, which agree in all data of `regions`, to each decided majority that has one of them.
+pub fn extend_majorities(local: &mut LocalState, regions: &Range<u64>, replica_ids: &[ReplicaId]) {
+    for dispute in &mut local.disputes {
+        if regions.start <= dispute.regions.start
+            && dispute.regions.end <= regions.end
+            && can_extend_majority(dispute, replica_ids)
+        {
+            dispute.minority_ids.retain(|id| !replica_ids.contains(id));
+            let current_ids = local.config.iter_locations().map(|location| location.replica_id);
+            dispute.majority_ids =
+                current_ids.filter(|id| replica_ids.contains(id) || dispute.majority_ids.contains(id)).collect();
+            dispute.majority_ids.sort_unstable();
+        }
+    }
+}
+
 /// The digests of `mismatch` must cover all data of its regions.
 pub fn record_dispute(local: &mut LocalState, context: &Context, mismatch: &Mismatch) {
     let Some(dispute) = mismatch.find_dispute() else { return };
+    let previous_disputes = local.disputes.clone();
     resolve_disputes(local, &dispute.regions, &Vec::from_iter(dispute.iter_replica_ids()));
     if dispute.is_decided {
         return insert_dispute(&mut local.disputes, dispute);
@@ -77,7 +100,10 @@ pub fn record_dispute(local: &mut LocalState, context: &Context, mismatch: &Mism
     let first_region = context.io.find_allocated_region(dispute.regions.start);
     let regions = std::iter::successors(first_region, |region| context.io.find_allocated_region(region + 1));
     for region in regions.take_while(|region| *region < dispute.regions.end) {
-        insert_dispute(&mut local.disputes, Dispute { regions: region..region + 1, ..dispute.clone() });
+        let inherited = (previous_disputes.iter().filter(|known| known.regions.contains(&region)))
+            .find_map(|known| mismatch.inherit_decision(known, region));
+        let dispute = inherited.unwrap_or_else(|| Dispute { regions: region..region + 1, ..dispute.clone() });
+        insert_dispute(&mut local.disputes, dispute);
     }
 }
 

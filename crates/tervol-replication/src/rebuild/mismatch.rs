@@ -76,6 +76,27 @@ impl Mismatch {
         (!dispute.minority_ids.is_empty()).then_some(dispute)
     }
 
+    /// Returns the dispute about `region` in which the majority of the decided dispute `known` stays right.
+    /// Returns `None` if no replica of that majority has answered, or if they differ or have lost writes.
+    pub fn inherit_decision(&self, known: &Dispute, region: u64) -> Option<Dispute> {
+        let answers = self.answers.iter().filter_map(|(id, digest)| Some((*id, (*digest)?)));
+        let (_, reference) = answers.clone().find(|(id, _)| !known.excludes_replica(*id))?;
+        let mut dispute = Dispute { regions: region..region + 1, minority_ids: Vec::new(), ..known.clone() };
+        for (id, digest) in answers {
+            if digest == reference {
+                dispute.majority_ids.push(id);
+            } else if known.excludes_replica(id) && !self.is_behind(reference, digest) {
+                dispute.minority_ids.push(id);
+            } else {
+                return None;
+            }
+        }
+        dispute.majority_ids.sort_unstable();
+        dispute.majority_ids.dedup();
+        dispute.minority_ids.sort_unstable();
+        Some(dispute)
+    }
+
     /// Returns the comparison of a session's members alone.
     pub fn exclude_learner(&self) -> Self {
         Self {

@@ -86,7 +86,7 @@ impl Rebuild {
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
         let is_outvoted = (local.disputes.iter())
-            .any(|dispute| dispute.is_decided && dispute.excludes_replica(learner.location.replica_id));
+            .any(|dispute| dispute.is_decided && dispute.minority_ids.contains(&learner.location.replica_id));
         let is_witnessed = local.config.has_failed_proof || is_outvoted;
         let create_audience = if is_witnessed { DigestAudience::LearnerAndMembers } else { DigestAudience::Learner };
         let audience = create_audience(link.endpoint.session.id);

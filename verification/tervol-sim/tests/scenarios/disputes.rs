@@ -1,5 +1,7 @@
 //! Replicas differ in region 0 although their checksums pass. No guest may get its content until one of them is known to be right.
 
+mod decisions;
+
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;

@@ -47,7 +47,13 @@ impl VolumeRecord {
     pub(crate) fn has_disputed_content(&self, replica_id: ReplicaId) -> bool {
         let replica = &self.replicas[&replica_id];
         let is_undecided = |dispute: &Dispute| !dispute.is_decided && dispute.has_replica(replica_id);
-        replica.is_disputing() || replica.was_member() && self.config.disputes.iter().any(is_undecided)
+        let is_last_reference = |dispute: &Dispute| {
+            !dispute.excludes_replica(replica_id)
+                && self.config.members.iter().all(|member| dispute.excludes_replica(member.location.replica_id))
+        };
+        replica.is_disputing()
+            || replica.was_member()
+                && self.config.disputes.iter().any(|dispute| is_undecided(dispute) || is_last_reference(dispute))
     }
 
     /// Returns the reason to commit for the session of `replica_id`, for which the primary has reported `reason`.

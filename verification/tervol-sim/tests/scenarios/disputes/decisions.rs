@@ -1,0 +1,100 @@
+//! Repairs, rebuilds and clones must not spread the content that a dispute excludes.
+
+use tervol_harness::known_issue::expect_known_failure;
+
+use super::*;
+
+define_tests!(
+    repair_no_block_from_excluded_replica,
+    refuse_region_on_copy_of_minority,
+    rebuild_minority_primary_without_second_verification,
+    add_intact_replica_to_majority,
+    rebuild_two_members_that_differ_in_separate_regions,
+);
+
+fn wait_until_decided(simulation: &mut Simulation) -> Outcome {
+    simulation.wait_until(TIMEOUT, "a dispute is decided", |simulation| {
+        simulation.get_volume_config(0).disputes.iter().any(|dispute| dispute.is_decided)
+    })
+}
+
+fn wait_until_resolved(simulation: &mut Simulation) -> Outcome {
+    simulation.wait_until(TIMEOUT, "all disputes end", |simulation| simulation.get_volume_config(0).disputes.is_empty())
+}
+
+fn repair_no_block_from_excluded_replica(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    assert!(simulation.corrupt_block(b, 0, 0));
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.get_server_counters(b).repairs, 0);
+    assert_region_refused(&mut simulation, client)
+}
+
+/// B and C fail before A is rebuilt. The volume gets two copies of A, and must keep B.
+fn refuse_region_on_copy_of_minority(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [a, b, c]) = start_without_audits(seed, 4)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    simulation.start_server(c);
+    wait_until_decided(&mut simulation)?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    let is_replaced = |simulation: &Simulation| {
+        let members = simulation.list_members(0);
+        members.len() == 3 && !members.contains(&b)
+    };
+    (0..4).for_each(|server| simulation.tolerate_corruption(server));
+    while let Err(violation) = simulation.wait_until(5 * TIMEOUT, "B is replaced", is_replaced) {
+        assert!(matches!(violation, Violation::ReplicaDiffers { occasion: "at its promotion", .. }), "{violation}");
+        simulation.clear_violation();
+    }
+    simulation.run_for(TIMEOUT / 6)?;
+    assert_eq!(simulation.list_learners(0), [b]);
+    simulation.crash_server(a, CrashKind::Process);
+    assert_region_refused(&mut simulation, client)
+}
+
+fn rebuild_minority_primary_without_second_verification(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [.., c]) = start_without_audits(seed, 3)?;
+    let expected = simulation.read_block(client, 0)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    simulation.start_server(c);
+    wait_until_resolved(&mut simulation)?;
+    assert_eq!(simulation.read_block(client, 0)?, expected);
+    simulation.finish().map(drop)
+}
+
+/// The minority B stays down, so the dispute remains while C's disk is replaced.
+fn add_intact_replica_to_majority(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_without_audits(seed, 3)?;
+    let expected = simulation.read_block(client, 0)?;
+    assert!(simulation.corrupt_block_undetectably(b, 0, 0));
+    simulation.tolerate_corruption(b);
+    assert!(simulation.request_verification(0));
+    wait_until_decided(&mut simulation)?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.run_for(TIMEOUT / 2)?;
+    // Only C can repair the block.
+    assert!(simulation.corrupt_block(a, 0, 0));
+    assert_eq!(simulation.read_block(client, 0)?, expected);
+    assert_eq!(simulation.get_volume_config(0).disputes.len(), 1);
+    Ok(())
+}
+
+fn rebuild_two_members_that_differ_in_separate_regions(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, _]) = start_without_audits(seed, 3)?;
+    simulation.write_block(client, BLOCKS_PER_REGION)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    for (server, block) in [(a, 0), (b, BLOCKS_PER_REGION)] {
+        assert!(simulation.corrupt_block_undetectably(server, 0, block));
+        simulation.tolerate_corruption(server);
+    }
+    verify_volume(&mut simulation)?;
+    wait_until_decided(&mut simulation)?;
+    let outcome = wait_until_resolved(&mut simulation).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: all disputes end", || outcome).unwrap();
+    Ok(())
+}
