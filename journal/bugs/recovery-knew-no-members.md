@@ -15,10 +15,7 @@ absent member. Unless two members report, and they include the current primary o
 that reports no replica at all, because it may have started without its disk.
 
 **Cost.** Server format 4, controller format 5 and node protocol 4. If one server is lost and any server is empty, the lost one's primaries and its volumes with two
-members need `recovery accept`, and their guests wait until then.
-
-**Wrong guess.** At first that acceptance ended the attachment, and a model tester's guest got `EIO` although nothing was lost. It now stays, because a primary refuses to serve behind the position
-that the gateway has seen saved.
+members need `recovery accept`, which ends their attachments even if nothing was lost. Keeping them [served old data](accepted-volume-kept-its-holder.md).
 
 **Limit.** A replica of an older format names no members until it has applied a config.
 

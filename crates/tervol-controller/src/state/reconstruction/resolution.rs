@@ -118,12 +118,6 @@ impl<'a> Evidence<'a> {
 
     /// Returns false if anything suggests that the best replica lacks a saved write, or that the volume was purged.
     fn is_confirmed(&self, state: &ClusterState) -> bool {
-        self.has_enough_replicas(state)
-            && self.find_stored_membership().is_none_or(|(_, membership)| self.has_saved_writes(state, membership))
-    }
-
-    /// Like [`Self::is_confirmed`], but counts only the absent members of a config that is at least as new as all headers.
-    fn has_enough_replicas(&self, state: &ClusterState) -> bool {
         let Some(best) = self.replicas.first() else { return false };
         let voter_count = self.list_related_replicas().iter().filter(|replica| replica.entry.can_vote).count();
         let stored = self.find_stored_membership();
@@ -134,6 +128,7 @@ impl<'a> Evidence<'a> {
         let absent_member_count = config.map_or(0, |config| self.count_absent_members(state, config));
         voter_count >= 2
             && absent_member_count < 2
+            && stored.is_none_or(|(_, membership)| self.has_saved_writes(state, membership))
             && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
     }
@@ -179,12 +174,7 @@ impl<'a> Evidence<'a> {
             config.ancestor_ids = previous.ancestor_ids.clone();
             config.sharing = if best.has_image { previous.sharing } else { previous.sharing.max(Sharing::NoImage) };
         }
-        // If only an unknown later set could have saved more, the holder stays: its gateway's saved position would show that.
-        let keeps_holder = |previous: &&VolumeConfig| {
-            let is_newest = self.find_stored_membership().is_none_or(|(revision, _)| previous.revision >= revision);
-            self.is_confirmed(state) || is_newest && self.has_enough_replicas(state)
-        };
-        if let Some(previous) = self.find_attached_config().filter(keeps_holder) {
+        if let Some(previous) = self.find_attached_config().filter(|_| self.is_confirmed(state)) {
             config.attachment = previous.attachment;
             config.takeover = previous.takeover;
             config.writer = previous.writer.clone();

@@ -5,7 +5,7 @@ use super::*;
 define_tests!(
     wait_for_members_that_a_stale_replica_has_stored,
     wait_for_member_that_no_reported_replica_knows,
-    keep_holder_if_only_the_primary_has_lost_its_disk
+    end_attachment_of_accepted_volume
 );
 
 /// Recovers from two restarted stale replicas, and expects the last write once `primary` has reported.
@@ -63,8 +63,9 @@ fn wait_for_member_that_no_reported_replica_knows(seed: u64) -> Outcome {
     check_recovery(simulation, client, [a, d], [b, c])
 }
 
-/// The backups' inventories are those of the previous scenario, but their servers have kept running.
-fn keep_holder_if_only_the_primary_has_lost_its_disk(seed: u64) -> Outcome {
+/// The backups' inventories are those of the previous scenario, but their servers have kept running. An omitted server
+/// could have later writes, so the holder must not continue.
+fn end_attachment_of_accepted_volume(seed: u64) -> Outcome {
     let (mut simulation, client, [a, ..]) =
         start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
     let expected = simulation.write_block(client, 0)?;
@@ -75,6 +76,10 @@ fn keep_holder_if_only_the_primary_has_lost_its_disk(seed: u64) -> Outcome {
     recover_from_servers(&mut simulation, 3)?;
     simulation.run_for(10 * SETTLE_DURATION)?;
     simulation.commit_recovery_command(RecoveryCommand::AcceptVolume { volume_id });
+    assert_eq!(simulation.get_cluster_state().get_volumes()[&volume_id].config.attachment, None);
+    simulation.run_for(10 * SETTLE_DURATION)?;
+    admit_gateway(&mut simulation);
+    let client = simulation.attach_volume(0, 0, false)?;
     assert_eq!(simulation.read_block(client, 0)?, [expected]);
     simulation.finish().map(drop)
 }
