@@ -1,17 +1,20 @@
 //! Which volume gets a name after a recovery, and which fences and grants come with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::VolumeId;
 
 use crate::api::ApiError;
-use crate::state::{ClusterState, Transaction, VolumeRecord};
+use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name};
 
 pub(super) type NameOwners = BTreeMap<String, VolumeId>;
 
 impl ClusterState {
     /// Returns the unresolved volume that was the last to have each name. After a restoration, that is not the newest one.
     pub(super) fn collect_name_owners(&self) -> NameOwners {
+        let surviving_records = self.reconstruction.surviving_volumes.values();
+        let deleted_names: BTreeSet<_> =
+            surviving_records.filter_map(|record| parse_deleted_name(&record.config.name)).collect();
         let find_claim = |volume_id: VolumeId| {
             let evidence = self.collect_evidence(volume_id);
             let name = evidence.find_name()?;
@@ -19,9 +22,11 @@ impl ClusterState {
             let may_have_data = !self.timelines.has_format_5_rules || evidence.may_have_data(self);
             let revision = evidence.find_name_revision(name).max(volume_id.get_revision());
             // A timeline that the survivor lacks either follows all of its own, or was lost by a restore. In the second
-            // case their revisions are not comparable.
+            // case their revisions are not comparable. For `deleted_names`, it may instead be that of restored controllers
+            // that lack the deletion, so only the revisions decide.
             let surviving_ids = &self.reconstruction.surviving_timeline_ids;
             let has_unknown_timeline = !surviving_ids.is_empty()
+                && !deleted_names.contains(name)
                 && evidence.replicas.iter().map(|replica| &replica.entry).any(|entry| {
                     entry.config_revision == revision
                         && entry.timeline_id.0 != 0

@@ -209,3 +209,29 @@ fn give_no_name_to_purged_volume_without_restored_directory() {
     };
     tervol_harness::known_issue::expect_known_failure("the purged volume has the name", check_owner).unwrap();
 }
+
+/// The replicas of the survivor's deleted volume have the name "db" in timeline 1001, which the survivor lacks.
+#[test]
+fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
+    let mut survivor = Fixture::new(3).core.get_state().clone();
+    survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
+    let volume_id = create_volume(&mut survivor);
+    let config_revision = survivor.get_volumes()[&volume_id].config.revision;
+    survivor.apply(&Command::RetainVolume { volume_id, config_revision, with_snapshots: false });
+    let other_id = VolumeId(survivor.get_revision().0 + 1);
+    let build_claim = |volume_id, revision_offset, timeline_id| InventoryEntry {
+        volume_id,
+        config_revision: Revision(other_id.0 + revision_offset),
+        timeline_id: TimelineId(timeline_id),
+        ..build_entry(1, 5)
+    };
+    // Timeline 1001 is that of restored controllers in the first case, and undoes the deletion in the others.
+    for (revision_offset, other_timeline_id, expected) in
+        [(1, 1000, other_id), (9, 1000, volume_id), (9, 1001, volume_id)]
+    {
+        let entries = [build_claim(volume_id, revision_offset, 1001), build_claim(other_id, 5, other_timeline_id)];
+        let mut state = recover_state(Some(&survivor), &entries);
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+        assert_eq!(state.find_volume("db").unwrap().config.volume_id, expected);
+    }
+}
