@@ -78,12 +78,21 @@ impl SnapshotReader {
         self.is_listed(self.snapshot.id).then_some(()).ok_or(IoError::SnapshotDeleted)
     }
 
+    /// Returns whether `listing` lacks the snapshot while the controller has yet to read the replicas' snapshots.
+    pub fn is_listing_incomplete(&self, listing: &SnapshotListing) -> bool {
+        let action = listing.config.snapshot_operation.map(|operation| operation.action);
+        listing.config.volume_id == self.listing.config.volume_id
+            && action == Some(SnapshotAction::Synchronize)
+            && listing.snapshots.iter().all(|snapshot| snapshot.id != self.snapshot.id)
+    }
+
     pub fn needs_listing(&self) -> bool {
         self.is_listing_stale || self.awaited_revision.is_some()
     }
 
     /// `config` is `None` if the volume is deleted or not granted at `revision`.
     pub fn handle_volume_change(&mut self, revision: Revision, config: Option<&VolumeConfig>) {
+        self.is_listing_stale |= config.is_some_and(|config| config.members != self.listing.config.members);
         let is_affected =
             config.is_none_or(|config| config.name != self.listing.config.name || self.is_deleted_by(config));
         if is_affected && revision > self.listing.config.revision {

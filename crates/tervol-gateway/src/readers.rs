@@ -157,7 +157,10 @@ impl ReaderSet {
                 outputs.events.push_back(GuestEvent::Attached { client_id, result });
             }
             ReaderState::Open(reader) if reader.listing.config.cluster_id == cluster_id => {
-                reader.is_listing_stale = false;
+                reader.is_listing_stale = listing.as_ref().is_some_and(|listing| reader.is_listing_incomplete(listing));
+                if reader.is_listing_stale {
+                    return;
+                }
                 let is_current = revision >= reader.listing.config.revision;
                 if let Err(error) = reader.update_listing(revision, listing) {
                     std::mem::take(&mut reader.queue).fail_requests(error, outputs);

@@ -128,6 +128,7 @@ impl Extend<NetworkOutput> for Outbox {
 }
 
 /// Returns the gateways that may lose a snapshot which they have open. A partitioned replica would keep serving it to them.
+/// A change of the members affects all readers, because any member may become the primary that confirms their reads.
 fn iter_affected_readers<'a>(
     previous_config: Option<&'a VolumeConfig>,
     config: Option<&'a VolumeConfig>,
@@ -135,7 +136,9 @@ fn iter_affected_readers<'a>(
     let is_unaffected = move |gateway_id| {
         config.is_some_and(|config| {
             let action = config.snapshot_operation.map(|operation| operation.action);
-            config.readers.contains(gateway_id) && !matches!(action, Some(SnapshotAction::Delete(_)))
+            config.readers.contains(gateway_id)
+                && previous_config.is_none_or(|previous| previous.members == config.members)
+                && !matches!(action, Some(SnapshotAction::Delete(_)))
         })
     };
     let reader_ids = config.into_iter().chain(previous_config).flat_map(|config| &config.readers);

@@ -153,3 +153,18 @@ fn count_replacement_as_copy_after_its_catch_up() {
     fixture.end_session(SessionEndReason::DisputedMismatch { regions: 0..1 });
     assert_eq!(fixture.get_config().learners[0].recopy_regions, None);
 }
+
+#[test]
+fn send_member_changes_to_snapshot_readers() {
+    let (mut fixture, members) = Fixture::with_volume(3);
+    let gateway_id = GatewayId(2);
+    fixture.commit(tervol_controller::Command::AddReader { volume_id: fixture.get_config().volume_id, gateway_id });
+    for member_count in [2, 3] {
+        fixture.sent.clear();
+        fixture.propose_members(&members[..member_count]);
+        let mut commands = fixture.sent.iter().filter(|(destination, _)| *destination == NodeId::Gateway(gateway_id));
+        assert!(commands.any(
+            |(_, command)| matches!(command, ControlCommand::Volume(config) if config.members.len() == member_count)
+        ));
+    }
+}

@@ -117,3 +117,41 @@ fn hold_result_until_a_confirmation_that_follows_its_start() {
         assert_eq!(list_errors(&outputs), vec![None; expected_count]);
     }
 }
+
+#[test]
+fn refresh_listing_after_member_change_without_delaying_reads() {
+    let (mut reader, mut outputs) = (create_reader(), Outputs::default());
+    let mut config = reader.listing.config.clone();
+    config.revision.0 += 1;
+    reader.handle_volume_change(config.revision, Some(&config));
+    assert!(!reader.needs_listing());
+    config.members[0].location.server_id = ServerId(2);
+    reader.handle_volume_change(config.revision, Some(&config));
+    assert!(reader.needs_listing());
+    reader.submit_request(0, READ, 0, BLOCK_BYTES, &mut outputs);
+    answer_read(&mut reader, 0, false, &mut outputs);
+    assert_eq!(list_errors(&outputs), [None]);
+}
+
+#[test]
+fn ignore_missing_snapshot_until_synchronization_ends() {
+    let (SnapshotReader { client_id, timeouts, mut listing, snapshot, .. }, now) =
+        (create_reader(), Timestamp::default());
+    let mut readers = crate::readers::ReaderSet::new(timeouts, CommonState::new(Default::default()).into());
+    readers.restore_client(now, client_id, listing.clone(), snapshot);
+    listing.snapshots.clear();
+    let revision = listing.config.revision;
+    let synchronization = tervol_protocol::SnapshotOperation { id: revision, action: SnapshotAction::Synchronize };
+    for operation in [Some(synchronization), None] {
+        listing.config.snapshot_operation = operation;
+        readers.handle_listing(
+            now,
+            client_id.0,
+            ClusterId(1),
+            revision,
+            Some(listing.clone()),
+            &mut Outputs::default(),
+        );
+        assert_eq!(readers.find_reader(client_id).map(SnapshotReader::needs_listing), operation.map(|_| true));
+    }
+}
