@@ -37,6 +37,7 @@ impl ClusterStatus {
             (repair.one_replica_volume_count, "has", "have", "only 1 of 3 replicas"),
             (repair.two_replica_volume_count, "has", "have", "2 of 3 replicas"),
             (repair.shared_host_volume_count, "has", "have", "two replicas on one host"),
+            (repair.disputed_volume_count, "has", "have", "replicas that differ"),
             (self.unavailable_volume_count, "serves", "serve", "no I/O"),
             (self.space.out_of_space_volume_count, "fails", "fail", "writes for lack of space"),
         ];
@@ -48,7 +49,7 @@ impl ClusterStatus {
         let verdict = match self.health {
             Health::Unavailable if findings.is_empty() => return "UNKNOWN: the controllers lack volumes".into(),
             _ if repair.no_replica_volume_count + repair.one_replica_volume_count > 0 => "AT RISK",
-            _ if repair.shared_host_volume_count > 0 => "AT RISK",
+            _ if repair.shared_host_volume_count + repair.disputed_volume_count > 0 => "AT RISK",
             Health::Unavailable if self.state_problem.is_some() => "UNKNOWN",
             Health::Unavailable => "Safe, but unavailable",
             Health::Degraded if self.space.out_of_space_volume_count > 0 => "Safe, but OUT OF SPACE",

@@ -31,6 +31,7 @@ pub(super) struct Condition {
     pub in_sync_count: usize,
     pub is_incomplete: bool,
     pub has_shared_host: bool,
+    pub has_disputed_member: bool,
 }
 
 #[derive(Default)]

@@ -165,6 +165,14 @@ impl Repair {
         if !view.is_primary_online() {
             return None;
         }
+        // Without a spare server, no third member would ever allow the removal that ends the dispute.
+        let is_discarded = |learner: &&Learner| {
+            view.record.replicas[&learner.location.replica_id].is_disputing()
+                && view.get_mode(&learner.location) == ServerMode::Draining
+        };
+        if let Some(learner) = config.learners.iter().find(is_discarded).filter(|_| view.count_in_sync() >= 2) {
+            return Some(build_removal(view, learner));
+        }
         let survivor_count = view.count_survivors();
         let delay = if survivor_count < 2 { Duration::ZERO } else { view.timeouts.replacement_delay };
         let members = config.members.iter().filter(|member| is_member_retained(view, member, survivor_count, delay));

@@ -8,7 +8,7 @@ use tervol_protocol::{
 use super::Leader;
 use super::claims::compute_demand;
 use super::snapshots::send_snapshot_list;
-use super::view::VolumeView;
+use super::view::{ClusterView, VolumeView};
 use super::volumes::VolumeTracker;
 use crate::api::ServerMode;
 use crate::state::{AttachCommand, is_proposal_resolved};
@@ -261,6 +261,8 @@ impl Leader {
             ControlRequest::SetDisputes { volume_id, revision, disputes }
                 if is_primary && revision == config.revision =>
             {
+                let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
+                self.verifications.verify_related_volumes(cluster, &mut self.ids, record, &disputes);
                 self.outbox.propose(Command::SetDisputes { volume_id, revision, disputes });
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {

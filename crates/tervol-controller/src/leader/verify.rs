@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    ControlCommand, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
+    ControlCommand, Dispute, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport,
+    VolumeId,
 };
 
 use super::context::{LeaderContext, UniqueIds};
@@ -73,6 +74,29 @@ impl VerificationTable {
         };
         self.verifications.insert(status.verify_id, verification);
         Ok(status)
+    }
+
+    /// If `disputes` has a new region, verifies the origin, the siblings and the clones of `record`, which may share its blocks.
+    pub fn verify_related_volumes(
+        &mut self,
+        cluster: ClusterView,
+        ids: &mut UniqueIds,
+        record: &VolumeRecord,
+        disputes: &[Dispute],
+    ) {
+        let is_known =
+            |new: &Dispute| record.config.disputes.iter().any(|old| old.regions.contains(&new.regions.start));
+        if disputes.iter().all(is_known) {
+            return;
+        }
+        let (volume_id, origin_id) = (record.config.volume_id, record.config.origin.map(|origin| origin.volume_id));
+        let origin = origin_id.and_then(|id| cluster.state.get_volumes().get(&id));
+        let clones = origin_id.into_iter().chain([volume_id]).flat_map(|id| cluster.state.iter_clones(id));
+        for related in origin.into_iter().chain(clones).filter(|related| related.config.volume_id != volume_id) {
+            if let Err(error) = self.start_verification(cluster, ids, related) {
+                tracing::warn!(volume = related.config.name, %error, "cannot verify a volume that may share a disputed block");
+            }
+        }
     }
 
     pub fn record_verify_report(

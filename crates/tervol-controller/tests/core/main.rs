@@ -3,6 +3,7 @@
 mod activity;
 mod admin;
 mod controller_recovery;
+mod disputes;
 mod drains;
 mod election;
 mod events;

@@ -228,7 +228,10 @@ pub async fn verify_volume(client: &Client, name: &str, format: Format) -> Resul
                 format!("the replica on {} is damaged or differs in byte_range={:?}\n", range.server, range.byte_range)
             });
             lines
-                .chain(["Damaged blocks are now repaired from their peers; run the command again to confirm".into()])
+                .chain([
+                    "A block that fails its checksum is repaired if a peer has an undisputed copy. ".into(),
+                    "Run the command again; if it still fails, see TervolProofFailed in docs/runbook.md".into(),
+                ])
                 .collect::<String>()
         }
         VerifyResult::Interrupted => "a replica failed or the in-sync set changed; run the command again".into(),

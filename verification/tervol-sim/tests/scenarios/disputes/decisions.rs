@@ -9,6 +9,8 @@ define_tests!(
     refuse_region_on_copy_of_minority,
     rebuild_minority_primary_without_second_verification,
     add_intact_replica_to_majority,
+    report_disputed_volume_as_at_risk,
+    dispute_block_that_clone_shares,
     rebuild_two_members_that_differ_in_separate_regions,
 );
 
@@ -97,4 +99,25 @@ fn rebuild_two_members_that_differ_in_separate_regions(seed: u64) -> Outcome {
     let outcome = wait_until_resolved(&mut simulation).map_err(|violation| anyhow::anyhow!("{violation}"));
     expect_known_failure("timeout: all disputes end", || outcome).unwrap();
     Ok(())
+}
+
+fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_without_audits(seed, 3)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    let verdict = simulation.find_cluster_status().unwrap().describe_safety();
+    assert_eq!(verdict, "AT RISK: 1 volume has 2 of 3 replicas, 1 volume has replicas that differ");
+    Ok(())
+}
+
+fn dispute_block_that_clone_shares(seed: u64) -> Outcome {
+    let (mut simulation, _, members @ [.., c]) = start_without_audits(seed, 3)?;
+    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
+    let clone = simulation.clone_volume(0, "base")?;
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "the clone evicts C", |simulation| simulation.list_learners(clone) == [c])?;
+    start_dispute_between_members(&mut simulation, members)?;
+    simulation.wait_until(TIMEOUT, "the clone has a dispute", |simulation| {
+        simulation.get_volume_config(clone).disputes.iter().any(|dispute| dispute.regions == (0..1))
+    })
 }
