@@ -10,4 +10,4 @@
 
 **Remains.** The clone serves the block until its verification reaches it. A verification that a failover interrupts, or that cannot start, is not repeated.
 
-**Test.** The simulator's `dispute_block_that_clone_shares`.
+**Test.** The simulator's `dispute_block_that_clone_shares`. `repeat_interrupted_verification_of_clone` is an expected failure.

@@ -1,6 +1,8 @@
 //! Repairs, rebuilds and clones must not spread the content that a dispute excludes.
 
 use tervol_harness::known_issue::expect_known_failure;
+use tervol_protocol::{ControlCommand, Message};
+use tervol_sim::RuleAction;
 
 use super::*;
 
@@ -11,6 +13,7 @@ define_tests!(
     add_intact_replica_to_majority,
     report_disputed_volume_as_at_risk,
     dispute_block_that_clone_shares,
+    repeat_interrupted_verification_of_clone,
     rebuild_two_members_that_differ_in_separate_regions,
 );
 
@@ -109,15 +112,40 @@ fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {
     Ok(())
 }
 
-fn dispute_block_that_clone_shares(seed: u64) -> Outcome {
+/// Returns the clone's index too. A and B are its only members.
+fn start_with_clone(seed: u64) -> Outcome<(Simulation, usize, [usize; 3])> {
     let (mut simulation, _, members @ [.., c]) = start_without_audits(seed, 3)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
     let clone = simulation.clone_volume(0, "base")?;
     simulation.run_for(TIMEOUT / 10)?;
     simulation.crash_server(c, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "the clone evicts C", |simulation| simulation.list_learners(clone) == [c])?;
-    start_dispute_between_members(&mut simulation, members)?;
+    Ok((simulation, clone, members))
+}
+
+fn wait_for_clone_dispute(simulation: &mut Simulation, clone: usize) -> Outcome {
     simulation.wait_until(TIMEOUT, "the clone has a dispute", |simulation| {
         simulation.get_volume_config(clone).disputes.iter().any(|dispute| dispute.regions == (0..1))
     })
+}
+
+fn dispute_block_that_clone_shares(seed: u64) -> Outcome {
+    let (mut simulation, clone, members) = start_with_clone(seed)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    wait_for_clone_dispute(&mut simulation, clone)
+}
+
+fn repeat_interrupted_verification_of_clone(seed: u64) -> Outcome {
+    let (mut simulation, clone, members) = start_with_clone(seed)?;
+    let clone_id = simulation.get_volume_config(clone).volume_id;
+    let rule = simulation.add_rule(RuleAction::Drop, move |envelope| {
+        let Message::ControlCommand(command) = &envelope.message else { return false };
+        matches!(**command, ControlCommand::Verify { volume_id, .. } if volume_id == clone_id)
+    });
+    start_dispute_between_members(&mut simulation, members)?;
+    simulation.run_for(TIMEOUT / 2)?;
+    simulation.disable_rule(rule);
+    let outcome = wait_for_clone_dispute(&mut simulation, clone).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: the clone has a dispute", || outcome).unwrap();
+    Ok(())
 }
