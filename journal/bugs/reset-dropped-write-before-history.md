@@ -10,7 +10,6 @@ LSN, so the start of its catch-up dropped the only intact copy of that write.
 
 **Cost.** None.
 
-**Remains.** If the history starts in a later epoch than the write, as after a second restart, no replica knows whether the write was committed, and it is still dropped.
-Applying it could install a write that an election has discarded. A fix needs each replica to store the last LSN of its recent epochs, and was not attempted.
+After a second restart, the history started in a later epoch than the write. That needed [a stored history](restart-lost-epoch-history.md).
 
-**Tests.** The scenario `keep_saved_write_after_a_restart_of_the_sole_member`. `keep_saved_write_after_two_restarts_of_the_sole_member` is an expected failure.
+**Test.** The scenario `keep_saved_write_after_a_restart_of_the_sole_member`.

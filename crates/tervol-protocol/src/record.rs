@@ -135,6 +135,9 @@ pub struct ReplicaHeader {
     /// As of `config_position`. `None` if the replica has applied no config since server format 3.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     pub membership: Option<Box<StoredMembership>>,
+    /// The first known position of each recent epoch of the log, ascending. No epoch between two entries has a record.
+    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    pub epoch_starts: Vec<Position>,
 }
 
 /// The part of a config from which a controller recovery learns which replicas it must wait for.

@@ -45,6 +45,11 @@ pub(crate) fn contradicts_history(position: Position, history: &[Position]) -> b
         || later.first().is_some_and(|known| known.epoch < position.epoch)
 }
 
+fn list_recent_epoch_starts(mut history: Vec<Position>) -> Vec<Position> {
+    history.dedup_by_key(|position| position.epoch);
+    history.split_off(history.len().saturating_sub(MAX_RELEASED_EPOCH_COUNT))
+}
+
 impl Log {
     pub fn new(applied: Position, applied_state: VolumeState, unapplied: Vec<Arc<Record>>) -> Self {
         let mut log = Self::default();
@@ -174,6 +179,27 @@ impl Log {
         self.released_history.iter().copied().chain(self.get_history()).collect()
     }
 
+    /// Prepends the earlier epochs of another log's `history`, if that log has a record of the first known epoch. One primary
+    /// has sequenced all records of an epoch, so both logs then have the same records before it.
+    pub fn extend_history(&mut self, history: &[Position]) {
+        let first = self.released_history[0];
+        let index = history.iter().position(|known| known.epoch == first.epoch && known.lsn <= first.lsn);
+        if let Some(index) = index {
+            let positions = history[..=index].iter().chain(&self.released_history);
+            self.released_history = list_recent_epoch_starts(positions.copied().collect()).into();
+        }
+    }
+
+    /// Writes `header` if the epoch of the last record has changed. The applied position suffices for a history of one epoch.
+    pub fn store_history(&mut self, context: &mut Context, header: &mut ReplicaHeader) {
+        let last_epoch = self.get_position(self.get_last_lsn()).epoch;
+        let is_stored = header.epoch_starts.last().is_some_and(|start| start.epoch == last_epoch);
+        if !is_stored && self.released_history[0].epoch != last_epoch {
+            header.epoch_starts = list_recent_epoch_starts(self.list_full_history());
+            self.write_header_without_fence(context, header);
+        }
+    }
+
     /// Returns the last LSN that this log shares with one that has `history` and ends at `other_last_lsn`.
     /// Logs that agree on the epoch of an LSN agree on all records through it.
     pub fn find_common_lsn(&self, history: &[Position], other_last_lsn: Lsn) -> Option<Lsn> {
@@ -297,6 +323,37 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_positions(pairs: &[(u64, u64)]) -> Vec<Position> {
+        pairs.iter().map(|&(epoch, lsn)| Position { epoch: Epoch(epoch), lsn: Lsn(lsn) }).collect()
+    }
+
+    /// The first of `pairs` is the applied position.
+    fn create_log(pairs: &[(u64, u64)]) -> Log {
+        let positions = create_positions(pairs);
+        let records =
+            positions[1..].iter().map(|&position| Arc::new(Record { position, body: RecordBody::EpochStart }));
+        Log::new(positions[0], VolumeState::default(), records.collect())
+    }
+
+    #[test]
+    fn exclude_discarded_records_from_the_prefix_of_an_extended_history() {
+        let mut primary = create_log(&[(5, 20)]);
+        primary.extend_history(&create_positions(&[(1, 3), (3, 8), (5, 15), (6, 21)]));
+        let history = primary.list_full_history();
+        assert_eq!(history, create_positions(&[(1, 3), (3, 8), (5, 15), (5, 20)]));
+        assert_eq!(create_log(&[(1, 6), (1, 7), (1, 8)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(7)));
+        assert_eq!(create_log(&[(1, 5), (1, 6), (2, 7)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(6)));
+    }
+
+    #[test]
+    fn ignore_a_history_that_lacks_the_applied_epoch() {
+        for pairs in [&[][..], &[(1, 3), (3, 8)], &[(1, 3), (6, 9)], &[(1, 3), (5, 21)]] {
+            let mut log = create_log(&[(5, 20)]);
+            log.extend_history(&create_positions(pairs));
+            assert_eq!(log.released_history, create_positions(&[(5, 20)]), "pairs={pairs:?}");
+        }
+    }
 
     #[test]
     fn detect_a_missing_position_after_later_epochs_and_their_release() {

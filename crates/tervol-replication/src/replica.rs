@@ -40,13 +40,15 @@ pub struct Replica {
 impl Replica {
     /// `is_recovered` is true if `stored` was written by an earlier process.
     pub fn new(context: &mut Context, stored: StoredReplica, is_recovered: bool, config: VolumeConfig) -> Self {
+        let mut log = Log::new(stored.applied, stored.state, stored.unapplied);
+        log.extend_history(&stored.header.epoch_starts);
         let local = LocalState {
             replica_id: stored.replica_id,
             header: stored.header,
             coverage: stored.coverage,
             config,
             disputes: Vec::new(),
-            log: Log::new(stored.applied, stored.state, stored.unapplied),
+            log,
             led_epoch: None,
             is_confirmed: !is_recovered,
             damage_deadline: context.server.now,
@@ -372,6 +374,8 @@ impl Replica {
     /// Performs the work that inputs and time have made due. Returns true if work waits for a shared resource or
     /// a short timer, in which case the owner calls again within about a millisecond.
     pub fn run_due_work(&mut self, context: &mut Context) -> bool {
+        // The header precedes the commit of a new epoch's records in the WAL.
+        self.local.log.store_history(context, &mut self.local.header);
         self.repairer.track_overwrites(&self.local);
         if self.repairer.has_pending_repair() {
             self.local.damage_deadline = context.server.now + context.server.timeouts.failure;

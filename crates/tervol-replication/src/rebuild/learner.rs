@@ -72,6 +72,7 @@ impl Learner {
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
         local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
         local.log.reset(start.base, start.state.clone());
+        local.log.extend_history(&start.history);
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
         inherit_local_snapshot(local, context);
         let checkpoint_time = context.server.now;
