@@ -79,6 +79,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 
 One file per bug: who found it, how it showed, its cause, its fix and its test.
 
+- [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
 - [Dropping the old authority failed the I/O of NBD clients over TLS](bugs/authority-rotation-closes-nbd-connections.md)
 - [A base chunk hid the versions in a learner's unreadable table page](bugs/base-chunk-hid-unreadable-versions.md)
@@ -93,10 +94,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A new leader served a client without recording it](bugs/client-served-before-its-record.md)
 - [A clone was charged for all data of its source](bugs/clone-charged-for-its-source.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
+- [A clone served a block that was disputed in its origin](bugs/clone-served-disputed-block.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
 - [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
+- [A new copy of a dispute's minority served the wrong block](bugs/copy-of-minority-was-served.md)
 - [A wrong primary and its copy overwrote the only intact replica](bugs/copy-outvoted-intact-replica.md)
 - [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
@@ -105,7 +108,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)
 - [A dead standby took the volume from its source](bugs/dead-standby-takes-volume.md)
 - [A killed guest's write changed a block that its successor had read](bugs/dead-writer-changes-read-block.md)
+- [A primary in a dispute's minority returned EIO indefinitely](bugs/decided-dispute-never-ended.md)
 - [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
+- [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
+- [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
 - [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
 - [`server drain` waited for an offline server without naming it](bugs/drain-named-no-offline-server.md)
@@ -166,6 +172,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Rate-limited volumes filled the gateway's memory](bugs/rate-limited-volumes-fill-gateway-memory.md)
 - [Reads failed although their blocks had intact copies](bugs/read-errors-despite-intact-copies.md)
 - [After a reload, a read overtook a closed connection's write](bugs/read-overtakes-write-after-reload.md)
+- [Snapshot reads of a healthy volume hung without the controllers](bugs/reader-missed-new-members.md)
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent more than 5% again on an overloaded machine (open)](bugs/rebuild-resent-more-under-overload.md)
@@ -175,6 +182,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)
 - [A correctly recopied region of a clone failed its proof](bugs/recopied-clone-region-fails-proof.md)
 - [A controller recovery counted a server without its disk as a present member](bugs/recovery-counted-server-without-its-disk.md)
+- [A controller recovery failed the reader of a surviving snapshot](bugs/recovery-failed-open-snapshot-reader.md)
 - [After a controller recovery, a copy and its source outvoted an intact replica](bugs/recovery-forgot-copies.md)
 - [A controller recovery that knew no members confirmed a stale volume](bugs/recovery-knew-no-members.md)
 - [A new volume took the name of an unconfirmed one](bugs/recovery-left-name-of-unconfirmed-volume-free.md)
@@ -190,6 +198,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Each reload beside stopped readers added memory](bugs/reload-exceeds-gateway-memory.md)
 - [A reload asked for `reload_closes_tls` although it was set](bugs/reload-ignores-reload-closes-tls.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
+- [A block repair copied a disputed block from the excluded replica](bugs/repair-copied-disputed-block.md)
 - [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
 - [A repair discarded unreadable metadata that it did not replace](bugs/repair-discarded-unreadable-metadata.md)
 - [A retried forced detach fenced the next guest, and a retried cancellation reported a takeover](bugs/repeated-attachment-commands.md)
@@ -202,6 +211,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A `volume attach` that raced a `grant remove` left a reservation](bugs/reservation-outlives-grant-removal.md)
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)
 - [A catch-up dropped a saved write that preceded the primary's history](bugs/reset-dropped-write-before-history.md)
+- [A restart lost the epochs that showed a former member's write to be committed](bugs/restart-lost-epoch-history.md)
 - [A server's restart purged deleted volumes](bugs/restart-purged-retained-items.md)
 - [Restored controllers were accepted after all servers had restarted](bugs/restored-controllers-accepted.md)
 - [Restored controllers that lacked a volume reported `Safe`](bugs/restored-controllers-reported-safety.md)

@@ -9,4 +9,4 @@ the second had one. Each ends the session, and so may repeat about 4%. The log d
 
 **Fix.** None, and so no cost.
 
-**Tests.** Both keep their limit, and accept only its violation as an expected failure. They still verify the data.
+**Tests.** Both keep their limit, and accept only its violation up to 15% as an expected failure. They still verify the data.

@@ -22,6 +22,7 @@ gets the earlier epochs from its primary.
 **Cost.** One more header write per replica and epoch, which no acknowledgment waits for. Each header in the WAL and the manifest grows by up to 64 positions.
 
 **Remains.** The record is still dropped if 64 later epochs have records, or if the primary lost the epoch in a restart before the upgrade or for it.
+`keep_saved_write_after_70_restarts_of_the_sole_member` is an expected failure.
 
 **Tests.** The scenarios `keep_saved_write_after_two_restarts_of_the_sole_member`, `keep_saved_write_after_five_restarts_of_the_sole_member` and
 `keep_saved_write_after_a_replacement_of_the_sole_member`. The unit tests of `log.rs` cover discarded records and outdated headers. The 3,000 simulator seeds from

@@ -28,7 +28,7 @@ another model tester showed that a merely recent message is not enough. The test
 If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return
 (`connect_after_controllers_fail_during_commit_of_resize`, an expected failure).
 
-**Cost.** Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
+**Cost.** A resize takes 0.3 s instead of 0.04 s. Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 
 **Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,
 `get_new_size_from_controller_*`, `report_no_stale_size_from_isolated_gateway` and `report_no_stale_size_from_deposed_primary`.

@@ -89,6 +89,8 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
     duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
     let duplicate_bytes: Vec<_> = duplicate_totals.windows(2).map(|totals| totals[1] - totals[0]).collect();
     eprintln!("interruption={interruption:?} duplicate_bytes={duplicate_bytes:?} of {RESUMED_VOLUME_BYTES}");
+    // The expected failure below does not cover a rebuild that starts again.
+    assert!(duplicate_bytes.iter().all(|bytes| *bytes <= RESUMED_VOLUME_BYTES * 15 / 100));
     let check_limit = || {
         ensure!(duplicate_bytes.iter().all(|bytes| *bytes <= RESUMED_VOLUME_BYTES / 20), "more than 5% was sent again");
         Ok(())

@@ -15,6 +15,8 @@ define_tests!(
     dispute_block_that_clone_shares,
     repeat_interrupted_verification_of_clone,
     rebuild_two_members_that_differ_in_separate_regions,
+    decide_dispute_despite_other_damage_in_its_region,
+    outvote_wrong_backup_after_rolling_restart,
 );
 
 fn wait_until_decided(simulation: &mut Simulation) -> Outcome {
@@ -99,9 +101,38 @@ fn rebuild_two_members_that_differ_in_separate_regions(seed: u64) -> Outcome {
     }
     verify_volume(&mut simulation)?;
     wait_until_decided(&mut simulation)?;
-    let outcome = wait_until_resolved(&mut simulation).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_unresolved_dispute(&mut simulation)
+}
+
+fn expect_unresolved_dispute(simulation: &mut Simulation) -> Outcome {
+    let outcome = wait_until_resolved(simulation).map_err(|violation| anyhow::anyhow!("{violation}"));
     expect_known_failure("timeout: all disputes end", || outcome).unwrap();
     Ok(())
+}
+
+fn decide_dispute_despite_other_damage_in_its_region(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [_, b, c]) = start_without_audits(seed, 3)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    assert!(simulation.corrupt_block(b, 0, 1));
+    simulation.start_server(c);
+    expect_unresolved_dispute(&mut simulation)
+}
+
+fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [.., c]) = start_without_audits(seed, 3)?;
+    for server in members {
+        simulation.crash_server(server, CrashKind::Process);
+        simulation.wait_until(TIMEOUT, "it is evicted", |simulation| simulation.list_learners(0) == [server])?;
+        simulation.write_block(client, BLOCKS_PER_REGION)?;
+        simulation.start_server(server);
+        simulation.wait_until_healthy(TIMEOUT)?;
+    }
+    assert!(simulation.corrupt_block_undetectably(c, 0, 0));
+    simulation.tolerate_corruption(c);
+    verify_volume(&mut simulation)?;
+    expect_unresolved_dispute(&mut simulation)
 }
 
 fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_sim::{Address, CrashKind, SimulationConfig};
 
 use crate::support::*;
@@ -10,6 +11,7 @@ define_tests!(
     keep_saved_write_after_a_restart_of_the_sole_member,
     keep_saved_write_after_two_restarts_of_the_sole_member,
     keep_saved_write_after_five_restarts_of_the_sole_member,
+    keep_saved_write_after_70_restarts_of_the_sole_member,
     keep_saved_write_after_a_replacement_of_the_sole_member
 );
 
@@ -60,6 +62,13 @@ fn keep_saved_write_after_two_restarts_of_the_sole_member(seed: u64) -> Outcome 
 
 fn keep_saved_write_after_five_restarts_of_the_sole_member(seed: u64) -> Outcome {
     check_saved_write(seed, 5, false)
+}
+
+/// A header stores 64 epochs.
+fn keep_saved_write_after_70_restarts_of_the_sole_member(seed: u64) -> Outcome {
+    let outcome = check_saved_write(seed, 70, false).map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: the learner is promoted", || outcome).unwrap();
+    Ok(())
 }
 
 /// The log of C starts in a later epoch than the write.
