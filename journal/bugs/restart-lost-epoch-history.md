@@ -19,6 +19,9 @@ gets the earlier epochs from its primary.
 
 **Rejected.** Applying every record that precedes the primary's history could install a write that an election has discarded.
 
+**Failed attempt.** The first version wrote the header until it named the last record's epoch. `survive_arbitrary_messages` showed that malformed records
+make that endless, so only a changed list is written.
+
 **Cost.** One more header write per replica and epoch, which no acknowledgment waits for. Each header in the WAL and the manifest grows by up to 64 positions.
 
 **Remains.** The record is still dropped if 64 later epochs have records, or if the primary lost the epoch in a restart before the upgrade or for it.

@@ -195,8 +195,12 @@ impl Log {
         let last_epoch = self.get_position(self.get_last_lsn()).epoch;
         let is_stored = header.epoch_starts.last().is_some_and(|start| start.epoch == last_epoch);
         if !is_stored && self.released_history[0].epoch != last_epoch {
-            header.epoch_starts = list_recent_epoch_starts(self.list_full_history());
-            self.write_header_without_fence(context, header);
+            let epoch_starts = list_recent_epoch_starts(self.list_full_history());
+            // The history lacks `last_epoch` if a faulty peer has sent records with decreasing epochs.
+            if epoch_starts != header.epoch_starts {
+                header.epoch_starts = epoch_starts;
+                self.write_header_without_fence(context, header);
+            }
         }
     }
 
