@@ -12,4 +12,6 @@ the session of a learner that was full from its start.
 
 **Remains.** Such a catch-up waits for space although its result would fit. The log lane has no such bound.
 
+**Cost.** Some catch-ups on a full server wait for space, so their volumes stay degraded longer.
+
 **Tests.** The simulator's `keep_reserve_during_catch_up_on_full_disk` and `deliver_trims_behind_a_missed_write`.

@@ -6,4 +6,6 @@ A model tester killed controllers within milliseconds of their start on an empty
 
 **Fix.** The file is created under a temporary name, and renamed after its first commit.
 
+**Cost.** One rename at a controller's first start.
+
 **Test.** `replace_file_of_interrupted_creation` in `tervol-controller`.

@@ -8,4 +8,6 @@
 
 **Fix.** It releases standbys by the same rules. While the destination's gateway is down, its guest may still run, so the operator must cancel the handoff.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `release_standby_of_restarted_gateway`.

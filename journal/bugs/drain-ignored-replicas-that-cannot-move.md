@@ -9,4 +9,6 @@ A model tester found two cases on 9ef9fcb.
 
 Both fail after 10 s and name the volume and the remedy. The mode stays set, so the controllers continue.
 
+**Cost.** Scripts get an error where the command used to succeed or wait.
+
 **Tests.** `block_drain_of_server_with_unconfirmed_replica`, `report_volume_without_quorum_as_cause_of_blocked_removal`.

@@ -10,4 +10,6 @@ intended, but the server's `stop_blocker` stated only its replica count, and a d
 **Fix.** `stop_blocker` names the volume, the offline server and the remedies. `server drain`, `remove` and `maintenance` print a `stop_blocker`
 once on stderr if it is unchanged for 10 s. They keep waiting: a failure would break scripts whose drain ends unaided.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `report_offline_server_as_cause_of_delayed_drain` covers the controller's message.

@@ -8,6 +8,8 @@ restored I/O, and then exited with 1.
 **Fix.** A volume's status has `election_wait`, which both commands print. If the volumes that waited for the server are available, a removal without a
 spare server reports that they are degraded, and exits with 0.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** The fault test `advise_and_complete_removal_of_awaited_server_without_a_spare`.
 
 ## Why two of three members still do not resume unaided

@@ -11,4 +11,6 @@ no write completed.
 
 [Paused controllers](eviction-with-paused-controllers-blocked-writes.md), whose connections stay open, needed a second fix.
 
+**Cost.** After a change of leader, an eviction waits for that leader's first answer.
+
 **Test.** The simulator's `count_recovered_backup_without_controllers`.

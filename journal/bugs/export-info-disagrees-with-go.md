@@ -8,4 +8,6 @@
 
 **Fix.** They share one function. A volume's name with IDs stays unknown to `NBD_OPT_INFO`, because only an attachment can check those.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `report_same_export_for_info_and_go`.

@@ -8,4 +8,6 @@ A model tester found this regression of the unreleased fix that keeps the grants
 
 **Fix.** Discarding an unresolved volume removes its grants. A kept directory also exports the records of its unresolved volumes.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `pass_no_grant_of_missing_volume_through_second_recovery`.

@@ -11,4 +11,6 @@
 | A killed import of a full stream could not be repeated | The volume existed | `--roll-back` replaces a volume that is incomplete, detached and without snapshots |
 | A socket as the standard input was refused | `/dev/stdin` was opened again | Descriptor 0 is duplicated |
 
+**Cost.** A signal takes effect up to one API request later.
+
 **Tests.** `transfers::pipe_stream_from_nohup_into_socket` and `repeat_killed_import_of_full_stream` in the deployment tests.

@@ -6,3 +6,5 @@
 so a script activated it before it had registered.
 
 **Fix.** The procedure waits until the server is online. The code is unchanged, so there is no new test. The tester's run with that wait passed.
+
+**Cost.** One more step in the procedure.

@@ -10,4 +10,6 @@ because their next write would evict the full replica again.
 
 **Wrong guess.** The first test restarted the backup and passed without the fix: the simulated catch-up ended before the server's first report of its space.
 
+**Cost.** A catch-up may use half of a full server's reserve.
+
 **Test.** The simulator's `readmit_returning_backup_on_full_disks`.

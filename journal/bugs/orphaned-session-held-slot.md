@@ -6,4 +6,6 @@
 
 **Fix.** The leader ends the session once no member is online and the primary has been lost for five failure timeouts. The learner keeps its progress.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** The controller's `free_the_rebuild_slot_of_a_volume_without_running_members`.

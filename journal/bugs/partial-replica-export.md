@@ -7,4 +7,6 @@
 **Fix.** It writes to a `.tervol-export-*` directory and renames the complete image. SIGINT, SIGTERM and SIGHUP remove that directory; other
 signals leave it.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `leftovers::leave_no_partial_image_of_killed_replica_export` in the deployment tests.

@@ -6,4 +6,6 @@
 
 **Fix.** A replica answers that generation with its config.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** The fault test `read_from_promoted_standby_without_controllers`.

@@ -7,4 +7,6 @@ Two of six seeds had the second outcome, both before and after the change.
 
 **Fix.** The test runs four seeds. It compares the sum of their medians, and also the p99 of each, by the same factor as before.
 
+**Cost.** The test runs four seeds instead of one.
+
 **Test.** `shield_guests_only_with_priority_queues`.

@@ -8,5 +8,7 @@ A model tester found these on an unreleased build.
 - A surviving directory with a config that no server had received made the recovery drop the attachment. It now stays if both configs have it.
 - A deleted volume lost the grants that its restoration returns. They now come from the surviving directory.
 
+**Cost.** None is known; nothing was measured.
+
 **Tests.** `take_name_of_most_replicas`, `keep_grants_of_recovered_deletion` and
 `keep_holder_if_unpublished_change_keeps_it` in the controller's `core` tests.

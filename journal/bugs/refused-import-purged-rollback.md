@@ -9,4 +9,6 @@ longer be undone. In the same state, `snapshot undo-rollback` advised an option 
 
 **Remains.** A snapshot that another client takes between the count and the comparison can still cause the purge.
 
+**Cost.** An import at the snapshot limit is refused until a snapshot is deleted.
+
 **Test.** `keep_retained_rollback_at_the_snapshot_limit`.

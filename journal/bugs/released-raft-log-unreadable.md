@@ -14,5 +14,7 @@ The test showed another bug. A server at a new address that was killed during it
 online. A leader that has never heard the original now lets the newcomer wait. Letting it wait whenever the original was
 not online failed the test with two real processes.
 
+**Cost.** None is known; nothing was measured.
+
 **Tests.** `stored_data::kill_nodes_during_migration` opens a second archive, written by the release, and compares the revision of its last event.
 `format_2` in the controller's `core` tests and `refuse_log_with_missing_entry` cover the rest.

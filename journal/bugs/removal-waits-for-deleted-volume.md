@@ -8,4 +8,6 @@ named a cause.
 **Fix.** `server show` names a deleted volume without a primary, and `server remove` and `drain` fail with that cause after 10 s. Nothing is purged
 for the operator.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `retention::name_deleted_volume_that_blocks_removal` in the controller's core tests.

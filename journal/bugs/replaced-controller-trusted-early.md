@@ -10,4 +10,6 @@ A model tester found two cases on release 0.1.0.
 
 A new directory ID at each start was rejected: two members that restart during the founding could then never join it.
 
+**Cost.** The added round trip of each status request.
+
 **Tests.** In `raft_cluster`: `replace_each_member_once_the_previous_one_is_caught_up`, `wait_for_holder_after_restore_from_first_start`.

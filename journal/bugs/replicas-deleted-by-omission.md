@@ -19,4 +19,6 @@ nothing once other changes have advanced the restored counter past it.
 
 [Timelines](restored-controllers-accepted.md) have since closed most of these gaps.
 
+**Cost.** Up to 256 IDs per server in the controllers' state, and restored controllers need a controller recovery.
+
 **Tests.** The simulator's `diverged_controllers` scenarios.

@@ -7,4 +7,6 @@ volume was purged because "a server needs the space".
 
 **Fix.** Such a report keeps the previous list of replicas and leaves the server unmeasured. Nothing is purged for an unmeasured server.
 
+**Cost.** A purge for a restarted server waits for its first measurement.
+
 **Test.** The controller's `purge_nothing_for_a_restarted_server_without_assignments`.

@@ -12,5 +12,7 @@ Model testers found three cases on release 0.1.0.
   Refusing future serials was rejected, because a leader with a slow clock would refuse the whole cluster. Credentials from a fast clock that no
   leader has seen, such as those of an NBD client, still escape a revocation that precedes their date.
 
+**Cost.** One more certificate check per API request and Raft response. It was not measured.
+
 **Tests.** In `raft_cluster`: `refuse_revoked_admin_during_restart`, `exclude_revoked_follower_from_quorum`,
 `revoke_used_credentials_from_a_fast_clock`.

@@ -8,4 +8,6 @@
 
 **Fix.** The boot ID also selects the first region, and the pass ends with the regions before it. Across restarts, coverage is thus random instead of sequential.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `repairs::scrub_end_of_replica_despite_frequent_restarts` in the simulator.

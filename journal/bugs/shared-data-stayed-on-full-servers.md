@@ -6,4 +6,6 @@
 
 **Fix.** Any replica with data may leave a `full` server. Lower levels keep the old rule, because the first move makes a second copy and frees nothing.
 
+**Cost.** A moved replica stores a second copy of the shared blocks until the others have followed.
+
 **Test.** The simulator's `move_shared_data_off_full_servers`.

@@ -10,4 +10,6 @@ does after the same damage to a shard with replicas.
 **Fix.** It now also recognizes a damaged shard 0 that a start would format. In both cases the absent disk must have had a vote, so a wait for a rolled-back
 disk is now a violation. The product's behavior is unchanged.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** The scenario `elect_after_removal_of_server_with_lost_disk_id`.

@@ -8,4 +8,6 @@
 
 **Fix.** It serves snapshots meanwhile, unless the unapplied records change its catalog of snapshots. In that case reads still wait for a second replica.
 
+**Cost.** None is known; nothing was measured.
+
 **Test.** `read_snapshot_from_only_restarted_replica`.

@@ -6,4 +6,6 @@
 
 **Fix.** Any request counts as stalled after the 8 s that a single slow request gets. The simulator's exemption is gone.
 
+**Cost.** A server whose computation takes over 8 s counts as stalled.
+
 **Test.** `count_a_stall_of_a_computation_after_the_grace_period` in `tervol-storage`.

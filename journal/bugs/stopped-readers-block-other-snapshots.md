@@ -10,4 +10,6 @@
 
 **Failed attempt.** Each snapshot first got its own budget within the share of the throttled volumes. A model tester showed that stopped readers then blocked those guests.
 
+**Cost.** None is known; nothing was measured.
+
 **Tests.** `read_snapshot_while_readers_of_another_receive_no_replies` and `write_to_throttled_volume_beside_stopped_snapshot_reader`.
