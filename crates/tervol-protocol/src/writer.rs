@@ -50,7 +50,7 @@ impl NbdPeer {
         matches!(self, Self::Process { .. } | Self::ForeignProcess { .. } | Self::LocalProcess { .. })
     }
 
-    /// Whether this connecting peer equals `recorded`, or is the peer that an earlier version has recorded so.
+    /// Whether this connecting peer equals `recorded`, or is the peer that an earlier gateway process has recorded so.
     pub fn matches_record(self, recorded: Self) -> bool {
         match (self, recorded) {
             // A record without a start time is taken for one of the initial namespace.
@@ -58,6 +58,22 @@ impl NbdPeer {
                 if start_id != 0 || namespace_inode == Self::INITIAL_NAMESPACE_INODE =>
             {
                 recorded == Self::Process { pid, start_id }
+            }
+            // Two running processes never share these IDs, so the gateway's access to `/proc` may have changed in between.
+            (Self::ForeignProcess { pidfd_inode, .. }, Self::ForeignProcess { pidfd_inode: recorded_inode, .. }) => {
+                pidfd_inode == recorded_inode
+            }
+            (
+                Self::LocalProcess { kernel_boot_id, namespace_inode, pid, start_id },
+                Self::LocalProcess { kernel_boot_id: recorded_boot_id, start_id: recorded_id, .. },
+            ) if kernel_boot_id != recorded_boot_id || start_id == 0 || recorded_id == 0 => {
+                recorded
+                    == Self::LocalProcess {
+                        kernel_boot_id: recorded_boot_id,
+                        namespace_inode,
+                        pid,
+                        start_id: recorded_id,
+                    }
             }
             (Self::Host(address), Self::Host(recorded_address)) => address == recorded_address.to_canonical(),
             _ => self == recorded,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::{NbdPeer, SnapshotId};
 use tokio::sync::Notify;
 
-use super::socket_peer::has_process_exited;
+use super::socket_peer::{has_process_exited, may_match_record};
 use super::state_file::{SaveError, StateFile, run_blocking};
 use crate::gateway::pinned_name::strip_pin;
 use crate::{ClientId, ControlError, GatewayCore};
@@ -65,15 +65,20 @@ impl ReadingClient {
         other.peer.matches_record(self.peer) && self.lock_token == other.lock_token
     }
 
+    /// A refusal needs only this, whereas the removal of an entry needs [`Self::has_same_peer`].
+    fn may_have_same_peer(&self, other: &Self) -> bool {
+        self.lock_token == other.lock_token && may_match_record(other.peer, self.peer)
+    }
+
     fn has_same_peer_and_ids(&self, other: &Self) -> bool {
         self.has_same_peer(other) && self.get_pin() == other.get_pin()
     }
 
     fn has_other_ids_under_same_name(&self, other: &Self) -> bool {
-        self.has_same_peer(other)
-            && strip_pin(&self.pinned_name) == strip_pin(&other.pinned_name)
+        strip_pin(&self.pinned_name) == strip_pin(&other.pinned_name)
             && self.pinned_name != other.pinned_name
             && !self.has_stated_ids
+            && self.may_have_same_peer(other)
     }
 }
 
@@ -151,7 +156,11 @@ impl ReaderFile {
 
     /// Fails if `client` may be reconnecting to an export that was replaced.
     pub fn check_client(&self, client: &ReadingClient) -> Result<(), ControlError> {
-        if client.has_stated_ids { Ok(()) } else { self.lock_state().check_client(client) }
+        if client.has_stated_ids {
+            return Ok(());
+        }
+        // The conflicting entry may belong to another process, and the next save removes it if that has exited.
+        self.lock_state().check_client(client).inspect_err(|_| self.removals.notify_one())
     }
 
     /// Returns the newest bitmap base that `client` may get, if it may be reconnecting.
@@ -159,7 +168,7 @@ impl ReaderFile {
         let state = self.lock_state();
         state
             .iter_possibly_absent_clients()
-            .filter(|absent| absent.has_same_peer_and_ids(client))
+            .filter(|absent| absent.get_pin() == client.get_pin() && absent.may_have_same_peer(client))
             .filter_map(|absent| absent.last_base_id)
             .min()
     }

@@ -11,7 +11,7 @@ use nix::sys::socket::sockopt::PeerPidfd;
 use nix::unistd::{Uid, User};
 use procfs::process::{Process, StatFlags, all_processes};
 use procfs::{ProcError, ProcResult};
-use rustix::fs::{FsWord, fstat, fstatfs};
+use rustix::fs::{FsWord, PROC_SUPER_MAGIC, fstat, fstatfs, statfs};
 use rustix::io::Errno;
 use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, test_kill_process};
@@ -27,6 +27,28 @@ pub fn get_kernel_boot_id() -> u64 {
     static BOOT_ID: LazyLock<u64> =
         LazyLock::new(|| GatewayId::from_name(&procfs::sys::kernel::random::boot_id().unwrap_or_default()).0);
     *BOOT_ID
+}
+
+/// Equals [`get_kernel_boot_id`] where `/proc` hides the ID.
+static UNKNOWN_BOOT_ID: LazyLock<u64> = LazyLock::new(|| GatewayId::from_name("").0);
+
+/// Returns [`UNKNOWN_BOOT_ID`] if a container runtime has mounted its own ID over the kernel's, because that one changes
+/// without a reboot.
+pub(super) fn get_verified_boot_id() -> u64 {
+    static BOOT_ID: LazyLock<u64> = LazyLock::new(|| match statfs("/proc/sys/kernel/random/boot_id") {
+        Ok(file_system) if file_system.f_type == PROC_SUPER_MAGIC => get_kernel_boot_id(),
+        _ => *UNKNOWN_BOOT_ID,
+    });
+    *BOOT_ID
+}
+
+pub(super) fn can_detect_reboot() -> bool {
+    get_verified_boot_id() != *UNKNOWN_BOOT_ID
+}
+
+/// Returns true only if both `recorded_boot_id` and the present ID are known, and differ.
+pub(super) fn is_other_boot(recorded_boot_id: u64) -> bool {
+    can_detect_reboot() && recorded_boot_id != *UNKNOWN_BOOT_ID && recorded_boot_id != get_verified_boot_id()
 }
 
 /// The file system of pidfds since Linux 6.9. Before it, all pidfds have one inode.
@@ -55,13 +77,13 @@ pub(super) fn identify_process(socket: BorrowedFd, credentials: UCred) -> io::Re
     let build_peer = |pid| -> io::Result<_> {
         let start_id = ignore_hidden_process(read_start_id(pid))?.flatten().unwrap_or_default();
         let namespace_inode = read_namespace_inode()?;
-        Ok(NbdPeer::LocalProcess { kernel_boot_id: get_kernel_boot_id(), namespace_inode, pid, start_id })
+        Ok(NbdPeer::LocalProcess { kernel_boot_id: get_verified_boot_id(), namespace_inode, pid, start_id })
     };
     Ok(ClientPeer { peer: build_peer(root_pid)?, worker: (pid != root_pid).then(|| build_peer(pid)).transpose()? })
 }
 
 fn identify_foreign_process(socket: BorrowedFd) -> io::Result<NbdPeer> {
-    let kernel_boot_id = get_kernel_boot_id();
+    let kernel_boot_id = get_verified_boot_id();
     let pidfd = match getsockopt(&socket, PeerPidfd) {
         Err(nix::errno::Errno::ENOPROTOOPT) => None,
         result => Some(result?),
@@ -97,18 +119,18 @@ pub(super) fn read_process_state(peer: NbdPeer) -> ProcessState {
         NbdPeer::Process { pid, start_id } => (pid, start_id, None),
         _ => return ProcessState::Unobservable,
     };
+    let comparable_id = Some(start_id).filter(|start_id| is_start_id_of_boot(*start_id, get_verified_boot_id()));
     let is_pid_released = Pid::from_raw(pid).map(test_kill_process) == Some(Err(Errno::SRCH))
-        || start_id != 0 && read_start_id(pid).is_ok_and(|current_id| current_id != Some(start_id));
+        || comparable_id.is_some() && read_start_id(pid).is_ok_and(|current_id| current_id != comparable_id);
     match read_namespace_inode() {
         Ok(inode) if !is_pid_released && recorded_inode.unwrap_or(inode) == inode => ProcessState::Running,
         Ok(inode) if recorded_inode == Some(inode) => ProcessState::Exited,
         Ok(NbdPeer::INITIAL_NAMESPACE_INODE)
-            if start_id != 0 && matches!(is_in_any_namespace(pid, start_id), Ok(false)) =>
+            if (start_id != 0 || recorded_inode.is_none())
+                && matches!(is_in_any_namespace(pid, comparable_id), Ok(false)) =>
         {
             ProcessState::Exited
         }
-        // An earlier version's record without a start time is taken for one of the initial namespace.
-        Ok(NbdPeer::INITIAL_NAMESPACE_INODE) if start_id == 0 && recorded_inode.is_none() => ProcessState::Exited,
         _ => ProcessState::Unobservable,
     }
 }
@@ -117,21 +139,48 @@ fn is_from_other_boot(peer: NbdPeer) -> bool {
     match peer {
         NbdPeer::LocalProcess { kernel_boot_id, .. }
         | NbdPeer::ForeignProcess { kernel_boot_id, .. }
-        | NbdPeer::UnidentifiedProcess { kernel_boot_id } => kernel_boot_id != get_kernel_boot_id(),
+        | NbdPeer::UnidentifiedProcess { kernel_boot_id } => is_other_boot(kernel_boot_id),
         NbdPeer::Process { start_id, .. } => {
-            start_id != 0 && start_id.wrapping_sub(get_kernel_boot_id()) > MAX_UPTIME_TICKS
+            start_id != 0
+                && can_detect_reboot()
+                && !is_start_id_of_boot(start_id, *UNKNOWN_BOOT_ID)
+                && !is_start_id_of_boot(start_id, get_verified_boot_id())
         }
         NbdPeer::Host(_) | NbdPeer::Unknown | NbdPeer::Unrecorded => false,
     }
 }
 
-/// Returns whether a process with `start_id` has `pid` in this PID namespace or a nested one. Fails if `/proc` hides processes.
-fn is_in_any_namespace(pid: i32, start_id: u64) -> ProcResult<bool> {
+fn is_start_id_of_boot(start_id: u64, kernel_boot_id: u64) -> bool {
+    start_id != 0 && start_id.wrapping_sub(kernel_boot_id) <= MAX_UPTIME_TICKS
+}
+
+/// Returns false only if the connecting `peer` is shown to differ from `recorded`. One process has several identities if the
+/// gateway's version, PID namespace or access to `/proc` has changed.
+pub(super) fn may_match_record(peer: NbdPeer, recorded: NbdPeer) -> bool {
+    use NbdPeer::{ForeignProcess, Host, LocalProcess, Process, UnidentifiedProcess};
+    match (peer, recorded) {
+        _ if peer.matches_record(recorded) => true,
+        (Host(_), _) | (_, Host(_)) | (ForeignProcess { .. }, ForeignProcess { .. }) => false,
+        (
+            LocalProcess { .. } | ForeignProcess { .. } | UnidentifiedProcess { .. },
+            LocalProcess { namespace_inode, .. },
+        ) if read_namespace_inode().is_ok_and(|inode| inode == namespace_inode) => false,
+        (
+            LocalProcess { kernel_boot_id, start_id: start_id @ 1.., .. },
+            LocalProcess { start_id: recorded_id, .. } | Process { start_id: recorded_id, .. },
+        ) if is_start_id_of_boot(recorded_id, kernel_boot_id) => start_id == recorded_id,
+        _ => true,
+    }
+}
+
+/// Returns whether a process with `start_id`, or any process for `None`, has `pid` in this PID namespace or a nested one. Fails
+/// if `/proc` hides processes.
+fn is_in_any_namespace(pid: i32, start_id: Option<u64>) -> ProcResult<bool> {
     // With `hidepid`, the listing omits other users' processes without an error.
     read_start_id(1)?;
     for process in all_processes()? {
         let is_match = process.and_then(|process| {
-            Ok(read_start_id(process.pid)? == Some(start_id)
+            Ok(read_start_id(process.pid)?.is_some_and(|current_id| start_id.unwrap_or(current_id) == current_id)
                 && process.status()?.nspid.is_none_or(|pids| pids.contains(&pid)))
         });
         match is_match {
@@ -152,7 +201,7 @@ pub(super) fn get_uptime_ticks() -> u64 {
 /// Returns false if the start time of `peer` is unknown.
 pub(super) fn has_started_since(peer: NbdPeer, uptime_ticks: u64) -> bool {
     let NbdPeer::LocalProcess { start_id: start_id @ 1.., .. } = peer else { return false };
-    start_id.wrapping_sub(get_kernel_boot_id()) >= uptime_ticks
+    start_id.wrapping_sub(get_verified_boot_id()) >= uptime_ticks
 }
 
 /// Returns `None` if `/proc` hides the process, or if it no longer exists.
@@ -180,8 +229,16 @@ fn open_process(pid: i32) -> ProcResult<Process> {
 
 /// Returns `None` if all threads of the process have exited.
 fn read_start_id(pid: i32) -> ProcResult<Option<u64>> {
+    // The kernel adds the offset of the reader's time namespace to a start time, so such a time counts as hidden.
+    static HAS_TIME_OFFSET: LazyLock<bool> = LazyLock::new(|| {
+        let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+        offsets.lines().flat_map(|line| line.split_whitespace().skip(1)).any(|offset| offset != "0")
+    });
+    if *HAS_TIME_OFFSET {
+        return Err(ProcError::PermissionDenied(None));
+    }
     let stat = open_process(pid)?.stat()?;
-    Ok((stat.state != 'Z' || stat.num_threads > 1).then(|| get_kernel_boot_id().wrapping_add(stat.starttime)))
+    Ok((stat.state != 'Z' || stat.num_threads > 1).then(|| get_verified_boot_id().wrapping_add(stat.starttime)))
 }
 
 /// Returns the parent if it forked `pid` as a worker of the same program, as fio does for each job. A daemon has not
@@ -216,7 +273,7 @@ mod tests {
         let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
         let pid = child.id() as i32;
         let start_id = read_start_id(pid).ok().flatten().unwrap_or_default();
-        let (kernel_boot_id, inode) = (get_kernel_boot_id(), read_namespace_inode().unwrap());
+        let (kernel_boot_id, inode) = (get_verified_boot_id(), read_namespace_inode().unwrap());
         let peers = [
             NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: inode, pid, start_id },
             NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: !inode, pid, start_id },
@@ -243,5 +300,31 @@ mod tests {
             NbdPeer::UnidentifiedProcess { kernel_boot_id },
         ];
         assert_eq!(peers.map(read_process_state), [Exited; 3]);
+    }
+
+    #[test]
+    fn distinguish_processes_only_by_comparable_ids() {
+        let (kernel_boot_id, inode) = (get_verified_boot_id(), read_namespace_inode().unwrap());
+        let [first_id, second_id] = [1, 2].map(|ticks| kernel_boot_id.wrapping_add(ticks));
+        let build_local =
+            |namespace_inode, pid, start_id| NbdPeer::LocalProcess { kernel_boot_id, namespace_inode, pid, start_id };
+        let build_foreign = |pidfd_inode| NbdPeer::ForeignProcess { kernel_boot_id, pidfd_inode };
+        for (peer, recorded, expected) in [
+            (build_local(!inode, 7, 0), NbdPeer::Process { pid: 7, start_id: 0 }, true),
+            (build_local(inode, 7, first_id), NbdPeer::Process { pid: 8, start_id: 0 }, true),
+            (build_local(inode, 7, first_id), NbdPeer::Process { pid: 7, start_id: second_id }, false),
+            (build_local(inode, 7, first_id), build_local(inode, 7, 0), true),
+            (build_local(inode, 7, first_id), build_local(inode, 8, 0), false),
+            (build_local(inode, 7, first_id), build_local(inode, 7, second_id), false),
+            (build_local(inode, 7, first_id), build_local(!inode, 8, first_id), true),
+            (build_local(inode, 7, first_id), build_local(!inode, 7, second_id), false),
+            (build_local(inode, 7, first_id), build_foreign(1), true),
+            (build_foreign(1), build_local(!inode, 7, first_id), true),
+            (build_foreign(1), build_local(inode, 7, first_id), false),
+            (build_foreign(1), build_foreign(2), false),
+            (NbdPeer::Host([10, 0, 0, 1].into()), NbdPeer::Unknown, false),
+        ] {
+            assert_eq!(may_match_record(peer, recorded), expected, "peer={peer:?} recorded={recorded:?}");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! A file that passes state to the gateway's next process, also after a crash. Its methods block.
 //!
-//! A file beside the NBD socket is never flushed, so it is valid only during the kernel boot that wrote it.
+//! A file beside the NBD socket is valid only during the kernel boot that wrote it. It is flushed only if the gateway cannot
+//! detect a reboot.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -12,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
 
-use super::socket_peer::get_kernel_boot_id;
+use super::socket_peer::{can_detect_reboot, get_verified_boot_id, is_other_boot};
 
 /// Increment with every change of a type that is saved in a [`StateFile`].
 const FORMAT_VERSION: u32 = 1;
@@ -33,7 +34,11 @@ pub(super) struct SaveError {
 
 impl StateFile {
     pub fn new(socket_path: &Path, extension: &str) -> Self {
-        Self { path: socket_path.with_added_extension(extension), is_durable: false, saved_bytes: Mutex::default() }
+        Self {
+            path: socket_path.with_added_extension(extension),
+            is_durable: !can_detect_reboot(),
+            saved_bytes: Mutex::default(),
+        }
     }
 
     /// Returns a file that is flushed, and valid after a reboot.
@@ -53,7 +58,7 @@ impl StateFile {
                 return Err("its checksum is wrong".into());
             }
             match postcard::take_from_bytes::<(u32, u64)>(bytes)? {
-                ((_, kernel_boot_id), _) if !self.is_durable && kernel_boot_id != get_kernel_boot_id() => Ok(None),
+                ((_, kernel_boot_id), _) if !self.is_durable && is_other_boot(kernel_boot_id) => Ok(None),
                 ((FORMAT_VERSION, _), remainder) => Ok(Some(postcard::from_bytes(remainder)?)),
                 ((version, _), _) => Err(format!("format_version={version} is not {FORMAT_VERSION}").into()),
             }
@@ -68,7 +73,7 @@ impl StateFile {
         let mut saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
         let Some(state) = build_state() else { return Ok(()) };
         let mut bytes =
-            postcard::to_stdvec(&(FORMAT_VERSION, get_kernel_boot_id(), state)).expect("the state is encodable");
+            postcard::to_stdvec(&(FORMAT_VERSION, get_verified_boot_id(), state)).expect("the state is encodable");
         bytes.extend(compute_checksum(&bytes).to_le_bytes());
         if bytes != *saved_bytes {
             saved_bytes.clear();
@@ -120,7 +125,7 @@ mod tests {
         file.save_state(|| Some(7u64)).unwrap();
         file.save_state(|| None::<u64>).unwrap();
         assert_eq!(file.load_state(), Some(7u64));
-        let mut bytes_of_other_boot = postcard::to_stdvec(&(FORMAT_VERSION, !get_kernel_boot_id(), 7u64)).unwrap();
+        let mut bytes_of_other_boot = postcard::to_stdvec(&(FORMAT_VERSION, !get_verified_boot_id(), 7u64)).unwrap();
         bytes_of_other_boot.extend(compute_checksum(&bytes_of_other_boot).to_le_bytes());
         let durable_file = StateFile::create_durable(directory.path().join("durable"));
         fs::write(&durable_file.path, &bytes_of_other_boot).unwrap();

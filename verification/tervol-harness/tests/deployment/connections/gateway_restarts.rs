@@ -65,7 +65,7 @@ fn discard_saved_writer_after_forced_detach() -> Result<()> {
     Ok(())
 }
 
-fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
+pub(super) fn replace_snapshot(cluster: &LocalCluster) -> Result<()> {
     run_line(cluster, "snapshot delete db nightly")?;
     run_line(cluster, "snapshot create db nightly").map(drop)
 }

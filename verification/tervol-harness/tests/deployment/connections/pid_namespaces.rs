@@ -1,4 +1,4 @@
-//! A gateway that restarts in another PID namespace than that of its writer.
+//! A gateway that restarts in other namespaces than those of its clients.
 
 use std::io::Read;
 use std::os::unix::net::UnixStream;
@@ -13,8 +13,10 @@ use seccompiler::{
 };
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{LocalCluster, wait_until};
+use tervol_nbd::client::NbdClient;
+use tervol_protocol::{Attachment, ClusterId, NbdPeer, VolumeId, WriterRecord, compute_checksum};
 
-use super::gateway_restarts::{connect_reader, write_from_other_process};
+use super::gateway_restarts::{connect_reader, replace_snapshot, write_from_other_process};
 use crate::support::*;
 
 const UNSHARE_COMMAND: [&str; 4] = ["unshare", "--pid", "--fork", "--kill-child"];
@@ -79,12 +81,18 @@ fn refuse_second_process_without_pidfd_until_forced_detach() -> Result<()> {
 
 /// Runs the gateway and the writer of `db` in one container, and kills the gateway. Returns the container and the URI.
 fn crash_gateway_in_container(cluster: &LocalCluster) -> Result<(ChildGuard, String)> {
+    // `qemu-io` becomes the container's first process, so it outlives the gateway.
+    crash_gateway_beside_writer(cluster, r#"exec qemu-io -f raw "$URI""#)
+}
+
+fn crash_gateway_beside_writer(cluster: &LocalCluster, writer_script: &str) -> Result<(ChildGuard, String)> {
     let uri = cluster.create_volume("db", MIB)?.uri;
     let socket_path = find_socket_path(&uri)?;
     cluster.kill_node("gateway-1")?;
-    // `qemu-io` becomes the container's first process, so it outlives the gateway.
-    let script = r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; exec qemu-io -f raw "$URI""#;
-    let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", script, "sh"]].concat();
+    let script = format!(
+        r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; {writer_script}"#
+    );
+    let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", &script, "sh"]].concat();
     let mut command = create_gateway_command(cluster, socket_path, &wrapper)?;
     command.env("URI", &uri).env("READER_URI", uri.replace("/db?", "/db+read-only?"));
     let mut container = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
@@ -123,6 +131,104 @@ fn refuse_second_writer_after_gateway_leaves_container_without_its_state_files()
     let _gateway = ChildGuard::spawn(&mut command)?;
     let _reader = connect_reader(&uri)?;
     assert_error(write_from_other_process(&uri), "Permission denied");
+    cluster.close();
+    Ok(())
+}
+
+/// Like `systemd-nspawn` and LXC, mounts a new boot ID over the kernel's. The gateway stays in this PID namespace.
+fn start_gateway_with_own_boot_id(cluster: &LocalCluster, uri: &str) -> Result<ChildGuard> {
+    let script =
+        r#"cd /proc/sys/kernel/random && cat uuid >"$ID_PATH" && mount --bind "$ID_PATH" boot_id && exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
+    let mut command = create_gateway_command(cluster, find_socket_path(uri)?, &wrapper)?;
+    ChildGuard::spawn(command.env("ID_PATH", cluster.get_scratch_directory().join("boot_id")))
+}
+
+/// Checks that only this process, which has lost its connection, may write. Returns its new connection.
+fn reconnect_only_writer(uri: &str) -> Result<NbdClient> {
+    let _reader = connect_reader(uri)?;
+    assert_error(write_from_other_process(uri), "Permission denied");
+    let mut writer = NbdClient::connect(uri)?;
+    writer.write_at(0, &[1])?;
+    Ok(writer)
+}
+
+#[test]
+fn keep_writer_across_restarts_of_container_with_own_boot_id() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    cluster.kill_node("gateway-1")?;
+    let gateway = start_gateway_with_own_boot_id(&cluster, &volume.uri)?;
+    let _lost_writer = wait_until(TIMEOUT, || volume.connect())?;
+    drop(gateway);
+    let gateway = start_gateway_with_own_boot_id(&cluster, &volume.uri)?;
+    let _lost_writer = reconnect_only_writer(&volume.uri)?;
+    drop(gateway);
+    let _gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &["env"])?)?;
+    reconnect_only_writer(&volume.uri)?;
+    wait_until_detached(&cluster, "db")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_writer_after_gateway_enters_time_namespace() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_writer = volume.connect()?;
+    cluster.kill_node("gateway-1")?;
+    let wrapper = ["unshare", "--time", "--boottime", "1000", "--fork", "--kill-child"];
+    let _gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &wrapper)?)?;
+    reconnect_only_writer(&volume.uri)?;
+    cluster.close();
+    Ok(())
+}
+
+/// Gives each saved writer the record that a version before node protocol 4 saves under `hidepid`.
+fn downgrade_writer_file(path: &str) -> Result<()> {
+    type SavedAttachment = (ClusterId, VolumeId, Attachment, Option<WriterRecord>);
+    type FileContent = (u32, u64, u64, Vec<(ClusterId, VolumeId)>, Vec<SavedAttachment>);
+    let mut content: FileContent = postcard::from_bytes(&std::fs::read(path)?)?;
+    for writer in content.4.iter_mut().flat_map(|attachment| &mut attachment.3).flat_map(|record| &mut record.writers) {
+        let NbdPeer::LocalProcess { pid, .. } = writer.peer else { anyhow::bail!("writer={writer:?} is not local") };
+        writer.peer = NbdPeer::Process { pid, start_id: 0 };
+    }
+    let mut bytes = postcard::to_stdvec(&content)?;
+    bytes.extend(compute_checksum(&bytes).to_le_bytes());
+    Ok(std::fs::write(path, bytes)?)
+}
+
+#[test]
+fn refuse_second_writer_after_upgrade_moves_gateway_with_hidepid_out_of_container() -> Result<()> {
+    let cluster = start_cluster()?;
+    // The writer's PID in the container is one that the initial namespace has just freed.
+    let mut exited_process = Command::new("true").spawn()?;
+    exited_process.wait()?;
+    let last_pid = exited_process.id() - 1;
+    let writer_script = format!(r#"echo {last_pid} >/proc/sys/kernel/ns_last_pid; qemu-io -f raw "$URI"; exit"#);
+    let (_container, uri) = crash_gateway_beside_writer(&cluster, &writer_script)?;
+    let socket_path = find_socket_path(&uri)?;
+    let mut command = create_gateway_command(&cluster, socket_path, &["env"])?;
+    downgrade_writer_file(&format!("{socket_path}.writers"))?;
+    let _gateway = ChildGuard::spawn(&mut command)?;
+    let _reader = connect_reader(&uri)?;
+    assert_error(write_from_other_process(&uri), "Permission denied");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_replaced_snapshot_to_reader_after_gateway_enters_container() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri.replace("/db?", "/db@nightly?");
+    run_line(&cluster, "snapshot create db nightly")?;
+    let _lost_reader = NbdClient::connect(&uri)?;
+    cluster.kill_node("gateway-1")?;
+    replace_snapshot(&cluster)?;
+    let _gateway =
+        ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&uri)?, &UNSHARE_COMMAND)?)?;
+    wait_until(TIMEOUT, || Ok(NbdClient::connect(&run_line(&cluster, "snapshot uri db nightly")?)?))?;
+    assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "was replaced");
     cluster.close();
     Ok(())
 }
