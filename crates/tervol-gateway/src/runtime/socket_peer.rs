@@ -200,8 +200,12 @@ pub(super) fn get_uptime_ticks() -> u64 {
 
 /// Returns false if the start time of `peer` is unknown.
 pub(super) fn has_started_since(peer: NbdPeer, uptime_ticks: u64) -> bool {
-    let NbdPeer::LocalProcess { start_id: start_id @ 1.., .. } = peer else { return false };
-    start_id.wrapping_sub(get_verified_boot_id()) >= uptime_ticks
+    find_start_ticks(peer).is_some_and(|start_ticks| start_ticks >= uptime_ticks)
+}
+
+pub(super) fn find_start_ticks(peer: NbdPeer) -> Option<u64> {
+    let NbdPeer::LocalProcess { start_id: start_id @ 1.., .. } = peer else { return None };
+    Some(start_id.wrapping_sub(get_verified_boot_id()))
 }
 
 /// Returns `None` if `/proc` hides the process, or if it no longer exists.

@@ -9,13 +9,13 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use tervol_protocol::compute_checksum;
 
 use super::socket_peer::{can_detect_reboot, get_verified_boot_id, is_other_boot};
 
-/// Increment with every change of a type that is saved in a [`StateFile`].
+/// Increment with every change of a type that is saved in a [`StateFile`], except for [`decode_trailing_field`].
 const FORMAT_VERSION: u32 = 1;
 
 pub(super) struct StateFile {
@@ -104,6 +104,15 @@ impl StateFile {
     }
 }
 
+/// For the last field of a saved state: earlier versions omit it, and ignore its bytes.
+pub(super) fn decode_trailing_field<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 pub(super) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(function).await {
         Ok(result) => result,
@@ -116,6 +125,18 @@ pub(super) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn load_state_with_or_without_trailing_field() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct State(u64, #[serde(deserialize_with = "decode_trailing_field")] Vec<u64>);
+        let directory = tempfile::tempdir().unwrap();
+        let file = StateFile::new(&directory.path().join("nbd.sock"), "test");
+        file.save_state(|| Some(7u64)).unwrap();
+        assert_eq!(file.load_state(), Some(State(7, Vec::new())));
+        file.save_state(|| Some((7u64, vec![8u64]))).unwrap();
+        assert_eq!((file.load_state(), file.load_state()), (Some(State(7, vec![8])), Some(7u64)));
+    }
 
     #[test]
     fn load_only_intact_state_of_this_kernel_boot() {

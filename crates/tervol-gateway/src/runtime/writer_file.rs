@@ -1,6 +1,6 @@
 //! Keeps each volume's writers known across a restart of the gateway, also while the controllers cannot record them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 
 use super::driver::SharedCore;
 use super::shards::Shards;
-use super::socket_peer::{get_uptime_ticks, has_started_since};
-use super::state_file::{SaveError, StateFile, run_blocking};
+use super::socket_peer::{find_start_ticks, get_uptime_ticks, has_started_since};
+use super::state_file::{SaveError, StateFile, decode_trailing_field, run_blocking};
 use crate::attachment::ClientPeer;
 use crate::timeouts::Timeouts;
 use crate::writer_replay::AttachmentWriters;
@@ -30,6 +30,10 @@ struct WriterState {
     fenced_volumes: BTreeSet<(ClusterId, VolumeId)>,
     /// In the file, those of all attachments. In memory, those of the previous process that have yet to be replayed.
     attachments: Vec<AttachmentWriters>,
+    /// The last client that was admitted in place of each volume's unrecorded writer. Version 0.1.0 let every client write, so
+    /// any other process that predates the upgrade may yet resend a write.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    replacement_writers: BTreeMap<(ClusterId, VolumeId), NbdPeer>,
 }
 
 pub(super) struct WriterFile {
@@ -174,13 +178,17 @@ impl WriterFile {
         let volume_key = (volume.config.cluster_id, volume.config.volume_id);
         // The unrecorded writer remains until the first write, so a later process that has only read fences nobody.
         let is_unwritten = volume.write_access.has_unrecorded_writer();
-        let fenced_volumes = &mut self.lock_state().fenced_volumes;
-        if !is_later_process && !is_unwritten && fenced_volumes.contains(&volume_key) {
-            tracing::warn!(volume = volume.config.name, peer = %client.peer, "the connection is read-only: its client may predate the gateway's upgrade, and a later process has written");
+        let WriterState { creation_ticks, fenced_volumes, replacement_writers, .. } = &mut *self.lock_state();
+        let is_other_earlier_process = find_start_ticks(client.peer).is_some_and(|ticks| ticks < *creation_ticks)
+            && replacement_writers.get(&volume_key).is_some_and(|writer| !client.peer.matches_record(*writer))
+            && !volume.write_access.list_writers().iter().any(|writer| client.peer.matches_record(writer.peer));
+        if !is_unwritten && (is_other_earlier_process || !is_later_process && fenced_volumes.contains(&volume_key)) {
+            tracing::warn!(volume = volume.config.name, peer = %client.peer, "the connection is read-only: its client may predate the gateway's upgrade, and another process has written");
             return Ok(false);
         }
         let may_write = core.admit_client(client_id, Some(client))?;
         if may_write && is_unwritten {
+            replacement_writers.insert(volume_key, client.peer);
             _ = if is_later_process { fenced_volumes.insert(volume_key) } else { fenced_volumes.remove(&volume_key) };
         }
         Ok(may_write)

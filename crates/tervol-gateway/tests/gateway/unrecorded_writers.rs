@@ -1,6 +1,7 @@
 //! The whole gateway, with writers that the controller has not recorded. The test's process predates the gateway, like a
 //! client of version 0.1.0, and each `qemu-io` does not.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
@@ -88,6 +89,22 @@ fn fence_client_from_before_upgrade_once_later_process_has_written() {
     assert!(fixture.start_later_writer().wait().unwrap().success());
     assert!(NbdClient::connect(&fixture.uri).unwrap().write_at(0, &[1; 4096]).is_err());
     assert_eq!(fixture.read_first_byte(), 2);
+}
+
+#[test]
+fn fence_client_from_before_upgrade_once_another_such_client_has_written() {
+    let mut command = Command::new("qemu-io");
+    let mut earlier_writer = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let fixture = Fixture::start(directory.path());
+    // Keeps the attachment, because the mock controller would give the next one the same record.
+    let _reader = NbdClient::connect(&fixture.uri.replace("/db?", "/db+read-only?")).unwrap();
+    let commands = format!("open -o driver=raw {}\nwrite -P 3 0 4k\n", fixture.uri);
+    earlier_writer.stdin.take().unwrap().write_all(commands.as_bytes()).unwrap();
+    assert!(earlier_writer.wait().unwrap().success());
+    let result = NbdClient::connect(&fixture.uri).unwrap().write_at(0, &[1; 4096]);
+    assert_eq!((result.is_ok(), fixture.read_first_byte()), (false, 3));
+    assert!(fixture.start_later_writer().wait().unwrap().success());
 }
 
 #[test]
