@@ -149,6 +149,7 @@ fn main() -> anyhow::Result<()> {
             metrics_address: None,
             request_memory_bytes: 512 << 20,
             tls: None,
+            is_tls_closed_by_reload: false,
             is_attach_forced: false,
         };
         let shards = Shards::start(&config).await?;

@@ -59,6 +59,8 @@ pub struct RuntimeConfig {
     /// Whether a user on the socket reaches only the volumes that are named after it.
     pub is_user_isolated: bool,
     pub tls: Option<TlsConfig>,
+    /// Whether a graceful restart closes the connections over TLS, instead of being refused. It cannot pass on TLS state.
+    pub is_tls_closed_by_reload: bool,
     /// The caller listens on it. A graceful restart checks that the successor can.
     pub metrics_address: Option<std::net::SocketAddr>,
     /// Whether a connection fences another gateway that holds its volume, instead of being refused.

@@ -156,7 +156,6 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
             listen_address,
             credentials: credentials.clone(),
             clients: config.tls_clients,
-            is_closed_by_reload: config.reload_closes_tls,
             state_directory: state_directory.clone(),
         }
     });
@@ -176,6 +175,7 @@ pub async fn run_gateway(config_path: &Path) -> Result<()> {
         has_group_access: config.socket_group_access,
         is_user_isolated: config.socket_isolates_users,
         tls,
+        is_tls_closed_by_reload: config.reload_closes_tls,
         metrics_address: config.metrics_address.as_deref().map(resolve_address).transpose()?,
         is_attach_forced: config.force_attach,
     };

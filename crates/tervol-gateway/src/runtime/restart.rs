@@ -2,12 +2,14 @@
 //! passes on its NBD socket, local connections and attachments. The PID stays, so a service manager needs no cooperation.
 
 use std::convert::Infallible;
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -97,7 +99,7 @@ impl Restarter {
             let state = read_state(io::stdin(), &identity)?;
             check_addresses(&listen_addresses, state.listen_addresses.unwrap_or_else(|| listen_addresses.clone()))?;
             let connection_count = state.tls_connection_count;
-            if connection_count > 0 && config.tls.as_ref().is_some_and(|tls| !tls.is_closed_by_reload) {
+            if connection_count > 0 && !config.is_tls_closed_by_reload {
                 return Err(RestartError::TlsConnections { connection_count });
             }
             return Ok(None);
@@ -111,7 +113,7 @@ impl Restarter {
         let requests = signal(SignalKind::user_defined2())?;
         let hangups = signal(SignalKind::hangup())?;
         set_signal_mask(libc::SIG_UNBLOCK);
-        let program = std::env::current_exe()?;
+        let program = locate_program()?;
         let tls_connections = ConnectionCounter::default();
         Ok(Some(Self {
             program,
@@ -240,6 +242,16 @@ impl Restarter {
         file.rewind()?;
         Ok(file)
     }
+}
+
+/// Returns the path that was passed to `exec`. Its symbolic links stay unresolved, because an upgrade may change them.
+fn locate_program() -> io::Result<PathBuf> {
+    let path = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+    // After `fexecve`, the path names a descriptor.
+    if path.starts_with("/dev/fd") || path.starts_with("/proc") || !path.is_file() {
+        return std::env::current_exe();
+    }
+    std::path::absolute(path)
 }
 
 /// Logs the error of a successor instead of returning it, because an exit would drop the guests that it has inherited.

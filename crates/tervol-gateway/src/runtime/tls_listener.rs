@@ -35,8 +35,6 @@ pub struct TlsConfig {
     pub credentials: Credentials,
     /// The volume patterns of each client, by the name in its credentials. The gateway's own grants apply as well.
     pub clients: BTreeMap<String, Vec<String>>,
-    /// Whether a graceful restart closes the connections, instead of being refused. It cannot pass on TLS state.
-    pub is_closed_by_reload: bool,
     /// Where the read-only clients are recorded. It must survive a reboot, as they do.
     pub state_directory: std::path::PathBuf,
 }

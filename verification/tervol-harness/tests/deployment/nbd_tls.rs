@@ -310,6 +310,24 @@ fn apply_reload_closes_tls_to_client_that_connects_during_reload() -> Result<()>
 }
 
 #[test]
+fn refuse_reload_that_removes_listener_of_open_connection() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+    let config_path = cluster.get_cluster_directory().join("config/gateway-1.toml");
+    let mut config: toml::Table = fs::read_to_string(&config_path)?.parse()?;
+    config.retain(|key, _| !key.starts_with("tls_"));
+    fs::write(&config_path, config.to_string())?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "or set reload_closes_tls = true")?;
+    cluster.set_config_value("gateway-1", "reload_closes_tls", true)?;
+    cluster.signal_node("gateway-1", Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn keep_volume_for_writer_with_revoked_credentials() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;

@@ -11,6 +11,7 @@ use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
 
+use super::pid_namespaces::{create_gateway_command, find_socket_path};
 use crate::nbd_tls::NBD_PORT;
 use crate::support::*;
 
@@ -365,6 +366,37 @@ fn release_volume_after_reload_between_two_reconnections() -> Result<()> {
     tervol_harness::known_issue::expect_known_failure("Permission denied", || {
         write_from_other_process(&volume.uri).map(drop)
     })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn execute_new_target_of_symbolic_link_at_each_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    cluster.kill_node("gateway-1")?;
+    let link_path = cluster.get_scratch_directory().join("current");
+    let install_program = |name: &str| -> Result<_> {
+        let path = link_path.with_file_name(name);
+        std::fs::hard_link(cluster.get_cluster_directory().with_file_name("tervol"), &path)?;
+        run_command(Command::new("ln").arg("-sf").args([&path, &link_path]))?;
+        Ok(path.canonicalize()?)
+    };
+    install_program("first")?;
+    let wrapper = ["sh", "-c", r#"exec "$LINK_PATH" "$@""#];
+    let mut command = create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &wrapper)?;
+    let gateway = ChildGuard::spawn(command.env("LINK_PATH", &link_path))?;
+    let mut writer = wait_until(TIMEOUT, || volume.connect())?;
+    for name in ["second", "third"] {
+        let expected_path = install_program(name)?;
+        rustix::process::kill_process(Pid::from_child(&gateway), rustix::process::Signal::USR2)?;
+        wait_until(TIMEOUT, || {
+            let path = std::fs::read_link(format!("/proc/{}/exe", gateway.id()))?;
+            anyhow::ensure!(path == expected_path, "the gateway runs path={path:?}, expected {expected_path:?}");
+            Ok(())
+        })?;
+        writer.write_at(0, &[1])?;
+    }
     cluster.close();
     Ok(())
 }

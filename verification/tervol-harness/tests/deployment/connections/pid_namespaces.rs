@@ -22,7 +22,7 @@ use crate::support::*;
 const UNSHARE_COMMAND: [&str; 4] = ["unshare", "--pid", "--fork", "--kill-child"];
 
 /// Returns a command that runs `gateway-1` under `wrapper`, once the previous process has closed `socket_path`.
-fn create_gateway_command(cluster: &LocalCluster, socket_path: &str, wrapper: &[&str]) -> Result<Command> {
+pub(super) fn create_gateway_command(cluster: &LocalCluster, socket_path: &str, wrapper: &[&str]) -> Result<Command> {
     wait_until(TIMEOUT, || UnixStream::connect(socket_path).err().context("the old gateway is listening"))?;
     // Without TCP ports, the socket is all that the old process must have closed.
     let config_path = cluster.get_cluster_directory().join("config/container.toml");
@@ -52,7 +52,7 @@ fn disable_peer_pidfd(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
-fn find_socket_path(uri: &str) -> Result<&str> {
+pub(super) fn find_socket_path(uri: &str) -> Result<&str> {
     Ok(uri.split_once("?socket=").context("the URI has no socket")?.1)
 }
 
