@@ -102,6 +102,10 @@ impl WriteAccess {
         self.connected_workers.extend(worker.map(|worker| (client_id, worker)));
     }
 
+    pub fn is_returning(&self, client_id: ClientId) -> bool {
+        self.returning_clients.contains(&client_id)
+    }
+
     /// A request shows that the client has completed its handshake.
     pub fn record_request(&mut self, client_id: ClientId) {
         if !self.returning_clients.remove(&client_id) {
@@ -198,7 +202,8 @@ impl WriteAccess {
     pub fn list_writers_absent_after_restart(&self) -> Vec<Writer> {
         let unconfirmed_writers = self.unconfirmed_clients.iter().filter_map(|id| self.find_writer(*id));
         let remote_writers = self.connected_writers.values().copied().filter(is_remote);
-        // The successor takes each inherited connection of an absent process for a returning one.
+        // The successor takes each inherited connection of an absent process for a returning one, and then
+        // records a request for those that were established.
         let inherited_writers =
             self.iter_established_writers().filter(|writer| self.absent_writers.contains_key(writer));
         remote_writers.chain(unconfirmed_writers).chain(inherited_writers).chain(self.iter_absent_writers()).collect()

@@ -63,6 +63,14 @@ impl GatewayCore {
         self.deadline = Timestamp::default();
     }
 
+    /// Returns whether the client may write, and replaces no lost connection at its next request.
+    pub(crate) fn is_established_writer(&self, client_id: ClientId) -> bool {
+        let volume = self.clients.get(&client_id).and_then(|result| self.volumes.get(result.as_ref().ok()?));
+        volume.is_some_and(|volume| {
+            volume.write_access.find_writer(client_id).is_some() && !volume.write_access.is_returning(client_id)
+        })
+    }
+
     /// A writer that is only cut off reconnects later and resends its writes. So it keeps the attachment and its right to
     /// write until it does, or until the gateway is fenced.
     pub(crate) fn mark_client_unreachable(&mut self, client_id: ClientId) {

@@ -27,6 +27,7 @@ use super::backend::VolumeBackend;
 use super::driver::State;
 use super::servers::{SavedServers, Servers};
 use super::shards::Shards;
+use super::state_file::decode_trailing_field;
 use super::tls_listener::ConnectionCounter;
 use crate::GatewayCore;
 use crate::gateway::saved_state::SavedState;
@@ -35,7 +36,7 @@ use crate::gateway::saved_state::SavedState;
 const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
-/// Increment with every change of [`InheritedState`] or of a type in it.
+/// Increment with every change of [`InheritedState`] or of a type in it, except for [`decode_trailing_field`].
 const FORMAT_VERSION: u32 = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time that guests wait for the requests of other guests to complete.
@@ -74,6 +75,9 @@ struct InheritedState {
     /// The TCP addresses that become free at the `exec`. `None` in format 1.
     #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
     listen_addresses: Option<Vec<SocketAddr>>,
+    /// [`GatewayCore::is_established_writer`] for each connection of `servers`.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    established_flags: Vec<bool>,
 }
 
 pub struct Restarter {
@@ -144,7 +148,13 @@ impl Restarter {
         let clients = GatewayCore::restore_state(&mut cores, Default::default(), state.core);
         drop(shards);
         let connection_count = clients.len();
-        let servers = Servers::restore_state(state.servers, clients, config, backend)?;
+        let servers = Servers::restore_state(state.servers, clients.clone(), config, backend)?;
+        for ((shard_index, client_id), is_established) in clients.into_iter().zip(state.established_flags) {
+            let mut shard = backend.shards.get_all()[shard_index].lock_state();
+            if is_established && let Some(volume) = shard.core.find_client_volume(client_id) {
+                volume.write_access.record_request(client_id);
+            }
+        }
         tracing::info!(connection_count, "graceful restart completed");
         Ok(Some(servers))
     }
@@ -229,13 +239,18 @@ impl Restarter {
         descriptors: &mut Vec<BorrowedFd<'a>>,
     ) -> Result<File, RestartError> {
         let cores: Vec<_> = shards.iter().map(|shard| &shard.core).collect();
+        let client_ids = servers.list_client_ids();
         let state = InheritedState {
             identity: self.identity.clone(),
-            core: GatewayCore::save_state(&cores, &servers.list_client_ids()),
+            core: GatewayCore::save_state(&cores, &client_ids),
             revocations: self.credentials.list_revocations(),
             tls_connection_count,
             servers: servers.save_state(descriptors),
             listen_addresses: Some(self.listen_addresses.clone()),
+            established_flags: client_ids
+                .iter()
+                .map(|id| cores.iter().any(|core| core.is_established_writer(*id)))
+                .collect(),
         };
         let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
         postcard::to_io(&(FORMAT_VERSION, state), BufWriter::new(&file))?.flush()?;

@@ -363,9 +363,28 @@ fn release_volume_after_reload_between_two_reconnections() -> Result<()> {
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
     drop(writer);
     volume.connect()?.write_at(0, &[1])?;
-    tervol_harness::known_issue::expect_known_failure("Permission denied", || {
-        write_from_other_process(&volume.uri).map(drop)
-    })?;
+    wait_until_detached(&cluster, "db")?;
+    write_from_other_process(&volume.uri)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_volume_for_second_lost_connection_across_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_writers = [volume.connect()?, volume.connect()?];
+    cluster.restart_node("gateway-1")?;
+    let mut writer = wait_until(TIMEOUT, || volume.connect())?;
+    writer.write_at(0, &[1])?;
+    let abandoned_connection = volume.connect()?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    writer.write_at(0, &[1])?;
+    drop((writer, abandoned_connection));
+    assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    volume.connect()?.write_at(0, &[1])?;
+    wait_until_detached(&cluster, "db")?;
     cluster.close();
     Ok(())
 }
