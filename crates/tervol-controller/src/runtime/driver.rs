@@ -14,6 +14,7 @@ use tervol_transport::NetworkEvent;
 use super::duplicates::DuplicateFilter;
 use super::monitoring::answer_scrape;
 use super::node_network::{EVENT_BATCH_CAPACITY, NodeNetwork, OutputBatch};
+use super::query_gate::QueryGate;
 use super::{Batch, Context, LockedCore, Raft, RuntimeError, TypeConfig};
 use crate::api::{ApiError, Event};
 use crate::{Command, ControllerCore};
@@ -44,11 +45,17 @@ pub(super) async fn drive_core(
     let mut completed_write = None;
     let mut published_term = None;
     let mut event_batches = Vec::<Vec<NetworkEvent>>::new();
+    let mut query_gate = QueryGate::new(raft, context.timeouts.failure);
+    let mut confirmed_queries = Vec::new();
     loop {
         let term = find_leading_term(context, &raft_metrics.borrow_watched())?;
         // Whatever ended the wait, a sweep for silent servers must follow the heartbeats that have arrived.
         event_batches.extend(std::iter::from_fn(|| network.events.try_recv().ok()).take(EVENT_BATCH_CAPACITY));
         let mut events = Vec::from_iter(event_batches.drain(..).flatten());
+        query_gate.hold_queries(&mut events);
+        // Under load, the earlier branches of the `select!` below may always be ready.
+        confirmed_queries.extend(query_gate.receive_confirmed_queries().now_or_never().into_iter().flatten());
+        events.splice(..0, confirmed_queries.drain(..));
         duplicates.filter_events(&mut events);
         let start_time = std::time::Instant::now();
         let event_count = events.len();
@@ -152,6 +159,7 @@ pub(super) async fn drive_core(
                     return Err(RuntimeError::Raft("its task has exited".into()));
                 }
             }
+            queries = query_gate.receive_confirmed_queries() => confirmed_queries = queries,
             scrape = metrics.receive_scrape() => answer_scrape(context, scrape),
             1.. = network.events.recv_many(&mut event_batches, EVENT_BATCH_CAPACITY) => {}
             () = shared.input_signal.notified() => {}

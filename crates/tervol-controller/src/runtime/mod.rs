@@ -13,6 +13,7 @@ mod log_store;
 mod monitoring;
 mod node_network;
 mod peer_connections;
+mod query_gate;
 mod raft_rpc;
 mod recovery;
 mod revocation;

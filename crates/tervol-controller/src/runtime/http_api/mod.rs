@@ -28,7 +28,6 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware};
-use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
@@ -112,8 +111,8 @@ impl IntoResponse for ApiError {
 /// A deposed leader must not answer from its stale state.
 async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;
-    let confirmation = tokio::time::timeout(context.timeouts.failure, raft.ensure_linearizable(ReadPolicy::ReadIndex));
-    matches!(confirmation.await, Ok(Ok(_))).then_some(()).ok_or(ApiError::NotLeader)?;
+    let is_confirmed = super::query_gate::is_leadership_confirmed(raft, context.timeouts.failure).await;
+    is_confirmed.then_some(()).ok_or(ApiError::NotLeader)?;
     // The client's handshake may precede the entry that revokes it. The handshake of its retry then names the cause.
     super::revocation::publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
     if super::actor::is_actor_refused(&context.credentials) {
