@@ -155,3 +155,27 @@ fn ignore_missing_snapshot_until_synchronization_ends() {
         assert_eq!(readers.find_reader(client_id).map(SnapshotReader::needs_listing), operation.map(|_| true));
     }
 }
+
+#[test]
+fn request_listing_with_first_confirmation_until_primary_answers_again() {
+    let (mut reader, common) = (create_reader(), CommonState::new(Default::default()));
+    let is_listing_requested = |reader: &mut SnapshotReader, seconds| {
+        let mut outputs = Outputs::default();
+        reader.send_due_confirmation(Timestamp(Duration::from_secs(seconds)), &common, &mut outputs);
+        outputs
+            .network
+            .iter()
+            .any(|output| matches!(output, NetworkOutput::Send { destination: NodeId::Controller, .. }))
+    };
+    reader.last_sequence = 1;
+    assert_eq!([0, 1].map(|seconds| is_listing_requested(&mut reader, seconds)), [false, true]);
+    let now = Timestamp(Duration::from_secs(1));
+    reader.finish_confirmation(now, reader.find_confirmation_id().unwrap(), &mut Outputs::default());
+    reader.last_sequence = 2;
+    assert!(is_listing_requested(&mut reader, 1));
+    let attempt = reader.find_confirmation_id().unwrap();
+    let tag = ReaderTag { reader_id: 1, sequence: ReaderTag::CONFIRMATION_SEQUENCE, attempt };
+    reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result: None }, &mut Outputs::default());
+    reader.last_sequence = 3;
+    assert!(!is_listing_requested(&mut reader, 1));
+}

@@ -26,6 +26,8 @@ pub struct Disk {
     pub failing_offset: Option<u64>,
     stalled_wakers: Vec<Waker>,
     memory_pool: Option<MemoryPool>,
+    /// Selects the memory that an export returns.
+    pub memory_key: u64,
 }
 
 impl Disk {
@@ -150,7 +152,8 @@ impl Export for MemoryExport {
     }
 
     fn get_memory(&self) -> Arc<ExportMemory> {
-        self.disk.lock().unwrap().memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(0)
+        let Disk { memory_pool, memory_key, .. } = &mut *self.disk.lock().unwrap();
+        memory_pool.get_or_insert_with(|| MemoryPool::new(256 << 20)).get_export_memory(*memory_key)
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {

@@ -199,3 +199,32 @@ async fn reserve_memory_for_restored_replies() {
     drop(restored_connection);
     assert_eq!(count_admitted_reads(), 2);
 }
+
+#[tokio::test]
+async fn admit_largest_write_beside_restored_replies_of_readers() {
+    const READ_BYTES: u32 = 32 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, backend) = (directory.path().join("nbd.sock"), Arc::new(MemoryBackend::new(READ_BYTES.into())));
+    backend.lock_disk().is_read_only = true;
+    let mut server = Server::new(Listener::bind(&path).await.unwrap(), backend.clone(), Vec::new());
+    let client = spawn_blocking(move || {
+        let (mut sender, receiver) = NbdClient::connect(&format_export_uri(&path, "db")).unwrap().split();
+        sender.send_request(1, Command::Read { offset: 0, length: READ_BYTES }).unwrap();
+        (sender, receiver)
+    });
+    while backend.lock_disk().command_count == 0 {
+        let _ = timeout(PAUSE_DURATION, server.serve_connections()).await;
+    }
+    let _client = client.await.unwrap();
+    server.suspend_connections(PAUSE_DURATION).await;
+    let connection = &server.get_idle_connections()[0];
+    let successor = MemoryBackend::new(READ_BYTES.into());
+    let mut restored_connections = Vec::new();
+    for _ in 0..8 {
+        let socket = connection.get_socket().try_clone_to_owned().unwrap();
+        let export = successor.open_export("db").await.unwrap();
+        restored_connections.push(IdleConnection::restore(socket, export, connection.save_state()).unwrap());
+        successor.lock_disk().memory_key += 1;
+    }
+    assert!(successor.open_export("db").await.unwrap().get_memory().try_reserve_bytes(READ_BYTES).is_some());
+}
