@@ -97,6 +97,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A clone served a block that was disputed in its origin](bugs/clone-served-disputed-block.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
 - [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
+- [A container's boot ID or clock counted as the exit of a running writer](bugs/container-restart-counted-as-reboot.md)
 - [A controller that was killed in its first start never started again](bugs/controller-killed-at-first-start.md)
 - [A learner's crash lost more than 5% of its copy](bugs/copy-ahead-of-checkpoint.md)
 - [A new copy of a dispute's minority served the wrong block](bugs/copy-of-minority-was-served.md)
@@ -111,6 +112,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A primary in a dispute's minority returned EIO indefinitely](bugs/decided-dispute-never-ended.md)
 - [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
+- [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
 - [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
@@ -174,6 +176,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After a reload, a read overtook a closed connection's write](bugs/read-overtakes-write-after-reload.md)
 - [Snapshot reads of a healthy volume hung without the controllers](bugs/reader-missed-new-members.md)
 - [A reader reconnected to a later volume or bitmap base of the same name](bugs/reader-reconnects-to-later-object.md)
+- [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent more than 5% again on an overloaded machine (open)](bugs/rebuild-resent-more-under-overload.md)
 - [A rebuild saturates the link of a busy primary (open)](bugs/rebuild-saturates-primary-link.md)
@@ -195,8 +198,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A refused import purged a retained rollback](bugs/refused-import-purged-rollback.md)
 - [A refused export fenced the running guest](bugs/refused-pinned-export-fences-guest.md)
 - [The controllers could not read the Raft log of the release](bugs/released-raft-log-unreadable.md)
+- [A reload counted a returned connection as lost](bugs/reload-counted-returned-connection-as-lost.md)
 - [Each reload beside stopped readers added memory](bugs/reload-exceeds-gateway-memory.md)
 - [A reload asked for `reload_closes_tls` although it was set](bugs/reload-ignores-reload-closes-tls.md)
+- [A reload ran the old target of a symbolic link](bugs/reload-ran-old-link-target.md)
+- [A reload that removed the TLS listener closed its connections](bugs/reload-without-listener-closed-tls.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
 - [A block repair copied a disputed block from the excluded replica](bugs/repair-copied-disputed-block.md)
 - [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
@@ -236,6 +242,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A restarted gateway gave away the volume of a running writer](bugs/running-writer-released.md)
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
+- [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)

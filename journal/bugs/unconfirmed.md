@@ -23,10 +23,6 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
-- A second writer remains possible if a container presents its own boot ID, or if an upgrade moves a gateway with `hidepid` out of a container.
-- A gateway that was upgraded from 0.1.0 by a restart cannot tell which of two earlier clients was the writer.
-- Under `hidepid`, an upgrade by restart may lose a reader's saved IDs.
-- A deposed leader can confirm a deleted snapshot for two failure timeouts.
 - Restored controllers are accepted if they lack only a change that no replica has stored, such as a purge, an added grant or a server's mode.
   `grant remove` does not wait until a replica has stored it.
 - A controller recovery compares the revisions of configs and memberships across timelines.
@@ -36,6 +32,5 @@ Model testers and model fixers noted these. None has a test.
 - A dispute can end while a copy of its minority is a learner, whose catch-up then misses the block.
 - A manifest entry grows with each election, so a checkpoint on a completely full disk could wait for space.
 - A retry that is older than 8,192 other tokens executes again.
-- A reload through a changed symbolic link may run the old program, and one that removes the TLS listener skips the check for open connections.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).

@@ -19,7 +19,7 @@ namespace inode; a guest of another namespace loses its connection before Linux 
 **Regression.** A model tester upgraded by a restart with `hidepid`, and the running guest was locked out. An earlier version's record without a start time is now taken for one of the initial namespace.
 That is wrong if such an upgrade also moves the gateway out of a container.
 
-**Limit.** Another kernel boot ID still counts as a reboot, although a container runtime can present its own.
+That case and a container with its own boot ID needed [another fix](container-restart-counted-as-reboot.md).
 
 **Tests.** `refuse_second_writer_after_gateway_leaves_container_without_its_state_files`, `refuse_second_process_without_pidfd_until_forced_detach`, which disables `SO_PEERPIDFD` with seccomp,
 `prove_exit_only_in_recorded_or_initial_namespace_or_after_reboot` and `refuse_process_that_only_resembles_absent_writer`.

@@ -22,7 +22,7 @@ All writers are refused while the socket's directory is read-only, because the o
 
 **Regression.** A model tester flipped one bit of the file, and its replay admitted a second writer. The file now has a CRC32C (`load_only_intact_state_of_this_kernel_boot`).
 
-**Limit.** Two clients that may both predate the upgrade cannot be told apart, because 0.1.0 left no record. The first to connect becomes the writer.
+**Limit.** Two clients that may both predate the upgrade cannot be told apart, because 0.1.0 left no record. The first to connect becomes the writer, and its write [fences the other](second-client-of-first-release.md).
 
 **Tests.** `keep_write_access_for_unrecorded_writer_after_gateway_crash`, `readmit_unrecorded_writer_after_two_gateway_crashes`, `discard_saved_writer_after_forced_detach`,
 `refuse_writer_over_tls_until_controllers_have_recorded_it`, and the gateway's module `unrecorded_writers`.

@@ -10,8 +10,7 @@
 
 **Rejected.** Keeping the count current on the controllers costs a commit per connection. Keeping every such process until its exit would refuse a guest's disk to others after it was unplugged.
 
-**Cost.** A process that opens fewer connections than it has lost keeps the volume until it exits. So does one whose returned connection closes without a further request after a reload,
-if another was still lost at that reload (`release_volume_after_reload_between_two_reconnections`, an expected failure).
+**Cost.** A process that opens fewer connections than it has lost keeps the volume until it exits. A reload between two returns needed [another fix](reload-counted-returned-connection-as-lost.md).
 
 **Limit.** NBD has no connection ID, so any new connection of the process counts as a returning one. Without the file, the count is one.
 
