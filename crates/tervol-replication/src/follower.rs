@@ -222,7 +222,7 @@ impl Follower {
         local.log.append(context, record);
     }
 
-    pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
+    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match (tag, self.upstream, &mut self.learner) {
             (JobTag::FollowerDigest { session, lsn }, Some(upstream), _) if session == upstream.session => {
                 self.running_digest_count = self.running_digest_count.saturating_sub(1);
@@ -239,7 +239,7 @@ impl Follower {
                     delegated.lane.handle_read_result(first_block, output);
                 }
             }
-            (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag),
+            (tag, _, Some(learner)) => learner.handle_job_result(local, context, tag, output),
             _ => {}
         }
     }

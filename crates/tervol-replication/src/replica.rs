@@ -364,10 +364,10 @@ impl Replica {
             (Role::Follower(follower), tag @ JobTag::FollowerDigest { lsn, .. })
                 if !self.local.can_vote() && self.repairer.has_written_since(lsn) =>
             {
-                follower.handle_job_result(&self.local, context, tag, JobOutput::Damaged(Range::default()))
+                follower.handle_job_result(&mut self.local, context, tag, JobOutput::Damaged(Range::default()))
             }
             (Role::Primary(primary), tag) => primary.handle_job_result(&self.local, context, tag, output),
-            (Role::Follower(follower), tag) => follower.handle_job_result(&self.local, context, tag, output),
+            (Role::Follower(follower), tag) => follower.handle_job_result(&mut self.local, context, tag, output),
         }
     }
 

@@ -10,6 +10,7 @@ use tervol_protocol::{
     END_REGION, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Timestamp, get_region_blocks,
 };
 
+use super::copy_tracker::CHUNK_INDEX_BITS;
 use super::known_versions::KnownVersions;
 use super::versions;
 use super::wait_times::WaitTimes;
@@ -98,7 +99,7 @@ impl BaseLane {
             window_bytes: 0,
             wait_times: WaitTimes::new(now),
             // Differs from the sequences of an earlier lane of this session, whose replies may still arrive.
-            last_sequence: now.0.as_micros() as u64,
+            last_sequence: (now.0.as_micros() as u64) << CHUNK_INDEX_BITS,
             last_read_bytes: REGION_BYTES,
             window: NetworkWindow::new(now),
             reservation: None,

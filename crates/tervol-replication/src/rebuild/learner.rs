@@ -1,7 +1,10 @@
 //! The learner's side of one rebuild session.
 
+use std::ops::Range;
+
 use tervol_protocol::{
-    Coverage, DigestScope, END_REGION, FollowerMessage, PrimaryMessage, Sharing, StartRebuild, Timestamp, Watermark,
+    Coverage, DigestScope, END_REGION, FollowerMessage, Lsn, PrimaryMessage, REGION_BYTES, Sharing, StartRebuild,
+    Timestamp, Watermark,
 };
 
 use super::receiver::BaseReceiver;
@@ -9,7 +12,7 @@ use super::watermarks;
 use crate::local_state::LocalState;
 use crate::log::contradicts_history;
 use crate::upstream::Upstream;
-use crate::{Context, Counters, Job, JobTag};
+use crate::{Context, Counters, Job, JobOutput, JobTag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -32,6 +35,11 @@ pub(crate) struct Learner {
     /// The primary waits for a checkpoint of the regions before this one.
     requested_region: u64,
     checkpoint_time: Timestamp,
+    base_lsn: Lsn,
+    /// The commit LSN when the base lane last completed a region.
+    copy_commit_lsn: Lsn,
+    /// The regions that it has completed since the last commit or checkpoint.
+    unsaved_region_count: u64,
 }
 
 impl Learner {
@@ -67,7 +75,12 @@ impl Learner {
             while local.log.apply_until_digest(context).is_some() {}
         }
         let recopy_regions = start.recopy_regions.unwrap_or_default();
-        let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+        let is_copy_trusted = recopy_regions.is_empty() && !local.config.has_failed_proof;
+        let mut watermarks =
+            watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+        if is_copy_trusted {
+            watermarks.extend(watermarks::split_watermarks(&local.coverage.watermarks).1);
+        }
         let is_resumed = !local.coverage.is_complete && watermarks.iter().any(|watermark| watermark.lsn.0 > 0);
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
         local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
@@ -84,6 +97,9 @@ impl Learner {
             checkpoint_region: 0,
             requested_region: 0,
             checkpoint_time,
+            base_lsn: start.base.lsn,
+            copy_commit_lsn: start.base.lsn,
+            unsaved_region_count: 0,
         };
         learner.start_checkpoint(local, context);
         Some(learner)
@@ -115,10 +131,7 @@ impl Learner {
             }
             (Phase::Copying | Phase::Proving, PrimaryMessage::Verified { end_region }) => {
                 advance_verified_region(local, context, end_region);
-                // A slow copy takes longer than this for the part after which the primary requests a checkpoint.
-                let is_due =
-                    context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval;
-                if is_due && self.checkpoint_count == 0 {
+                if self.is_checkpoint_overdue(context) && self.checkpoint_count == 0 {
                     self.start_checkpoint(local, context);
                 }
             }
@@ -158,7 +171,27 @@ impl Learner {
         }
     }
 
+    /// While no record commits, no digest matches, and so the primary requests no checkpoint.
+    fn record_copied_regions(&mut self, local: &mut LocalState, context: &mut Context, regions: Range<u64>) {
+        watermarks::record_unproved_regions(&mut local.coverage, regions, self.base_lsn);
+        context.io.set_coverage(local.coverage.clone());
+        let commit_lsn = local.log.get_commit_lsn();
+        let has_committed = std::mem::replace(&mut self.copy_commit_lsn, commit_lsn) < commit_lsn;
+        self.unsaved_region_count = if has_committed { 0 } else { self.unsaved_region_count + 1 };
+        let is_stalled = self.unsaved_region_count > local.config.size_bytes / REGION_BYTES / 100
+            && local.log.get_last_lsn() > commit_lsn;
+        if (is_stalled || self.is_checkpoint_overdue(context)) && self.checkpoint_count == 0 {
+            self.start_checkpoint(local, context);
+        }
+    }
+
+    /// A slow copy takes longer than this interval for the part after which the primary requests a checkpoint.
+    fn is_checkpoint_overdue(&self, context: &Context) -> bool {
+        context.server.now - self.checkpoint_time > context.server.timeouts.learner_checkpoint_interval
+    }
+
     fn start_checkpoint(&mut self, local: &LocalState, context: &mut Context) {
+        self.unsaved_region_count = 0;
         self.checkpoint_count += 1;
         self.checkpoint_region = local.coverage.verified_region;
         self.checkpoint_time = context.server.now;
@@ -177,10 +210,15 @@ impl Learner {
         self.upstream.send(local, context, message);
     }
 
-    pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag) {
+    pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         match tag {
             // A chunk that could not be merged is caught by the digest of its region.
             JobTag::BaseWrite { session, sender, sequences } if session == self.upstream.session => {
+                let is_written = matches!(output, JobOutput::Done);
+                let regions = self.receiver.copy_tracker.record_merge_end(sender, &sequences, is_written);
+                if let Some(regions) = regions.filter(|_| self.phase == Phase::Copying && !local.coverage.is_complete) {
+                    self.record_copied_regions(local, context, regions);
+                }
                 Upstream { server_id: sender, session }.send(
                     local,
                     context,

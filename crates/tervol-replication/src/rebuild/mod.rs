@@ -2,6 +2,7 @@
 
 mod base_lane;
 mod checkpoints;
+mod copy_tracker;
 pub(crate) mod delegation;
 pub(crate) mod disputes;
 mod known_versions;

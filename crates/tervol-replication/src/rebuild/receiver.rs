@@ -9,6 +9,7 @@ use tervol_protocol::{
     BlockVersions, ChunkFlow, ChunkReceipt, Fenced, FollowerMessage, Message, ServerId, Session, Timestamp,
 };
 
+use super::copy_tracker::CopyTracker;
 use super::versions;
 use crate::local_state::LocalState;
 use crate::server::link_shaper::{BulkMessage, Direction};
@@ -24,16 +25,18 @@ struct Batch {
     chunks: Vec<BlockVersions>,
     byte_count: u64,
     start_time: Timestamp,
+    is_last_of_read: bool,
 }
 
 pub(crate) struct BaseReceiver {
     session: Session,
     batch: Option<Batch>,
+    pub copy_tracker: CopyTracker,
 }
 
 impl BaseReceiver {
     pub fn new(session: Session) -> Self {
-        Self { session, batch: None }
+        Self { session, batch: None, copy_tracker: CopyTracker::default() }
     }
 
     pub fn handle_chunk(
@@ -70,10 +73,17 @@ impl BaseReceiver {
             self.merge_batch(context);
         }
         let sequences = sequence..sequence;
-        let batch =
-            self.batch.get_or_insert(Batch { sender, sequences, chunks: Vec::new(), byte_count: 0, start_time: now });
+        let batch = self.batch.get_or_insert(Batch {
+            sender,
+            sequences,
+            chunks: Vec::new(),
+            byte_count: 0,
+            start_time: now,
+            is_last_of_read: false,
+        });
         batch.sequences.end = next_sequence;
         batch.byte_count += byte_count;
+        batch.is_last_of_read = flow.is_last_of_read;
         let is_complete = batch.byte_count >= BATCH_BYTES || flow.is_last_of_read;
         batch.chunks.push(versions);
         if is_complete {
@@ -82,9 +92,11 @@ impl BaseReceiver {
     }
 
     fn merge_batch(&mut self, context: &mut Context) {
-        if let Some(Batch { sender, sequences, chunks, .. }) = self.batch.take() {
+        if let Some(Batch { sender, sequences, chunks, is_last_of_read, .. }) = self.batch.take() {
+            let versions = versions::concatenate(chunks);
+            self.copy_tracker.record_merge_start(sender, sequences.clone(), &versions, is_last_of_read);
             let tag = JobTag::BaseWrite { session: self.session, sender, sequences };
-            context.io.start_job(tag, Job::MergeBaseChunk(versions::concatenate(chunks)));
+            context.io.start_job(tag, Job::MergeBaseChunk(versions));
         }
     }
 

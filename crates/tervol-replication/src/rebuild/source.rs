@@ -17,7 +17,7 @@ use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
 use super::repair_wait::RepairWait;
 use super::watchdog::Watchdog;
-use super::watermarks::find_watermark;
+use super::watermarks::{compute_copy_watermarks, find_watermark, split_watermarks};
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::{Context, JobOutput};
@@ -201,7 +201,15 @@ impl Rebuild {
                 if !is_suspect && !self.is_witnessed {
                     self.prover.watermarks = watermarks.clone();
                 }
-                self.learner_watermarks = watermarks.clone();
+                self.learner_watermarks = watermarks;
+                // The primary may have been the source of an unproved copy.
+                if !split_watermarks(&self.learner_watermarks).1.is_empty() {
+                    self.prover.include_witnesses();
+                }
+                let watermarks = match self.is_witnessed {
+                    true => split_watermarks(&self.learner_watermarks).0.to_vec(),
+                    false => compute_copy_watermarks(&self.learner_watermarks),
+                };
                 let backup = backup.filter(|_| !self.is_witnessed);
                 let image =
                     BaseImage { base_lsn: self.base_lsn, watermarks, region_count: self.prover.total_region_count };
@@ -426,8 +434,11 @@ impl Rebuild {
         let is_primary_damaged = mismatch.answers[0].1.is_none();
         context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
         // A learner that cannot read what it has just written fails its proof. Other damage has started a repair.
+        let unproved_watermarks = split_watermarks(&self.learner_watermarks).1;
+        let is_earlier_copy =
+            !is_new_copy || find_watermark(unproved_watermarks, mismatch.get_regions().start).lsn > Lsn(0);
         let is_repairable =
-            is_primary_damaged || mismatch.answers[1].1.is_none() && (self.is_witnessed || !is_new_copy);
+            is_primary_damaged || mismatch.answers[1].1.is_none() && (self.is_witnessed || is_earlier_copy);
         if is_repairable && self.proof_wait.schedule_retry(context.server, self.prover.verified_region) {
             return self.prover.rewind_to(mismatch);
         }

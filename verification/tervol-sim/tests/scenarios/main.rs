@@ -44,6 +44,7 @@ mod read_probes;
 mod recovery;
 mod regressions;
 mod repairs;
+mod resumption;
 mod scrub_restarts;
 mod slow_servers;
 mod small_disks;
