@@ -1,4 +1,4 @@
-//! Expected failures: a rebuild or a slow backup raises the write latency of guests to seconds.
+//! Whether a rebuild or a slow backup raises the write latency of guests to seconds.
 
 use std::time::Duration;
 
@@ -63,7 +63,7 @@ fn measure_write_p99(
 }
 
 /// Each member of volume 0 is the primary of one busy volume, so the failover puts two busy primaries on one server.
-/// Its link carries their three copies, but not the learner's fourth, and no primary moves to an idle server.
+/// Its link carries their three copies, but not the learner's fourth, so the other primary must move.
 fn check_rebuild_latency(seed: u64) -> Result<()> {
     let mut simulation = Simulation::start(create_config(seed))?;
     let members = simulation.list_members(0);
@@ -98,7 +98,7 @@ fn check_rebuild_latency(seed: u64) -> Result<()> {
 
 #[test]
 fn keep_write_latency_below_one_second_during_rebuild() -> Result<()> {
-    expect_known_failure("write p99 exceeds 1 s during the rebuild", || check_rebuild_latency(1))
+    check_rebuild_latency(1)
 }
 
 /// Without a spare server, the primary paces the guest to the slow backup once the retained log reaches its limit.

@@ -6,7 +6,9 @@
 //! | A failover, or the return of a server | Primaries, until their counts are even |
 //! | The replacement of a replica, or the return of a replaced server | Replicas until the loads are even, then primaries |
 //! | `tervol rebalance` | The same, one round per request |
+//! | A rebuild's primary has a congested link | Its server's other busy primaries, one per round |
 
+mod congestion;
 mod primaries;
 mod replicas;
 
@@ -140,6 +142,11 @@ impl Balancer {
             && fleet.state.get_servers().values().all(|server| server.load.target_count == 0)
         {
             self.imbalance = None;
+        }
+        if self.handover_volumes.is_empty() {
+            round.handovers = congestion::plan_handovers(fleet);
+            round.handovers.retain(|handover| round.moves.iter().all(|other| other.volume_id != handover.volume_id));
+            self.handover_volumes.extend(round.handovers.iter().map(|handover| handover.volume_id));
         }
         let pending_scope = self.imbalance.map(|imbalance| imbalance.scope);
         if pending_scope != fleet.state.get_pending_balance() {
