@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_controller::api::ServerMode;
+use tervol_controller::api::{Health, ServerMode};
 use tervol_gateway::IoError;
 use tervol_protocol::BLOCK_BYTES;
 use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig, Violation};
@@ -27,6 +27,7 @@ define_tests!(
     deliver_trims_behind_a_missed_write,
     read_after_trims_and_restarts_on_exhausted_disks,
     wait_for_purge_instead_of_failing_a_write,
+    report_no_health_while_full_servers_restart,
     leave_filling_server
 );
 
@@ -323,5 +324,21 @@ fn leave_filling_server(seed: u64) -> Outcome {
     }
     assert!(!simulation.list_members(0).contains(&filling_server));
     assert_eq!((simulation.get_count("controller.retirement"), simulation.get_count("controller.eviction")), (1, 0));
+    simulation.finish().map(drop)
+}
+
+fn report_no_health_while_full_servers_restart(seed: u64) -> Outcome {
+    let (mut simulation, _, members) = start_small_cluster(seed, 3)?;
+    members.into_iter().for_each(|server| limit_free_space(&mut simulation, server, -(DATA_BYTES as i64) / 16));
+    simulation.run_for(Duration::from_secs(5))?;
+    let is_healthy = |simulation: &Simulation| {
+        simulation.find_cluster_status().is_some_and(|status| status.health == Health::Healthy)
+    };
+    assert!(!is_healthy(&simulation));
+    for server in members {
+        simulation.restart_server(server, if seed % 4 < 2 { CrashKind::Process } else { CrashKind::PowerLoss });
+        assert!(!simulation.run_until(Duration::from_millis(seed % 5 * 150), is_healthy)?, "seed={seed}");
+    }
+    assert!(!simulation.run_until(Duration::from_secs(5), is_healthy)?, "seed={seed}");
     simulation.finish().map(drop)
 }
