@@ -9,6 +9,7 @@ use tervol_protocol::{
 };
 
 use crate::local_state::LocalState;
+use crate::rebuild::watermarks::freeze_watermarks;
 use crate::repair::Repairer;
 use crate::{Context, InspectionRead, Job, JobOutput, JobTag, ServerState, SnapshotQuery};
 
@@ -29,10 +30,17 @@ pub(crate) struct Inspection {
     damaged_blocks: BTreeSet<u64>,
 }
 
-/// An unfinished rebuild may have left blocks out of any snapshot.
+/// An unfinished rebuild may have left blocks out of any snapshot after its lowest watermark.
 fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotId> {
     let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
-    catalog.iter_snapshots().filter(|_| !local.coverage.is_complete).map(|snapshot| snapshot.id).collect()
+    let watermarks = freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), 0..0);
+    let is_trusted = !local.header.is_suspect && !local.config.has_failed_proof;
+    let complete_lsn = watermarks.iter().map(|watermark| watermark.lsn).min().filter(|lsn| is_trusted && *lsn > Lsn(0));
+    catalog
+        .iter_snapshots()
+        .filter(|snapshot| !local.coverage.is_complete && Some(snapshot.lsn) > complete_lsn)
+        .map(|snapshot| snapshot.id)
+        .collect()
 }
 
 impl Inspection {

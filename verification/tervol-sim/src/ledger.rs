@@ -40,6 +40,8 @@ pub(crate) struct Ledger {
     pub last_saved: Position,
     /// Whether the last recovery plan stated that acknowledged writes may be lost.
     pub is_loss_accepted: bool,
+    /// The last saved write, if the next recovery must keep it and all earlier ones whatever its plan states.
+    pub required_position: Option<Position>,
     /// The acknowledgments of earlier epochs promise nothing, because such a plan was executed.
     pub lost_before_epoch: Epoch,
     /// The epoch of the last forced recovery and a generation above those that it fenced.
@@ -52,6 +54,8 @@ pub(crate) struct Ledger {
     pub origin: SnapshotImage,
     /// The hidden snapshot in which a clone starts with `origin`.
     pub image_id: Option<SnapshotId>,
+    /// The snapshots that a recovery from an unfinished rebuild has kept, with their content before it.
+    pub kept_snapshots: BTreeMap<SnapshotId, SnapshotImage>,
     /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.
     snapshot_lsns: BTreeMap<Epoch, Lsn>,
 }
@@ -95,11 +99,21 @@ impl Ledger {
         position.lsn == Lsn(0) || position.lsn <= last.lsn && self.find_position(last, position.lsn) == position
     }
 
+    /// Returns the blocks and snapshots that are equal at `position` and at `last`, or `None` if that log lacks `position`.
+    pub fn compute_unchanged_content(&self, position: Position, last: Position) -> Option<Model> {
+        let mut model = self.compute_model(position, &[]).ok().filter(|_| self.is_in_log(position, last))?;
+        let last_model = self.compute_model(last, &[]).ok()?;
+        model.head.retain(|block, version| last_model.head.get(block) == Some(version));
+        model.snapshots.retain(|id, _| last_model.snapshots.contains_key(id));
+        Some(model)
+    }
+
     /// Replays the log that ends at `last`. Fails with the position of a record that was never written.
     /// `tail` may add records that a checkpoint saved before they reached the WAL.
     pub fn compute_model(&self, last: Position, tail: &[Arc<Record>]) -> Result<Model, Position> {
         let mut image = Image::clone(&self.origin.blocks);
         let mut snapshots = BTreeMap::from_iter(self.image_id.map(|id| (id, self.origin.clone())));
+        snapshots.extend(self.kept_snapshots.clone());
         for lsn in (self.origin.lsn.0 + 1..=last.lsn.0).map(Lsn) {
             let position = self.find_position(last, lsn);
             let record = self.records.get(&position).or_else(|| tail.iter().find(|record| record.position == position));

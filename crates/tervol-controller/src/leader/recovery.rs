@@ -61,6 +61,19 @@ impl VolumeView<'_> {
         self.config.iter_locations().find(is_absent).map(|location| self.state.get_server_name(location.server_id))
     }
 
+    /// Iterates in the order of the evictions.
+    fn iter_former_members(&self) -> impl DoubleEndedIterator<Item = &ReplicaLocation> {
+        let locations = self.config.learners.iter().map(|learner| &learner.location);
+        locations.filter(|location| self.record.replicas[&location.replica_id].was_member())
+    }
+
+    /// Returns the former member among `incomplete` that was evicted last.
+    fn find_latest_catch_up(&self, incomplete: &[(&ReplicaLocation, &InspectionReport)]) -> Option<&ReplicaLocation> {
+        self.iter_former_members().rfind(|location| {
+            incomplete.iter().any(|(other, report)| other == location && !report.is_suspect && report.total_bytes > 0)
+        })
+    }
+
     fn check_recovery_need(&self) -> Result<(), String> {
         match self.count_online_voters() {
             voter_count @ 2.. if self.has_current_replica() => {
@@ -229,6 +242,11 @@ impl PlannedRecovery {
         let candidates = self.iter_candidates(view).filter_map(|(location, report)| Some((location, report?)));
         let (usable, incomplete): (Vec<_>, Vec<_>) =
             candidates.partition(|(_, report)| report.is_complete || self.required_server.is_some());
+        let catch_up = view.find_latest_catch_up(&incomplete);
+        let describe_catch_up = |location: &ReplicaLocation| {
+            let server = view.state.get_server_name(location.server_id);
+            format!("`--from {server}` keeps the writes and snapshots that {server} had before its unfinished catch-up")
+        };
         let Some((survivor, report)) =
             usable.into_iter().max_by_key(|(_, report)| (report.position, !report.is_suspect))
         else {
@@ -248,15 +266,28 @@ impl PlannedRecovery {
                         )
                     };
                     let choices = incomplete.iter().map(describe).collect::<Vec<_>>().join(", ");
+                    let advice =
+                        catch_up.map(|location| format!(". {}", describe_catch_up(location))).unwrap_or_default();
                     format!(
                         "only replicas with an unfinished rebuild or a damaged index remain ({choices}); name a server to keep \
-                         its inconsistent data"
+                         its inconsistent data{advice}"
                     )
                 }
             });
         };
         let config = view.config;
         let server = view.state.get_server_name(survivor.server_id).to_owned();
+        let find_index =
+            |location: &ReplicaLocation| config.learners.iter().position(|learner| learner.location == *location);
+        if let Some(location) = catch_up
+            && find_index(survivor).is_some_and(|index| Some(index) < find_index(location))
+        {
+            return Err(format!(
+                "the complete replica on {server} was not the last to leave the in-sync set. {}, with only a part of later \
+                 writes. `--from {server}` keeps a consistent but older state",
+                describe_catch_up(location)
+            ));
+        }
         let damage = report.damage.clone().unwrap_or_default();
         let write_loss = if !report.is_complete {
             WriteLoss::Arbitrary
@@ -275,6 +306,19 @@ impl PlannedRecovery {
             }
             let remedy = "I/O resumes once it is copied to a second server";
             return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
+        }
+        // A replica that has lost its stamps cannot tell whether a former member's blocks are current, so no repair uses them.
+        if damage != Default::default()
+            && config.members.iter().all(|member| member.location == *survivor)
+            && self.required_server.is_none()
+            && let Some(location) = view.iter_former_members().next_back()
+            && view.get_server(location).is_online()
+        {
+            let former_server = view.state.get_server_name(location.server_id);
+            return Err(format!(
+                "the replica on {server} is damaged, and {former_server} may have the affected data. Compare the plan of \
+                 `--from {server}` with that of `--from {former_server}` after stopping {server}"
+            ));
         }
         let describe_dropped = |location: &ReplicaLocation| DroppedReplica {
             server: view.state.get_server_name(location.server_id).to_owned(),

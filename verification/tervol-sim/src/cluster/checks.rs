@@ -1,6 +1,6 @@
 //! The checks that run while the cluster does: at every acknowledgment, election, promotion and server step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::{Envelope, Violation};
 pub(super) struct Checker {
     pub ledgers: BTreeMap<VolumeId, Ledger>,
     pub volume_ids: BTreeMap<ReplicaId, VolumeId>,
+    /// Every replica that has been a member.
+    pub member_ids: BTreeSet<ReplicaId>,
     /// When each learner's latest session was admitted.
     session_times: BTreeMap<ReplicaId, Duration>,
     /// When each learner's first session of this epoch, and since it was last a member, was admitted.
@@ -200,6 +202,7 @@ impl Simulation {
         };
         trace!(self, "CONFIG {}", self.describe_config(&config));
         self.checker.volume_ids.extend(config.iter_locations().map(|location| (location.replica_id, volume_id)));
+        self.checker.member_ids.extend(config.members.iter().map(|member| member.location.replica_id));
         self.checker.ledgers.entry(volume_id).or_default();
         if let Err(violation) = self.check_snapshot_change(command, change.previous_config.as_ref(), &config) {
             self.report_violation(violation);

@@ -110,13 +110,27 @@ impl Simulation {
         for name in unhealthy.map(|config| config.name.clone()).collect::<Vec<_>>() {
             let config = &self.get_cluster_state().find_volume(&name).expect("the volume exists").config;
             let members = &config.members;
+            let mut learners = config.learners.iter().map(|learner| &learner.location);
+            let former_member = learners.rfind(|location| self.checker.member_ids.contains(&location.replica_id));
+            let former_server = former_member.map(|location| self.find_server(location));
             let last_server = config.iter_locations().last().map(|location| self.find_server(location));
             if !matches!(&members[..], [member] if self.servers[self.find_server(&member.location)].is_corrupted) {
                 continue;
             }
             let is_sole_member_damaged =
                 matches!(&members[..], [member] if self.is_replica_damaged(config, &member.location));
+            let damaged_server = self.find_server(&members[0].location);
+            // Only one server is damaged at a time, so the member that was evicted last has every saved write.
+            let ledger = self.get_ledger(config.volume_id);
+            ledger.required_position = former_server.map(|_| ledger.last_saved);
             let plan = match self.recover_volume(&name)? {
+                None if is_sole_member_damaged && former_server.is_some() => {
+                    self.crash_server(damaged_server, crate::CrashKind::Process);
+                    self.run_for(self.config.failure_timeout * 4)?;
+                    let plan = self.recover_volume_from(&name, former_server)?;
+                    self.start_server(damaged_server);
+                    plan
+                }
                 None if is_sole_member_damaged => self.recover_volume_from(&name, last_server)?,
                 plan => plan,
             };
@@ -161,6 +175,8 @@ impl Simulation {
         };
         ledger.recovered_lsn = Some(last.lsn);
         let is_loss_accepted = ledger.is_loss_accepted;
+        let required =
+            ledger.required_position.take().map(|saved| (saved, ledger.compute_unchanged_content(saved, last)));
         if ledger.is_content_arbitrary {
             self.adopt_content(config, last);
         }
@@ -172,6 +188,14 @@ impl Simulation {
         let Some(volume) = parse_volume_name(&config.name) else { return };
         let mut model = self.get_ledger(config.volume_id).compute_model(last, &[]).expect("an elected log is flushed");
         model.head.retain(|block, _| !recovery.damage.blocks.iter().any(|damaged| damaged.contains(block)));
+        if let Some((saved, expected)) = required
+            && !expected.is_some_and(|expected| {
+                expected.head.iter().all(|(block, version)| model.head.get(block) == Some(version))
+                    && expected.snapshots.keys().all(|id| !recovery.damage.snapshot_ids.contains(id))
+            })
+        {
+            self.report_violation(Violation::SavedWriteLost { volume_id: config.volume_id, saved, last });
+        }
         self.history.record_rollback_start(volume, generation, Arc::new(model.head));
     }
 
@@ -184,6 +208,9 @@ impl Simulation {
             &self.config.store,
         );
         let blocks = audit.expect("the survivor's store is open").read_head(location.replica_id, last.lsn);
+        let mut snapshots = self.get_ledger(config.volume_id).compute_model(last, &[]).unwrap_or_default().snapshots;
+        snapshots.retain(|id, _| config.recovery.iter().all(|recovery| !recovery.damage.snapshot_ids.contains(id)));
+        self.get_ledger(config.volume_id).kept_snapshots = snapshots;
         self.get_ledger(config.volume_id).image_id = None;
         self.get_ledger(config.volume_id).origin = SnapshotImage { lsn: last.lsn, blocks: Arc::new(blocks) };
     }

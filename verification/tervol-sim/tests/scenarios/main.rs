@@ -29,6 +29,7 @@ mod failure_detection;
 mod fencing;
 mod gateway_shards;
 mod healing_timeout;
+mod interrupted_catch_ups;
 mod learner_log;
 mod log_bound;
 mod lone_replicas;
