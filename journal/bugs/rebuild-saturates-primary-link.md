@@ -1,11 +1,15 @@
-# A rebuild saturates the link of a busy primary (open)
+# A rebuild saturated the link of a busy primary
 
 **Found by** a model, with the flow-control matrix: `link-priority-aged-heavy-1500` had a write p99 above 6 s in two of three runs.
 
 **Cause.** A failover can put several busy primaries on one server. Its link carries their writes while a volume is degraded, but not the additional copy
 for the learner. Pacing slows only the base lane, and no primary moves because of its link's load.
 
-**Fix.** None was attempted. Elections and balancing would have to weigh each volume's write rate against the link's capacity.
+**Fix.** If a server leads a busy volume with a rebuild, and its round trips have grown by 10 ms, the balancer hands over one of its other busy volumes per round.
 
-**Test.** `keep_write_latency_below_one_second_during_rebuild` in `tests/write_latency.rs` of `tervol-sim` is an expected failure. In eight of eight seeds the
-p99 was at most 30 ms without a fault, at most 44 ms while degraded, and 2.1 to 2.4 s during the rebuild, which was unfinished after 20 s.
+**Cost.** One handover's pause for that volume. Latency rises until the next round, which is up to 2 s away.
+
+**Remains.** A link stays saturated if the rebuilt volume alone exceeds it, or if the other busy volumes are degraded too or have no much less busy backup.
+
+**Test.** `keep_write_latency_below_one_second_during_rebuild` in `tests/write_latency.rs` of `tervol-sim`. The p99 during the rebuild was 2.1 to 2.4 s in eight seeds.
+It is now 0.28 to 0.42 s in 15 of 16 seeds, and 0.999 s in the other.

@@ -13,6 +13,9 @@ In `heal_after_wal_damage_on_the_sole_member`, C happens to hold every saved wri
 damaged batch, and nothing else records A's last saved write. The test stays an expected failure, but
 [a checkpoint](sole-member-depended-on-its-wal.md) now keeps that recovery from losing writes.
 
+The checker also accepted whatever that recovery discarded, which hid [an avoidable loss](recovery-discarded-former-member.md). If a former member remains, the
+recovery must now keep every saved write and snapshot.
+
 ## Damage at a promotion
 
 The checker accepted damage to metadata of any age, and damage to data since the learner's first session. It now accepts only what was injected after the
@@ -22,9 +25,10 @@ start of the learner's process, and for data also after its first session of the
 bit. Still 13 of 1,500 seeds failed, each with a bit flipped during the promoting session. No proof can exclude damage that follows its read.
 
 Neither change was kept. The first repeats the reads after every interruption. The second reports no progress, so a large index might exceed the session's
-timeout; that was not measured. A checksum detects all excused damage, as on any member. Undetected differences are always violations.
+timeout; that was not measured. A checksum detects all excused damage, as on any member. Undetected differences are always violations,
+and so are a wrong read and damage that is left at the end of a run.
 
 ## The removal of a lost server for which an election waits
 
 This stays, because [no election rule can avoid it](election-wait-not-explained.md#why-two-of-three-members-still-do-not-resume-unaided). It now also covers
-a server that [runs on another disk](election-ignored-an-absent-disk.md).
+a server that [runs on another disk](election-ignored-an-absent-disk.md). It excuses only the wait: the winner must still have every saved write.

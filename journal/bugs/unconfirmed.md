@@ -13,13 +13,9 @@ Model testers and model fixers noted these. None has a test.
 - In one random run, a snapshot vanished that no recovery plan had named. The tester's checker may have been wrong.
 - One migration under QEMU 7.2's emulator corrupted the guest's kernel. With 8 KiB more guest memory, 150 passed.
 - Once, at a high load, `volume delete` was refused as attached just after a disconnection. It then passed 150 times.
-- Once, `status` said `healthy` just after three full servers had restarted.
+- Once, `status` said `healthy` just after three full servers had restarted. The scenario `report_no_health_while_full_servers_restart` does not reproduce it.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
-
-## Reproduced, without a test
-
-- An eviction that is proposed just as the controllers stop or lose their quorum keeps that backup out of quorums until they return.
 
 ## By reading
 

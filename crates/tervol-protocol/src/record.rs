@@ -165,6 +165,7 @@ pub struct Coverage {
     /// The watermark of all regions before this one is the applied LSN.
     pub verified_region: u64,
     /// Ascending by `end_region`; applies from `verified_region` on. Regions after the last entry have watermark 0.
+    /// Entries after the first that reaches `END_REGION` are a second such list, for data that is copied but not proved.
     pub watermarks: Vec<Watermark>,
     /// The replica passed its proof, or was created with the volume.
     pub is_complete: bool,

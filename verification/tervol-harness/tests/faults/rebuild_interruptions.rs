@@ -89,16 +89,7 @@ fn check_resumption(interruption: Interruption) -> Result<()> {
     duplicate_totals.push(trace.lock().unwrap().duplicate_bytes);
     let duplicate_bytes: Vec<_> = duplicate_totals.windows(2).map(|totals| totals[1] - totals[0]).collect();
     eprintln!("interruption={interruption:?} duplicate_bytes={duplicate_bytes:?} of {RESUMED_VOLUME_BYTES}");
-    // The expected failure below does not cover a rebuild that starts again.
-    assert!(duplicate_bytes.iter().all(|bytes| *bytes <= RESUMED_VOLUME_BYTES * 15 / 100));
-    let check_limit = || {
-        ensure!(duplicate_bytes.iter().all(|bytes| *bytes <= RESUMED_VOLUME_BYTES / 20), "more than 5% was sent again");
-        Ok(())
-    };
-    match interruption {
-        Interruption::PrimaryCrash => check_limit()?,
-        Interruption::LearnerCrash | Interruption::LinkCut => expect_known_failure("more than 5%", check_limit)?,
-    }
+    ensure!(duplicate_bytes.iter().all(|bytes| *bytes <= RESUMED_VOLUME_BYTES / 20), "more than 5% was sent again");
     scenario.finish()
 }
 
@@ -112,7 +103,7 @@ fn resume_rebuild_after_primary_crashes() -> Result<()> {
     check_resumption(Interruption::PrimaryCrash)
 }
 
-/// Without both backups no digest record commits, so no watermark advances.
+/// Without commits the copy does not wait for the learner's checkpoints, so this fails if one takes a few tenths of a second.
 #[test]
 fn resume_rebuild_while_guest_io_waits_for_it() -> Result<()> {
     expect_known_failure("the rebuild copied everything again", || {
