@@ -11,6 +11,7 @@ use tervol_protocol::{
 
 use crate::hedged_reads::HedgedReads;
 use crate::local_state::LocalState;
+use crate::log::contradicts_history;
 use crate::primary::stream::redirect_gateways;
 use crate::quiescence::Liveness;
 use crate::rebuild::delegation::DelegatedLane;
@@ -415,7 +416,9 @@ fn commit_former_member_log(local: &mut LocalState, context: &mut Context, histo
     let common_lsn = local.log.find_common_prefix(history, commit_lsn);
     let Some(common_lsn) = common_lsn.filter(|_| is_idle_learner && local.can_vote()) else { return };
     // Another record is committed at the next LSN.
-    if common_lsn < local.log.get_last_lsn().min(commit_lsn) {
+    if common_lsn < local.log.get_last_lsn().min(commit_lsn)
+        && contradicts_history(local.log.get_position(common_lsn.next()), history)
+    {
         context.server.counters.log_truncations += 1;
         local.log.truncate(context, common_lsn);
     }

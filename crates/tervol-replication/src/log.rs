@@ -8,8 +8,14 @@ use tervol_protocol::{Epoch, Lsn, Position, Record, RecordBody, ReplicaHeader, V
 
 use crate::{Context, LogWrite};
 
-/// The number of epochs whose first position is kept after their records are released.
+/// The number of recent epochs whose first position is kept after their records are released.
 const MAX_RELEASED_EPOCH_COUNT: usize = 64;
+/// The number of older epochs that are kept for a former member. It includes those that were not yet released at its eviction.
+const PINNED_EPOCH_COUNT: usize = 2 * MAX_RELEASED_EPOCH_COUNT;
+/// Covers the first former member, and the one whose eviction has left a sole member.
+const MAX_PINNED_EPOCH_COUNT: usize = 2 * PINNED_EPOCH_COUNT;
+/// A position with this epoch starts a gap in a history: the epochs from its LSN to the next position are omitted.
+const GAP_EPOCH: Epoch = Epoch(u64::MAX);
 
 struct Entry {
     record: Arc<Record>,
@@ -23,7 +29,7 @@ pub(crate) struct Log {
     /// The position before the first retained record.
     floor: Position,
     floor_offset: u64,
-    /// The first known position of each recent epoch through that of `floor`, ascending.
+    /// The first known position of each recent epoch through that of `floor`, ascending. May have gaps.
     released_history: VecDeque<Position>,
     entries: VecDeque<Entry>,
     durable_lsn: Lsn,
@@ -41,13 +47,24 @@ pub(crate) struct Log {
 /// Returns whether a log with `history` cannot contain `position`, however long it is.
 pub(crate) fn contradicts_history(position: Position, history: &[Position]) -> bool {
     let (earlier, later) = history.split_at(history.partition_point(|known| known.lsn <= position.lsn));
-    earlier.last().is_some_and(|known| known.epoch != position.epoch)
+    earlier.last().is_some_and(|known| known.epoch != position.epoch && known.epoch != GAP_EPOCH)
         || later.first().is_some_and(|known| known.epoch < position.epoch)
+}
+
+/// Replaces the epochs between the first `pinned_count` and the recent ones with a gap.
+fn omit_middle_epochs(history: &mut VecDeque<Position>, pinned_count: usize) {
+    let recent_index = history.len().saturating_sub(MAX_RELEASED_EPOCH_COUNT);
+    if recent_index > pinned_count + 1 {
+        history[pinned_count].epoch = GAP_EPOCH;
+        history.drain(pinned_count + 1..recent_index);
+    }
 }
 
 fn list_recent_epoch_starts(mut history: Vec<Position>) -> Vec<Position> {
     history.dedup_by_key(|position| position.epoch);
-    history.split_off(history.len().saturating_sub(MAX_RELEASED_EPOCH_COUNT))
+    let mut history = history.into();
+    omit_middle_epochs(&mut history, MAX_PINNED_EPOCH_COUNT);
+    history.into()
 }
 
 impl Log {
@@ -190,8 +207,21 @@ impl Log {
         }
     }
 
+    /// A former member applies only the records that the history shows to be committed, and may have their only intact copy.
+    /// So the oldest epochs stay while the volume has a learner. A sole member also keeps those before its last eviction.
+    fn prune_history(&mut self, header: &ReplicaHeader) {
+        let Some(membership) = &header.membership else { return };
+        let history = &mut self.released_history;
+        if membership.learner_ids.is_empty() && history.len() > MAX_RELEASED_EPOCH_COUNT {
+            history.drain(..history.len() - MAX_RELEASED_EPOCH_COUNT);
+        } else if membership.member_ids.len() > 1 {
+            omit_middle_epochs(history, PINNED_EPOCH_COUNT);
+        }
+    }
+
     /// Writes `header` if the epoch of the last record has changed. The applied position suffices for a history of one epoch.
     pub fn store_history(&mut self, context: &mut Context, header: &mut ReplicaHeader) {
+        self.prune_history(header);
         let last_epoch = self.get_position(self.get_last_lsn()).epoch;
         let is_stored = header.epoch_starts.last().is_some_and(|start| start.epoch == last_epoch);
         if !is_stored && self.released_history[0].epoch != last_epoch {
@@ -313,10 +343,8 @@ impl Log {
         while self.floor.lsn < lsn.min(self.applied_lsn) {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
             if entry.record.position.epoch != self.floor.epoch {
-                if self.released_history.len() == MAX_RELEASED_EPOCH_COUNT {
-                    self.released_history.pop_front();
-                }
                 self.released_history.push_back(entry.record.position);
+                omit_middle_epochs(&mut self.released_history, MAX_PINNED_EPOCH_COUNT);
             }
             self.floor = entry.record.position;
             self.floor_offset = entry.end_offset;
@@ -348,6 +376,26 @@ mod tests {
         assert_eq!(history, create_positions(&[(1, 3), (3, 8), (5, 15), (5, 20)]));
         assert_eq!(create_log(&[(1, 6), (1, 7), (1, 8)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(7)));
         assert_eq!(create_log(&[(1, 5), (1, 6), (2, 7)]).find_common_prefix(&history, Lsn(20)), Some(Lsn(6)));
+    }
+
+    #[test]
+    fn neither_confirm_nor_contradict_a_record_in_a_gap() {
+        let pairs: Vec<_> = (1..=1000).map(|epoch| (epoch, epoch)).collect();
+        let mut primary = create_log(&pairs);
+        primary.applied_lsn = Lsn(1000);
+        primary.release_through(Lsn(1000));
+        let mut restarted = create_log(&[(1000, 1000)]);
+        restarted.extend_history(&list_recent_epoch_starts(primary.list_full_history()));
+        assert_eq!(restarted.released_history, primary.released_history);
+        assert_eq!(restarted.released_history.len(), MAX_PINNED_EPOCH_COUNT + 1 + MAX_RELEASED_EPOCH_COUNT);
+        let history = restarted.list_full_history();
+        for epoch in 2..1000 {
+            // An election has discarded the last record.
+            let log = create_log(&[(epoch - 1, epoch - 1), (epoch, epoch), (epoch, epoch + 1)]);
+            let expected_lsn = [epoch, epoch - 1].into_iter().find(|lsn| !(257..=936).contains(lsn)).map(Lsn);
+            assert_eq!(log.find_common_prefix(&history, Lsn(1000)), expected_lsn, "epoch={epoch}");
+            assert!(!restarted.lacks_position(log.get_position(Lsn(epoch))), "epoch={epoch}");
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tervol_harness::known_issue::expect_known_failure;
-use tervol_sim::{Address, CrashKind, SimulationConfig};
+use tervol_sim::{Address, CrashKind, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -12,7 +12,10 @@ define_tests!(
     keep_saved_write_after_two_restarts_of_the_sole_member,
     keep_saved_write_after_five_restarts_of_the_sole_member,
     keep_saved_write_after_70_restarts_of_the_sole_member,
-    keep_saved_write_after_a_replacement_of_the_sole_member
+    keep_saved_write_after_a_replacement_of_the_sole_member,
+    keep_saved_write_of_first_former_member_despite_gaps_in_the_history,
+    keep_saved_write_of_last_former_member_despite_gaps_in_the_history,
+    keep_saved_write_in_a_gap_of_the_history
 );
 
 /// B flushes a write, and is evicted before it learns that the write is committed. A commits later records, restarts
@@ -64,14 +67,68 @@ fn keep_saved_write_after_five_restarts_of_the_sole_member(seed: u64) -> Outcome
     check_saved_write(seed, 5, false)
 }
 
-/// A header stores 64 epochs.
+/// Without a learner, a header stores 64 epochs.
 fn keep_saved_write_after_70_restarts_of_the_sole_member(seed: u64) -> Outcome {
-    let outcome = check_saved_write(seed, 70, false).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: the learner is promoted", || outcome).unwrap();
-    Ok(())
+    check_saved_write(seed, 70, false)
 }
 
 /// The log of C starts in a later epoch than the write.
 fn keep_saved_write_after_a_replacement_of_the_sole_member(seed: u64) -> Outcome {
     check_saved_write(seed, 1, true)
+}
+
+/// Causes `election_count` elections, which must be even. The last one elects `primary` again.
+fn alternate_primary(simulation: &mut Simulation, [primary, backup]: [usize; 2], election_count: usize) -> Outcome {
+    [backup, primary].into_iter().cycle().take(election_count).try_for_each(|server| {
+        simulation.move_primary(server)?;
+        simulation.run_for(SETTLE_DURATION)
+    })
+}
+
+/// The members are A and B, then A and C, and then only A, with one of `election_counts` each. B leaves with an unapplied
+/// saved write, and returns once C has lost its disk and the copy of A is damaged.
+fn check_saved_write_after_elections(seed: u64, election_counts: [usize; 3]) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.replacement_delay = 100 * TIMEOUT;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    alternate_primary(&mut simulation, [a, b], election_counts[0])?;
+    let expected = simulation.write_block(client, 1)?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.resume_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C has replaced B", |simulation| simulation.list_learners(0) == [b])?;
+    alternate_primary(&mut simulation, [a, c], election_counts[1])?;
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.wipe_disk(c);
+    for _ in 0..election_counts[2] {
+        simulation.restart_server(a, CrashKind::Process);
+        simulation.wait_for_election()?;
+        simulation.run_for(SETTLE_DURATION)?;
+    }
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(simulation.corrupt_block(a, 0, 1));
+    simulation.tolerate_corruption(a);
+    simulation.start_server(b);
+    simulation.wait_for_promotion(b)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+fn keep_saved_write_of_first_former_member_despite_gaps_in_the_history(seed: u64) -> Outcome {
+    check_saved_write_after_elections(seed, [0, 200, 140])
+}
+
+fn keep_saved_write_of_last_former_member_despite_gaps_in_the_history(seed: u64) -> Outcome {
+    check_saved_write_after_elections(seed, [200, 0, 140])
+}
+
+/// The epoch of the write is neither among the oldest ones, nor among those before the last eviction.
+fn keep_saved_write_in_a_gap_of_the_history(seed: u64) -> Outcome {
+    let outcome = check_saved_write_after_elections(seed, [130, 70, 0]);
+    let outcome = outcome.map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: the learner is promoted", || outcome).unwrap();
+    Ok(())
 }
