@@ -58,7 +58,8 @@ impl IndexRewrite {
             map.update_group(*index, |group| group.history.replace_prefix(history, frame));
             // The new generation has a copy only of a frame that was replaced after the capture.
             if map.replaced_frames.remove(index).is_some() && history.frame.is_some() {
-                map.replaced_frames.insert(*index, ReplacedFrame { location: frame, failure_times: None });
+                map.replaced_frames
+                    .insert(*index, ReplacedFrame { location: frame, failure_times: None, is_pinned: false });
             }
         }
         map.allocator.set_slot_frames(frames.sections);

@@ -73,7 +73,8 @@ impl FrameRecoverer {
         if let Err(FormatError::Unreadable) = result {
             let now = self.runtime.get_time();
             let first_time = frame.failure_times.map_or(now, |(first_time, _)| first_time);
-            let frame = ReplacedFrame { failure_times: Some((first_time, now)), ..frame };
+            let is_pinned = self.replicas.has_degraded_dependent(replica);
+            let frame = ReplacedFrame { failure_times: Some((first_time, now)), is_pinned, ..frame };
             replica.modify_state(|state| state.map.replaced_frames.insert(index, frame));
             return;
         }

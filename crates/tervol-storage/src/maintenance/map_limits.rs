@@ -109,12 +109,21 @@ impl MapLimiter {
         let excess_count =
             (change_count - postponed_count.min(MAX_POSTPONED_CHANGE_COUNT)).saturating_sub(change_limit);
         let is_exhausted = has_delta_excess || excess_count > change_limit;
-        self.map_budget.set_rewrite_forced(excess_count > change_limit && postponed_count > MAX_POSTPONED_CHANGE_COUNT);
+        let is_forced = excess_count > change_limit && postponed_count > MAX_POSTPONED_CHANGE_COUNT;
+        self.map_budget.set_forced_change_count(is_forced.then(|| self.find_max_postponed_count()).flatten());
         let was_exhausted = self.map_budget.is_exhausted();
         self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);
         if was_exhausted && !is_exhausted {
             self.log.submit_wal_batches();
         }
+    }
+
+    /// Returns the changes of the largest waiting rewrite. Only that one is forced, so an idle replica keeps its frames.
+    fn find_max_postponed_count(&self) -> Option<usize> {
+        let find_count = |state: &ReplicaState| {
+            (state.is_rewrite_requested && state.map.has_recoverable_frame()).then(|| state.map.get_tail_change_count())
+        };
+        self.replicas.list_all().iter().filter_map(|replica| replica.read_state(find_count)).max()
     }
 
     /// Rewrites the index files with the largest sizes, until those of the others sum to at most `limit`.

@@ -24,8 +24,8 @@ pub(crate) struct MapBudget {
     other_summary_bytes: Cell<usize>,
     /// Nothing may be added until rewrites or table merges have caught up.
     is_exhausted: Cell<bool>,
-    /// Even a rewrite that waits for the recovery of a frame must start.
-    is_rewrite_forced: Cell<bool>,
+    /// The rewrite of a map with this many changes must start, even if it waits for the recovery of a frame.
+    forced_change_count: Cell<Option<usize>>,
     signal: Signal,
 }
 
@@ -94,12 +94,12 @@ impl MapBudget {
         self.is_exhausted.get()
     }
 
-    pub fn is_rewrite_forced(&self) -> bool {
-        self.is_rewrite_forced.get()
+    pub fn is_rewrite_forced(&self, tail_change_count: usize) -> bool {
+        self.forced_change_count.get().is_some_and(|change_count| tail_change_count >= change_count)
     }
 
-    pub fn set_rewrite_forced(&self, is_forced: bool) {
-        self.is_rewrite_forced.set(is_forced);
+    pub fn set_forced_change_count(&self, change_count: Option<usize>) {
+        self.forced_change_count.set(change_count);
     }
 
     pub fn finish_check(&self, is_rewrite_late: bool, is_exhausted: bool) {

@@ -10,7 +10,7 @@ use super::{BlockMap, GroupContent, GroupIndex, MapChange, RegionEntry, get_grou
 use crate::frame::FrameLocation;
 use crate::geometry::Region;
 
-/// A frame or a table page that stays unreadable for this long may be discarded.
+/// A frame or a table page that stays unreadable for this long may be discarded, unless a degraded volume may need it.
 pub(crate) const UNREADABLE_METADATA_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A frame in the current generation of the index that no longer defines its group.
@@ -19,6 +19,8 @@ pub(crate) struct ReplacedFrame {
     pub location: FrameLocation,
     /// Of the first and the last failed attempt to recover it.
     pub failure_times: Option<(Timestamp, Timestamp)>,
+    /// At the last attempt, it may have described the only copy of a block.
+    pub is_pinned: bool,
 }
 
 impl ReplacedFrame {
@@ -27,7 +29,7 @@ impl ReplacedFrame {
     }
 
     pub fn is_timed_out(&self) -> bool {
-        self.get_failure_duration() >= UNREADABLE_METADATA_TIMEOUT
+        !self.is_pinned && self.get_failure_duration() >= UNREADABLE_METADATA_TIMEOUT
     }
 }
 
@@ -39,7 +41,7 @@ impl BlockMap {
     /// Must precede the clearing of the group `index`.
     pub fn retain_frame(&mut self, index: GroupIndex) {
         if let Some(location) = self.find_group(index).and_then(|group| group.history.frame) {
-            self.replaced_frames.insert(index, ReplacedFrame { location, failure_times: None });
+            self.replaced_frames.insert(index, ReplacedFrame { location, failure_times: None, is_pinned: false });
         }
     }
 

@@ -128,10 +128,10 @@ impl ReplicaState {
     }
 
     /// Returns whether the merge of `content` must wait. A repair supplies only this replica's live versions, so a new page
-    /// would make a transient read error permanent for its clones.
-    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp) -> bool {
+    /// would make a transient read error permanent for its clones. `is_pinned` restarts the timeout.
+    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp, is_pinned: bool) -> bool {
         let deadline = self.unreadable_page_deadlines.remove(&content.region);
-        let deadline = deadline.unwrap_or(now + UNREADABLE_METADATA_TIMEOUT);
+        let deadline = deadline.filter(|_| !is_pinned).unwrap_or(now + UNREADABLE_METADATA_TIMEOUT);
         let has_capacity = |deltas: &VersionSet| {
             let catalog = &self.metadata.volume_state.catalog;
             let live_count = content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
@@ -374,9 +374,15 @@ impl TableMerger {
         let retention = replica.get_retention();
         let contents = self.reader.load_own_regions(replica, &regions, class).await;
         let min_fragment_count = self.options.min_fragment_count;
+        let is_pinned = replica.read_state(|state| !state.unreadable_page_deadlines.is_empty())
+            && self.replicas.has_degraded_dependent(replica);
         let postponed_regions: BTreeSet<_> = replica.modify_state(|state| {
             let now = self.runtime.get_time();
-            contents.iter().filter(|content| state.postpone_merge(content, now)).map(|content| content.region).collect()
+            contents
+                .iter()
+                .filter(|content| state.postpone_merge(content, now, is_pinned))
+                .map(|content| content.region)
+                .collect()
         });
         let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
             true => (region, (None, false)),

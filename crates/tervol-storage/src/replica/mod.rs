@@ -299,7 +299,9 @@ impl ReplicaState {
     /// A rewrite discards the replaced frames, so it waits for their recovery unless writes wait for it.
     pub fn is_rewrite_due(&self, map_budget: &MapBudget) -> bool {
         self.is_rewrite_requested
-            && (!self.map.has_recoverable_frame() || self.is_quarantined || map_budget.is_rewrite_forced())
+            && (!self.map.has_recoverable_frame()
+                || self.is_quarantined
+                || map_budget.is_rewrite_forced(self.map.get_tail_change_count()))
     }
 
     /// An idle replica has no use for its free units.

@@ -73,6 +73,34 @@ fn delete_a_replica_while_snapshots_outgrow_the_manifest_on_a_full_disk() {
 }
 
 #[test]
+fn keep_headers_that_outgrow_the_manifest_on_a_full_disk() {
+    let options = StoreOptions { wal_bytes: 16 << 20, ..StoreOptions::default() };
+    let mut driver = Driver::open_with_options(MemoryDisk::default(), 1, options).unwrap();
+    create_complete_replica(&driver.store, REPLICA);
+    commit_record(&mut driver, &create_write(1, 0..256));
+    write_checkpoint(&mut driver);
+    let ids = (10..70).map(ReplicaId);
+    for id in ids.clone() {
+        driver.wait_for_ticket(create_complete_replica(&driver.store, id));
+        driver.resolve_future(driver.store.checkpoint(id));
+    }
+    driver.disk.set_capacity(driver.disk.get_used_bytes());
+    let manifest_page_count = driver.disk.list_pages(FileName::Manifest { copy: 0 }).len();
+    let epoch_starts = (1..=321).map(|epoch| Position { epoch: Epoch(epoch), lsn: Lsn(epoch << 30) }).collect();
+    let header = ReplicaHeader { epoch_starts, ..create_header(321) };
+    for id in ids.clone() {
+        driver.wait_for_ticket(driver.store.write_header(id, header.clone()));
+        drop(driver.store.checkpoint(id));
+    }
+    driver.run_for(SECOND);
+    let mut driver = restart_driver(driver);
+    assert_eq!(driver.recovery.replicas.iter().filter(|replica| replica.header == header).count(), 60);
+    driver.store.delete_replica(REPLICA);
+    driver.resolve_future(futures::future::join_all(ids.map(|id| driver.store.checkpoint(id))));
+    assert!(driver.disk.list_pages(FileName::Manifest { copy: 0 }).len() > 2 * manifest_page_count);
+}
+
+#[test]
 fn free_the_versions_of_the_last_clone_after_a_crash() {
     let (clone_id, id) = (ReplicaId(8), SnapshotId(1));
     let mut driver = start_with_records(&[create_write(1, 0..20), create_record(2, RecordBody::CreateSnapshot { id })]);

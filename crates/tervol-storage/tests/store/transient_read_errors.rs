@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rand::Rng;
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::*;
 use tervol_storage::*;
 
@@ -81,6 +82,13 @@ impl Fixture {
         self.driver.disk.list_files().into_iter().rfind(|file| matches!(file, FileName::Index { .. }))
     }
 
+    fn set_member_count(&mut self, id: ReplicaId, member_count: u64) {
+        let member_ids = (0..member_count).map(|index| ReplicaId(id.0 + 100 * index)).collect();
+        let membership = Some(Box::new(StoredMembership { member_ids, ..StoredMembership::default() }));
+        let ticket = self.driver.store.write_header(id, ReplicaHeader { membership, ..create_header(0) });
+        self.driver.wait_for_ticket(ticket);
+    }
+
     fn start_session(&self, watermark: Lsn) {
         let watermarks = vec![Watermark { end_region: END_REGION, lsn: watermark }];
         let coverage = Coverage { watermarks, ..Coverage::default() };
@@ -125,6 +133,58 @@ fn rewrite_the_index_after_a_replaced_frame_has_timed_out() {
 }
 
 #[test]
+fn keep_a_replaced_frame_while_its_volume_is_degraded() {
+    for (member_count, is_restarted) in [(1, false), (1, true), (2, false)] {
+        let mut fixture = start_with_replaced_frame();
+        fixture.set_member_count(REPLICA, member_count);
+        if is_restarted {
+            fixture.driver = fixture.driver.restart_randomly();
+            fixture.driver.select_fault = fail_metadata_reads;
+            fixture.driver.resolve_future(fixture.driver.store.scrub_metadata(REPLICA));
+        }
+        fixture.driver.run_for(700 * SECOND);
+        fixture.end_read_errors();
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    }
+}
+
+#[test]
+fn rewrite_the_index_once_the_volume_of_a_replaced_frame_has_three_members() {
+    let mut fixture = start_with_replaced_frame();
+    let index_file = fixture.find_index_file();
+    fixture.set_member_count(REPLICA, 2);
+    fixture.driver.run_for(700 * SECOND);
+    assert_eq!(fixture.find_index_file(), index_file);
+    fixture.set_member_count(REPLICA, 3);
+    fixture.driver.run_for(20 * SECOND);
+    assert_ne!(fixture.find_index_file(), index_file);
+}
+
+#[test]
+fn keep_a_replaced_frame_while_writes_force_the_rewrite_of_another_index() {
+    const IDLE: ReplicaId = ReplicaId(9);
+    let mut fixture = Fixture::new(0);
+    create_complete_replica(&fixture.driver.store, IDLE);
+    for region in 0..12 {
+        let blocks = region * 256..region * 256 + 20;
+        let ticket = fixture.driver.store.append(IDLE, create_write(region + 1, blocks.clone()));
+        fixture.driver.wait_for_ticket(ticket);
+        fixture.driver.store.apply_through(IDLE, Lsn(region + 1));
+        fixture.write_blocks(blocks);
+    }
+    let idle_content = fixture.content.clone();
+    fixture.change_faults(fail_metadata_reads);
+    for id in [IDLE, REPLICA] {
+        let merge = fixture.driver.store.merge_versions(id, idle_content.read_versions(0..256, ALL_STAMPS));
+        fixture.driver.resolve_future(merge).unwrap();
+        fixture.driver.resolve_future(fixture.driver.store.scrub_metadata(id));
+    }
+    (0..7200).for_each(|_| fixture.write_blocks(0..20));
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, IDLE, &idle_content);
+}
+
+#[test]
 fn rewrite_the_index_once_writes_wait_for_a_replaced_frame() {
     let mut fixture = start_with_replaced_frame();
     let (index_file, start_time) = (fixture.find_index_file(), fixture.driver.now);
@@ -153,6 +213,29 @@ fn keep_an_unreadable_table_page_for_the_clone_of_a_deleted_snapshot() {
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, CLONE, &clone_content);
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+}
+
+#[test]
+fn keep_an_unreadable_table_page_while_a_clone_is_degraded() {
+    let (mut fixture, clone_content) = start_with_repaired_source();
+    fixture.set_member_count(REPLICA, 3);
+    fixture.set_member_count(CLONE, 1);
+    fixture.driver.run_for(1300 * SECOND);
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, CLONE, &clone_content);
+}
+
+#[test]
+fn keep_the_unreadable_metadata_of_a_degraded_clone_despite_writes_to_its_origin() {
+    let (mut fixture, clone_content) = start_with_repaired_source();
+    fixture.set_member_count(CLONE, 1);
+    (0..7200).for_each(|_| fixture.write_blocks(0..20));
+    fixture.end_read_errors();
+    let verify_clone = || {
+        verify_content(&mut fixture.driver, CLONE, &clone_content);
+        Ok(())
+    };
+    expect_known_failure("Damaged { blocks: 0..256 }", verify_clone).unwrap();
 }
 
 #[test]

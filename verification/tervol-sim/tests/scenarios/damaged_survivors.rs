@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind;
-use tervol_protocol::{FollowerMessage, Message, ShardOptions};
+use tervol_protocol::{BLOCKS_PER_REGION, FollowerMessage, Message, ShardOptions};
 use tervol_sim::{Address, Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 use tervol_storage::{DiskOperation, FileName};
 
@@ -18,6 +18,8 @@ define_tests!(
     keep_unreadable_index_frame_despite_outdated_repair,
     heal_clone_after_transient_read_errors_of_its_sole_member,
     heal_after_repair_from_partly_verified_learner,
+    heal_sole_member_after_11_minutes_of_read_errors,
+    heal_damaged_primary_whose_backups_all_need_a_rebuild,
     keep_saved_writes_despite_wal_damage_on_the_sole_member,
     elect_after_removal_of_server_with_lost_disk_id,
 );
@@ -65,6 +67,41 @@ fn keep_silent_member_while_primary_is_damaged(seed: u64) -> Outcome {
     assert_eq!(simulation.get_count("server.single_member_sets_proposed"), 0);
     simulation.disable_rule(repair_rule);
     simulation.wait_for_success(TIMEOUT, read)?;
+    simulation.finish().map(drop)
+}
+
+/// C is behind the log of the restarted A, and B has lost its disk. Only C has an intact copy of block 0.
+fn heal_damaged_primary_whose_backups_all_need_a_rebuild(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_with_uncached_tables(seed)?;
+    let expected = simulation.read_block(client, 0)?;
+    simulation.remove_controller_quorum(&[]);
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.crash_server(c, CrashKind::Process);
+    assert!(if seed % 4 < 2 { simulation.corrupt_table(a, 0) } else { simulation.corrupt_block(a, 0, 0) });
+    simulation.tolerate_corruption(a);
+    let repair_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Repair);
+    let last_write = simulation.write_block(client, 4 * BLOCKS_PER_REGION)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.crash_server(b, CrashKind::Process);
+    // This record makes A win the election.
+    simulation.submit_write(client, get_block_bytes(5 * BLOCKS_PER_REGION));
+    simulation.run_for(SETTLE_DURATION)?;
+    simulation.crash_server(a, CrashKind::Process);
+    let match_rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::MatchLog);
+    [a, b, c].into_iter().for_each(|server| simulation.start_server(server));
+    simulation.restore_controller_quorum();
+    assert_eq!(simulation.wait_for_election()?, a);
+    assert_eq!(simulation.list_members(0).len(), 3);
+    simulation.wipe_disk(b);
+    simulation.start_server(b);
+    simulation.disable_rule(match_rule);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    simulation.run_for(Duration::from_secs(15))?;
+    simulation.disable_rule(repair_rule);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(simulation.read_block(client, 0)?, expected);
+    assert_eq!(simulation.read_block(client, 4 * BLOCKS_PER_REGION)?, [last_write]);
     simulation.finish().map(drop)
 }
 
@@ -199,8 +236,16 @@ fn heal_clone_after_transient_read_errors_of_its_sole_member(seed: u64) -> Outco
     fail_reads_of_sole_member(&mut simulation, client, origin_client, members)
 }
 
-/// C has verified only region 0, so its reply is current for that region. Only A has the last write to region 2.
 fn heal_after_repair_from_partly_verified_learner(seed: u64) -> Outcome {
+    repair_from_partly_verified_learner(seed, None)
+}
+
+fn heal_sole_member_after_11_minutes_of_read_errors(seed: u64) -> Outcome {
+    repair_from_partly_verified_learner(seed, Some(Duration::from_secs(660)))
+}
+
+/// C has verified only region 0, so its reply is current for that region. Only A has the last write to region 2.
+fn repair_from_partly_verified_learner(seed: u64, extra_error_duration: Option<Duration>) -> Outcome {
     let (mut simulation, client, [a, b, c]) = start_with_uncached_frames(seed)?;
     simulation.crash_server(c, CrashKind::Process);
     simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
@@ -221,10 +266,17 @@ fn heal_after_repair_from_partly_verified_learner(seed: u64) -> Outcome {
     simulation.fail_next_reads(a, u32::MAX);
     simulation.submit_read(client, get_block_bytes(0));
     simulation.run_for(Duration::from_secs(10))?;
+    if let Some(duration) = extra_error_duration {
+        // The read would fail with EIO.
+        simulation.crash_gateway(0, CrashKind::Process);
+        simulation.run_for(duration)?;
+        simulation.start_gateway(0);
+    }
     assert!(simulation.get_server_counters(a).repairs > 0);
     simulation.fail_next_reads(a, 0);
     simulation.disable_rule(chunk_rule);
     simulation.wait_for_promotion(c)?;
+    let client = if extra_error_duration.is_some() { simulation.attach_volume(0, 0, true)? } else { client };
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[2])?, [expected]);
     simulation.finish().map(drop)
 }
