@@ -152,8 +152,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A leader that servers or a gateway could not reach kept leading](bugs/leader-that-nodes-cannot-reach.md)
 - [The leader started a transfer to both followers at once](bugs/leader-transfers-to-both-followers.md)
 - [A learner's crash damaged blocks that it had held intact](bugs/learner-crash-damages-old-blocks.md)
+- [Long read errors made a sole member discard its metadata](bugs/long-read-errors-discarded-metadata.md)
 - ["Safe to stop" while the remaining replicas could not reach each other](bugs/maintenance-with-a-cut-link.md)
 - [A growing manifest blocked deletions on a full disk](bugs/manifest-growth-blocks-deletions.md)
+- [Many elections removed the epoch that a former member needed](bugs/many-elections-lost-epoch-history.md)
 - [A migrated guest that had only read did not hold its volume](bugs/migrated-guest-without-holder.md)
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)

@@ -19,6 +19,7 @@ left no complete replica for a forced recovery.
 **Cost.** If one backup is dead and the other needs a rebuild, I/O resumes up to one failure timeout later after an election. The node protocol has one more message.
 
 **Remains.** A set still shrinks to a damaged primary if all its backups need a rebuild, because only a learner can have a session. Those backups receive no
-records as members either, so the eviction loses no source of repairs.
+records as members either, so the eviction loses no source of repairs. The scenario `heal_damaged_primary_whose_backups_all_need_a_rebuild` confirms that
+for a damaged block and for damaged table pages, with no change to the code.
 
 **Tests.** The scenarios `repair_sole_member_from_restarted_learner` and `keep_voter_that_was_silent_before_the_election`.

@@ -11,4 +11,7 @@ slack instead, as the testers suggested, would only have raised the number of sn
 
 **Cost.** The first checkpoint that grows after a start rewrites the slack of both copies.
 
+A model fixer suspected the same of headers, which grow with each election. Their checkpoints can wait too, but the WAL keeps the headers across a crash, and a
+deletion ends the wait. `keep_headers_that_outgrow_the_manifest_on_a_full_disk` passes with no change to the code.
+
 **Test.** `delete_a_replica_while_snapshots_outgrow_the_manifest_on_a_full_disk` in `tervol-storage`.

@@ -22,7 +22,7 @@ If a sole member never replaced a frame, no learner could repair a bad sector in
 all its regions get new pages earlier. The space of a kept page's region is freed later.
 
 **Limit.** A store cannot tell a transient error from a bad sector, which must not stop its writes for good. So a frame or page may still be discarded after
-10 minutes of errors, or once those changes, or 4,096 dead deltas of the region, have accumulated.
+10 minutes of errors, or once those changes, or 4,096 dead deltas of the region, have accumulated. [A later fix](long-read-errors-discarded-metadata.md) narrows that.
 
 **Tests.** The scenarios `heal_clone_after_transient_read_errors_of_its_sole_member` and `heal_after_repair_from_partly_verified_learner`, and the store's
 `transient_read_errors`. Its property test mixes records, clones, repairs, read errors and crashes, and compares all replicas with the model.

@@ -24,8 +24,8 @@ make that endless, so only a changed list is written.
 
 **Cost.** One more header write per replica and epoch, which no acknowledgment waits for. Each header in the WAL and the manifest grows by up to 64 positions.
 
-**Remains.** The record is still dropped if 64 later epochs have records, or if the primary lost the epoch in a restart before the upgrade or for it.
-`keep_saved_write_after_70_restarts_of_the_sole_member` is an expected failure.
+**Remains.** The record is still dropped if the primary lost the epoch in a restart before the upgrade or for it.
+The limit of 64 epochs needed [another fix](many-elections-lost-epoch-history.md).
 
 **Tests.** The scenarios `keep_saved_write_after_two_restarts_of_the_sole_member`, `keep_saved_write_after_five_restarts_of_the_sole_member` and
 `keep_saved_write_after_a_replacement_of_the_sole_member`. The unit tests of `log.rs` cover discarded records and outdated headers. The 3,000 simulator seeds from

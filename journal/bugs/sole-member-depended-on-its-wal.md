@@ -16,4 +16,7 @@ the damage, and an automatic election would serve old data if it did not. The co
 tell WAL damage from the other reasons for which a member loses its vote, such as wrong content. The member would also reuse LSNs that its learners have applied,
 so they would have to be deleted without a confirmation. That design was not implemented, because an error in it would turn a stall into silent loss.
 
+In one run of the fault test, the primary was killed about 20 ms after it had become the only voter. An eviction that waits for the checkpoint might pass that test.
+It was not implemented: the WAL would hold the only copy just as long, and damage to a later batch would still need an operator.
+
 **Tests.** The scenario `keep_saved_writes_despite_wal_damage_on_the_sole_member`. The fault test `heal_after_wal_damage_on_the_sole_member` is an expected failure.

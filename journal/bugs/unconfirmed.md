@@ -22,11 +22,8 @@ Model testers and model fixers noted these. None has a test.
 - Restored controllers are accepted if they lack only a change that no replica has stored, such as a purge, an added grant or a server's mode.
   `grant remove` does not wait until a replica has stored it.
 - A controller recovery compares the revisions of configs and memberships across timelines.
-- Unreadable metadata can be discarded after 10 minutes of errors, 131,072 further changes or 4,096 dead deltas.
-- A set still shrinks to a damaged primary if all its backups need a rebuild.
 - A dispute is forgotten if the primary fails before the controllers store it, and a rebuild session finds only its first difference.
 - A dispute can end while a copy of its minority is a learner, whose catch-up then misses the block.
-- A manifest entry grows with each election, so a checkpoint on a completely full disk could wait for space.
 - A retry that is older than 8,192 other tokens executes again.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
