@@ -90,6 +90,13 @@ impl WriteAccess {
         other_clients.map(|(_, other)| *other).chain(other_absent_writers).find(|other| !is_same_writer(*other, writer))
     }
 
+    /// Returns whether the client is, or may be, one of [`Self::list_writers`].
+    pub fn may_be_listed_writer(&self, writer: Writer, worker: Option<Writer>) -> bool {
+        self.list_writers().into_iter().any(|other| {
+            other == writer || Some(other) == worker || other == Writer::UNRECORDED || is_same_writer(other, writer)
+        })
+    }
+
     pub fn add_client(&mut self, client_id: ClientId, writer: Writer, worker: Option<Writer>) {
         let is_unconfirmed = self.unconfirmed_clients.iter().any(|id| self.find_writer(*id) == Some(writer));
         if !writer.peer.is_identified() && (self.absent_writers.remove(&writer).is_some() || is_unconfirmed) {

@@ -151,9 +151,11 @@ impl WriterFile {
         {
             return Ok(false);
         }
+        let is_holder = shard.lock_state().core.find_client_volume(client_id).is_none_or(|volume| volume.is_holder());
         match self.save_writers().await {
-            // A client over TLS also outlives a reboot of this machine, and so the file.
-            Ok(()) if !matches!(peer, NbdPeer::Host(_)) => return Ok(true),
+            // A client over TLS also outlives a reboot of this machine, and so the file. The source of a handoff learns of a
+            // standby's writer only from the controllers.
+            Ok(()) if is_holder && !matches!(peer, NbdPeer::Host(_)) => return Ok(true),
             // The replay of the outdated file would replace the controllers' record.
             Err((error, false)) => return Err(ControlError::StateNotSaved { reason: error.to_string() }),
             _ => {}

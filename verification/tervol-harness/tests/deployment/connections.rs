@@ -2,6 +2,7 @@
 
 mod client_identities;
 mod gateway_restarts;
+mod handoffs;
 mod pid_namespaces;
 
 use std::fs;

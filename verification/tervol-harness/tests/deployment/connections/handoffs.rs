@@ -1,0 +1,44 @@
+//! Who may write on the source of a handoff whose destination has only read.
+
+use anyhow::{Result, ensure};
+use tervol_harness::wait_until;
+use tervol_nbd::client::NbdClient;
+
+use super::gateway_restarts::{connect_reader, write_from_other_process};
+use crate::support::*;
+
+#[test]
+fn refuse_new_writer_on_source_while_destination_has_a_writer() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _lost_writer = volume.connect()?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let _destination = NbdClient::connect(&run_line(&cluster, "volume uri db --gateway gateway-2")?)?;
+    // The new attachment has the current config, and the source's own guest may still reconnect.
+    cluster.restart_node("gateway-1")?;
+    let _reader = connect_reader(&volume.uri)?;
+    volume.connect()?.write_at(0, &[1])?;
+    wait_until(TIMEOUT, || {
+        ensure!(!show_volume(&cluster, "db")?["attachment"]["writer"].is_string(), "the source has a writer");
+        Ok(())
+    })?;
+    assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    run_line(&cluster, "volume handoff db --cancel")?;
+    wait_until(TIMEOUT, || write_from_other_process(&volume.uri))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_writer_on_destination_until_controllers_have_recorded_it() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let _source = cluster.create_volume("db", MIB)?.connect()?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let uri = run_line(&cluster, "volume uri db --gateway gateway-2")?;
+    let mut reader = connect_reader(&uri)?;
+    reader.read_at(0, 1)?;
+    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    assert_error(NbdClient::connect(&uri).map(drop).map_err(Into::into), "no controller answered");
+    cluster.close();
+    Ok(())
+}
