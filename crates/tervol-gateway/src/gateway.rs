@@ -128,6 +128,10 @@ impl GatewayCore {
         self.volumes.values().any(|volume| volume.config.name == name)
     }
 
+    pub(crate) fn has_pending_attach(&self, name: &str) -> bool {
+        self.control_requests.has_pending_attach(name)
+    }
+
     fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
         let volumes = self.volumes.values().filter(|volume| volume.config.name == name);
         // An absent process may have exited, which the runtime checks before `admit_client`.

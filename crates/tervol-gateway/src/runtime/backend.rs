@@ -123,14 +123,19 @@ impl VolumeBackend {
         let (sender, receiver) = oneshot::channel();
         let shard = self.shards.select_shard(name, Arc::clone);
         let (volume_name, _) = split_locked_name(name);
-        if shard.lock_state().core.is_volume_attached(volume_name) {
+        let was_attached = shard.lock_state().core.is_volume_attached(volume_name);
+        if was_attached {
             // The query updates the attachment's size.
             self.query_volumes(Some(volume_name)).await?;
         }
         shard.wait_for_socket_events().await;
+        let mut may_have_old_size = false;
         // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
         let mut export = self.shards.select_shard(name, |shard| {
             let client_id = shard.update_state(|state| {
+                // The answer to an earlier client's attach may precede a resize.
+                may_have_old_size = state.core.has_pending_attach(volume_name)
+                    || !was_attached && state.core.is_volume_attached(volume_name);
                 let client_id = state.core.attach_volume(shard.get_time(), name, is_forced);
                 state.mailboxes.insert(client_id, Mailbox { attach_sender: Some(sender), ..Mailbox::default() });
                 client_id
@@ -139,6 +144,11 @@ impl VolumeBackend {
         });
         let result = receiver.await.expect("the mailbox holds the sender");
         export.size_bytes = result?.size_bytes;
+        if may_have_old_size {
+            self.query_volumes(Some(volume_name)).await?;
+            let size_bytes = export.shared.lock_state().core.find_size_bytes(export.client_id);
+            export.size_bytes = size_bytes.unwrap_or(export.size_bytes);
+        }
         Ok(export)
     }
 

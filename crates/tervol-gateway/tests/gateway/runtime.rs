@@ -122,3 +122,47 @@ async fn nbd_client_survives_a_failover_and_gets_eio_once_fenced() {
     assert!(!socket_path.exists());
     assert_eq!((shards.sum_counters().read_bytes, shards.sum_counters().fenced_attachments), (32 << 20, 1));
 }
+
+#[tokio::test]
+async fn confirm_size_for_client_that_joins_pending_attach() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let mut controller = start_network(&authority, "controller", Role::Controller, None).await;
+    let primary = start_network(&authority, "server-0", Role::Server, None).await;
+    let network = start_network(&authority, "gateway", Role::Gateway, Some(&controller)).await;
+    let cluster = Arc::new(Mutex::new(MockCluster::new(&get_address(&primary))));
+    tokio::spawn(serve_node(get_server(0), primary, cluster.clone()));
+    let directory = tempfile::tempdir().unwrap();
+    let socket_path = directory.path().join("nbd.sock");
+    let config = build_runtime_config(&socket_path);
+    let shards = Shards::start(&config).await.unwrap();
+    let gateway = tokio::spawn(run(config, None, network, shards, std::future::pending()));
+    while !socket_path.exists() && !gateway.is_finished() {
+        tokio::task::yield_now().await;
+    }
+    let start_client = || {
+        let uri = tervol_nbd::format_export_uri(&socket_path, "db");
+        tokio::task::spawn_blocking(move || NbdClient::connect(&uri).unwrap())
+    };
+
+    let _first_client = start_client();
+    let mut delayed_replies = Vec::new();
+    while cluster.lock().unwrap().config.attachment.is_none() {
+        let mut events = Vec::new();
+        controller.receive_events(&mut events).await;
+        for event in events {
+            let NetworkEvent::Message { source, message } = event else { continue };
+            let reply = cluster.lock().unwrap().handle_message(NodeId::Controller, message);
+            delayed_replies.extend(reply.map(|reply| (source, reply)));
+        }
+    }
+    cluster.lock().unwrap().config.size_bytes += 4096;
+    let second_client = start_client();
+    // A client that is later than this passes too.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    for (destination, reply) in delayed_replies {
+        controller.send(destination, Lane::Foreground, reply);
+    }
+    tokio::spawn(serve_node(NodeId::Controller, controller, cluster.clone()));
+    let size_bytes = second_client.await.unwrap().get_size_bytes();
+    assert_eq!(size_bytes, cluster.lock().unwrap().config.size_bytes);
+}
