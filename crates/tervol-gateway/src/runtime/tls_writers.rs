@@ -71,7 +71,8 @@ impl TlsWriters {
     }
 }
 
-/// Returns the time since the last acknowledgment, or `None` unless the connection is established.
+/// Returns the time since the last acknowledgment, or `None` unless the connection is established and has no queued data.
+/// A closed socket acknowledges probes until it has sent all its data, or has received any.
 fn get_acknowledgment_age(socket: &OwnedFd) -> io::Result<Option<Duration>> {
     const TCP_ESTABLISHED: u8 = 1;
     // SAFETY: `tcp_info` consists of integers.
@@ -84,5 +85,29 @@ fn get_acknowledgment_age(socket: &OwnedFd) -> io::Result<Option<Duration>> {
     {
         return Err(io::Error::last_os_error());
     }
-    Ok((info.tcpi_state == TCP_ESTABLISHED).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())))
+    let has_queued_data = info.tcpi_unacked > 0 || rustix::io::ioctl_fionread(socket)? > 0;
+    Ok((info.tcpi_state == TCP_ESTABLISHED && !has_queued_data)
+        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn ignore_acknowledgments_of_closed_socket_with_unsent_data() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, _) = listener.accept().unwrap();
+        let socket = OwnedFd::from(stream.try_clone().unwrap());
+        assert!(get_acknowledgment_age(&socket).unwrap().is_some());
+        client.set_nonblocking(true).unwrap();
+        while client.write(&[0; 1 << 16]).is_ok() {}
+        drop(client);
+        stream.peek(&mut [0]).unwrap();
+        assert_eq!(get_acknowledgment_age(&socket).unwrap(), None);
+    }
 }
