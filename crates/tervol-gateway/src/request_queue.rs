@@ -52,6 +52,8 @@ struct PendingPart {
     send_time: Timestamp,
     /// The requests of the writes that this part replaced, oldest first.
     covered_request_keys: Vec<usize>,
+    /// The requests and the bytes that the replacements add to [`RequestQueue::find_next_cost`].
+    covered_cost: (u64, u64),
 }
 
 #[derive(Default)]
@@ -105,6 +107,8 @@ impl RequestQueue {
                 self.write_order.insert_range(part.range.clone(), covered_key, |_| {});
                 let pending = &mut self.parts[covered_key];
                 pending.covered_request_keys.push(pending.request_key);
+                pending.covered_cost.0 += u64::from(part_count == 1);
+                pending.covered_cost.1 += pending.part.get_transfer_bytes();
                 pending.part = part;
                 pending.request_key = request_key;
                 outputs.counters.overlapping_operations += 1;
@@ -136,6 +140,7 @@ impl RequestQueue {
                 mismatch_count: 0,
                 send_time: Timestamp::default(),
                 covered_request_keys: Vec::new(),
+                covered_cost: (0, 0),
             });
         }
         let output = match request {
@@ -185,7 +190,8 @@ impl RequestQueue {
     /// Returns the requests and the bytes for which the next ready part counts toward the volume's limits.
     pub fn find_next_cost(&self) -> Option<(u64, u64)> {
         let pending = &self.parts[*self.ready_parts.front()?];
-        Some(((pending.part_index == 0).into(), pending.part.get_transfer_bytes()))
+        let (request_count, byte_count) = pending.covered_cost;
+        Some((request_count + u64::from(pending.part_index == 0), byte_count + pending.part.get_transfer_bytes()))
     }
 
     /// Marks the next ready part as in flight under `sequence`, if the stream limits allow.

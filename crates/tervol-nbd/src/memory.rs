@@ -148,8 +148,13 @@ impl ExportMemory {
     }
 
     /// Returns whether the limits need over a second for `byte_count` and the export's other requests in the last tier.
-    /// It assumes that those have the same size.
+    /// It assumes that those have the same size. Smaller ones count by their number.
     fn is_rate_limited(&self, byte_count: u32) -> bool {
+        // Each permit holds one reference to its budget.
+        let request_count: usize = self.tiers.iter().map(|tier| Arc::strong_count(&tier.export) - 1).sum();
+        if request_count as u64 >= self.max_iops.load(Ordering::Relaxed) {
+            return true;
+        }
         let held_bytes = EXPORT_TIER_BYTES[2] - self.tiers[2].export.semaphore.available_permits();
         let iops_bytes = self.max_iops.load(Ordering::Relaxed).saturating_mul(byte_count.into());
         held_bytes as u64 + u64::from(byte_count) > iops_bytes.min(self.max_bytes_per_second.load(Ordering::Relaxed))
@@ -292,6 +297,18 @@ mod tests {
         assert_eq!(reserve_requests(2, None, Some(10_000_000)).len(), 2);
         assert_eq!(reserve_requests(3, Some(3), None).len(), 3);
         assert_eq!(reserve_requests(4, Some(1_000_000), None).len(), 8);
+    }
+
+    #[test]
+    fn admit_largest_write_beside_large_requests_behind_throttled_small_ones() {
+        let pool = MemoryPool::new(96 << 20);
+        let _reservations = [0, 1, 2].map(|key| {
+            let memory = pool.get_export_memory(key);
+            memory.set_rate_limits(Some(50), None);
+            let byte_counts = [[4096; 900].as_slice(), &[1 << 20; 30]].concat();
+            Vec::from_iter(byte_counts.into_iter().map_while(|byte_count| memory.try_reserve_bytes(byte_count)))
+        });
+        assert!(pool.get_export_memory(3).try_reserve_bytes(MAX_PAYLOAD_BYTES).is_some());
     }
 
     #[test]

@@ -259,3 +259,18 @@ fn delay_overlapping_read_until_writes_of_released_client_complete() {
     scenario.gateway.submit_request(client_id, 0, IoRequest::Read { offset: 0, length: 4096 });
     assert_eq!(get_operations(&scenario.take_requests()).len(), 2);
 }
+
+#[test]
+fn charge_coalesced_writes_to_the_limits() {
+    for (max_iops, max_bytes_per_second) in [(Some(100), None), (None, Some(100 * 4096))] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.config.limits = IoLimits { max_iops, max_bytes_per_second, ..IoLimits::default() };
+        let client_id = scenario.attach_volume("db", false).unwrap();
+        for _ in 0..11 {
+            (0..30).for_each(|tag| scenario.gateway.submit_request(client_id, tag, build_write(0, 4096, 1)));
+            (0..30).for_each(|_| _ = scenario.wait_for_completion().unwrap());
+        }
+        // The last 29 writes are charged after they start.
+        assert!((2900..3100).contains(&scenario.now.0.as_millis()), "now={:?}", scenario.now);
+    }
+}
