@@ -80,6 +80,18 @@ impl<B: Backend> Server<B> {
         }
     }
 
+    /// Passes true to `set_draining` when an attempt of [`Self::suspend_connections`] starts, and false when it has failed.
+    pub fn watch_draining<F: FnMut(bool)>(&self, mut set_draining: F) -> impl Future<Output = Infallible> + use<B, F> {
+        let mut phase = self.phase.subscribe();
+        async move {
+            while phase.changed().await.is_ok() {
+                let is_draining = *phase.borrow_and_update() == Phase::Draining;
+                set_draining(is_draining);
+            }
+            std::future::pending().await
+        }
+    }
+
     pub fn get_idle_connections(&self) -> &[IdleConnection<B::Export>] {
         &self.idle_connections
     }

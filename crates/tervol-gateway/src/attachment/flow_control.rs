@@ -21,6 +21,7 @@ const WINDOW_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) struct FlowControl {
     limiter: RateLimiter,
+    are_limits_suspended: bool,
     window: ThroughputWindow,
     /// When the limits allow the operation that waits for them.
     limit_deadline: Option<Timestamp>,
@@ -31,7 +32,13 @@ pub(super) struct FlowControl {
 impl FlowControl {
     pub fn new() -> Self {
         let window = ThroughputWindow::new(MIN_WINDOW_BYTES, WINDOW_DELAY);
-        Self { limiter: RateLimiter::default(), window, limit_deadline: None, backlog_start: None }
+        Self {
+            limiter: RateLimiter::default(),
+            are_limits_suspended: false,
+            window,
+            limit_deadline: None,
+            backlog_start: None,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
@@ -44,9 +51,17 @@ impl FlowControl {
 }
 
 impl AttachedVolume {
+    pub fn set_limits_suspended(&mut self, is_suspended: bool) {
+        self.flow.are_limits_suspended = is_suspended;
+    }
+
     pub fn send_operations(&mut self, now: Timestamp, outputs: &mut Outputs) {
         self.queue.set_arrival_times(now);
-        self.flow.limiter.set_limits(self.config.limits);
+        self.flow.limiter.set_limits(if self.flow.are_limits_suspended {
+            Default::default()
+        } else {
+            self.config.limits
+        });
         self.flow.limit_deadline = None;
         self.queue.byte_limit = match self.config.limits.is_sharing_disabled {
             true => MAX_STREAM_BYTES,

@@ -180,8 +180,7 @@ impl Restarter {
                 never = servers.serve_connections() => match never {},
                 result = self.check_program(state_file) => result?,
             }
-            let suspension = servers.nbd.suspend_connections(PAUSE_DURATION);
-            timeout(DRAIN_TIMEOUT, suspension).await.map_err(|_| RestartError::DrainTimeout)?;
+            drain_connections(servers, shards).await?;
             match self.tls_connections.get_count() {
                 // The check has permitted closing connections over TLS only if it saw one, so it runs once more.
                 tls_count @ 1.. if checked_tls_count == 0 => checked_tls_count = tls_count,
@@ -257,6 +256,22 @@ impl Restarter {
         file.rewind()?;
         Ok(file)
     }
+}
+
+/// I/O limits can delay a request beyond [`PAUSE_DURATION`], so they do not apply during a pause.
+async fn drain_connections(servers: &mut Servers, shards: &Shards) -> Result<(), RestartError> {
+    let set_limits_suspended = |is_suspended| {
+        for shard in shards.get_all() {
+            shard.update_state(|state| state.core.set_limits_suspended(is_suspended));
+        }
+    };
+    let watcher = servers.nbd.watch_draining(set_limits_suspended);
+    let result = tokio::select! {
+        never = watcher => match never {},
+        result = timeout(DRAIN_TIMEOUT, servers.nbd.suspend_connections(PAUSE_DURATION)) => result,
+    };
+    set_limits_suspended(false);
+    result.map_err(|_| RestartError::DrainTimeout)
 }
 
 /// Returns the path that was passed to `exec`. Its symbolic links stay unresolved, because an upgrade may change them.

@@ -419,3 +419,23 @@ fn execute_new_target_of_symbolic_link_at_each_reload() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn reload_gateway_while_io_limit_delays_a_request() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "volume limits db --max-iops 1")?;
+    let (mut sender, mut receiver) = volume.connect()?.split();
+    for cookie in 0..200 {
+        sender.send_request(cookie, tervol_nbd::client::Command::Read { offset: 0, length: 1 })?;
+    }
+    // The third reply takes 2 s, in which the gateway queues the other requests.
+    (0..3).try_for_each(|_| receiver.receive_reply().map(drop))?;
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    for _ in 3..200 {
+        assert_eq!(receiver.receive_reply()?.error_code, 0);
+    }
+    cluster.close();
+    Ok(())
+}
