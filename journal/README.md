@@ -95,6 +95,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A clone was charged for all data of its source](bugs/clone-charged-for-its-source.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
 - [A clone served a block that was disputed in its origin](bugs/clone-served-disputed-block.md)
+- [A TLS writer that closed its socket under backpressure reconnected read-only](bugs/closed-tls-socket-counted-as-alive.md)
+- [Overlapping writes exceeded the I/O limits](bugs/coalesced-writes-exceeded-limits.md)
 - [Concurrent changes of different limits lost one change](bugs/concurrent-limit-change-is-lost.md)
 - [Concurrent resizes exceeded the limit on over-commit](bugs/concurrent-resizes-overcommitted.md)
 - [A container's boot ID or clock counted as the exit of a running writer](bugs/container-restart-counted-as-reboot.md)
@@ -160,8 +162,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Every digest mismatch was blamed on the learner](bugs/mismatch-blamed-on-learner.md)
 - [Units and a misplaced key were misread without a message](bugs/misread-units-and-keys.md)
 - [A mistyped grant removal was reported as stored](bugs/mistyped-grant-removal-reported-as-stored.md)
+- [Throttled volumes with mixed request sizes stalled another volume](bugs/mixed-request-sizes-bypass-throttled-share.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
+- [A connection got the old size from another client's attach](bugs/old-size-from-pending-attach.md)
 - [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
 - [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
 - [An admin's revocation of its own credentials reported a failure](bugs/own-revocation-reports-failure.md)
@@ -246,6 +250,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The scrub started at a random position after each restart](bugs/scrub-position-was-random.md)
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
+- [A second process wrote on the source of a finished migration](bugs/second-writer-on-migration-source.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)
@@ -266,6 +271,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Stopped readers blocked every other reader of their export](bugs/stopped-readers-block-same-export.md)
 - [Stopped readers filled the gateway's memory](bugs/stopped-readers-fill-gateway-memory.md)
 - [A gateway's stored revocations stalled its guests in a new cluster](bugs/stored-revocations-stall-new-cluster.md)
+- [Throttled guests prevented a reload](bugs/throttled-guests-prevented-reload.md)
 - [A gateway did not expect or recognize a returning TLS client](bugs/tls-client-not-recognized.md)
 - [A guest over TLS could not follow the documented resize](bugs/tls-guest-cannot-follow-resize.md)
 - [A reboot or an abandoned handshake lost a reader's IDs](bugs/tls-reader-forgotten-after-reboot.md)
