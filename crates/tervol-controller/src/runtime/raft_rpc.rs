@@ -198,6 +198,7 @@ pub(super) fn build_router(context: &Arc<Context>) -> Router<Arc<Context>> {
         .route("/snapshot", post(handle_snapshot))
         .route("/history", post(handle_history))
         .route("/standby-nodes", post(handle_standby_nodes))
+        .route("/revocation-version", post(handle_revocation_version))
         .route("/transfer", post(handle_transfer))
         .route_layer(middleware::from_fn_with_state(context.clone(), admit_group_member))
         .route("/enrollment", post(handle_enrollment))
@@ -314,6 +315,10 @@ async fn handle_history(State(context): State<Arc<Context>>, Json(()): Json<()>)
 
 async fn handle_standby_nodes(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<Vec<(NodeId, bool)>> {
     Json(list_standby_nodes(&context))
+}
+
+async fn handle_revocation_version(State(context): State<Arc<Context>>, Json(()): Json<()>) -> Json<u64> {
+    Json(context.credentials.get_revocation_version())
 }
 
 /// The target of a transfer campaigns even while its elections are disabled.

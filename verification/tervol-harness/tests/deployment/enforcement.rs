@@ -242,3 +242,18 @@ fn revoke_nbd_client_after_revocation_of_snapshot_reader() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+/// Only a config on the replicas makes them refuse restored controllers that still have the grant.
+#[test]
+fn fail_removal_of_unused_grant_that_two_members_have_not_received() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "grant add h1 db")?;
+    run_line(&cluster, "grant add h2 db")?;
+    partition_from_controllers(&cluster, 1)?;
+    run_line(&cluster, "grant remove h1 db")?;
+    partition_from_controllers(&cluster, 3)?;
+    assert_error(run_line(&cluster, "grant remove h2 db"), "the in-sync replicas of volume=db");
+    cluster.close();
+    Ok(())
+}

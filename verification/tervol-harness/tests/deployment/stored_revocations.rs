@@ -146,11 +146,54 @@ fn refuse_revoked_server_on_partitioned_server() -> Result<()> {
     let cluster = start_cluster()?;
     let leaked = issue_credentials(&cluster, "leaked", Role::Server)?;
     cluster.partition_nodes(&cluster.list_node_names("server")?[..1], &cluster.list_node_names("controller")?)?;
-    run_line(&cluster, "credentials revoke leaked --role server --force")?;
+    let line = "credentials revoke leaked --role server --force";
+    assert_error(run_line(&cluster, line), "server=server-1 to enforce the revocation, which is stored");
+    cluster.heal_partitions()?;
+    wait_until(TIMEOUT, || run_line(&cluster, line))?;
     let result = TlsClient::open_node_connection(&cluster, "server-1", leaked.build_client_config(Role::Server));
+    ensure!(result.is_err(), "the revoked credentials are accepted");
     cluster.close();
-    expect_known_failure("the revoked credentials are accepted", || {
-        ensure!(result.is_err(), "the revoked credentials are accepted");
-        Ok(())
-    })
+    Ok(())
+}
+
+#[test]
+fn fail_revocation_of_controller_that_a_follower_has_not_received() -> Result<()> {
+    let cluster = start_cluster()?;
+    wait_for_controllers(&cluster)?;
+    let follower = if find_leader(&cluster)? == "controller-1" { "controller-2" } else { "controller-1" };
+    cluster.kill_node(follower)?;
+    let line = "credentials revoke leaked --role controller --force";
+    assert_error(run_line(&cluster, line), &format!("controller={follower} to enforce the revocation"));
+    run_line(&cluster, "credentials revoke leaked --role server --force")?;
+    cluster.start_node(follower)?;
+    wait_until(TIMEOUT, || run_line(&cluster, line))?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn revoke_server_without_acknowledgment_of_revoked_removed_or_ungranted_nodes() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?.connect()?;
+    run_line(&cluster, "grant add unused db")?;
+    cluster.kill_node("gateway-1")?;
+    let line = "credentials revoke server-1 --role server --force";
+    assert_error(run_line(&cluster, line), "gateway=gateway-1 to enforce the revocation");
+    run_line(&cluster, "grant remove gateway-1 * --force")?;
+    cluster.kill_node("server-2")?;
+    assert_error(run_line(&cluster, "server remove server-2"), "stays in mode=removed");
+    run_line(&cluster, "credentials revoke leaked --role server --force")?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn revoke_credentials_of_leader() -> Result<()> {
+    let cluster = start_cluster()?;
+    wait_for_controllers(&cluster)?;
+    let leader = find_leader(&cluster)?;
+    run_line(&cluster, &format!("credentials revoke {leader} --role controller"))?;
+    assert_ne!(find_leader(&cluster)?, leader);
+    cluster.close();
+    Ok(())
 }

@@ -82,6 +82,14 @@ pub fn find_leader(cluster: &LocalCluster) -> Result<String> {
     Ok(status["leader"].as_str().unwrap_or_default().into())
 }
 
+pub fn wait_for_controllers(cluster: &LocalCluster) -> Result<()> {
+    wait_until(TIMEOUT, || {
+        let status: serde_json::Value = serde_json::from_str(&run_line(cluster, "status --json")?)?;
+        ensure!((0..3).all(|index| status["controllers"][index]["is_caught_up"] == true), "status={status}");
+        Ok(())
+    })
+}
+
 pub fn show_volume(cluster: &LocalCluster, name: &str) -> Result<serde_json::Value> {
     Ok(serde_json::from_str(&run_line(cluster, &format!("volume show {name} --json"))?)?)
 }

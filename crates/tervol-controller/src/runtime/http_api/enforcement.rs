@@ -1,4 +1,4 @@
-//! A request that takes access from a gateway or an NBD client succeeds only once the nodes that serve it enforce that.
+//! A request that takes access from a node or an NBD client succeeds only once the nodes that serve it enforce that.
 
 use std::collections::BTreeSet;
 
@@ -16,8 +16,12 @@ pub(super) struct AffectedVolumes {
     pub attached: Vec<String>,
     /// Every replica serves snapshots.
     pub with_snapshot_reader: Vec<String>,
-    /// The gateways that hold or read volumes. They enforce the revocation of an NBD client.
-    pub gateway_ids: BTreeSet<GatewayId>,
+    /// Their members must have the config that makes them refuse restored controllers which still have the grant.
+    pub ungranted: Vec<String>,
+    /// The servers and gateways that enforce a revocation, whatever their volumes.
+    pub node_ids: BTreeSet<NodeId>,
+    /// The Raft node IDs of the followers that enforce the revocation of a controller.
+    pub member_ids: BTreeSet<u64>,
     /// The version of the revocations that each of these nodes must acknowledge.
     pub revocation_version: u64,
     /// Whether the request has changed nothing, and waits only because an earlier one may have.
@@ -28,26 +32,20 @@ impl AffectedVolumes {
     /// `change` names it in the error.
     pub async fn wait_for_enforcement(mut self, context: &Context, change: &str) -> Result<(), ApiError> {
         let commit_time = context.shared.lock().1;
-        let lacks_revocation =
-            |node_id| context.credentials.get_acknowledged_version(node_id) < self.revocation_version;
+        let revocation_version = self.revocation_version;
+        let lacks_revocation = |node_id| context.credentials.get_acknowledged_version(node_id) < revocation_version;
         loop {
+            self.remove_current_members(context).await;
             {
                 let (locked, now) = context.shared.lock();
                 if let Ok(reader) = locked.core.read_status(now) {
                     let list_stale_ids = |name: &str| reader.list_stale_servers(name, commit_time, lacks_revocation);
                     self.attached.retain(|name| !reader.is_config_delivered(name, &list_stale_ids(name)));
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
+                    self.ungranted.retain(|name| !reader.is_config_in_every_quorum(name, &list_stale_ids(name)));
                 }
-                self.gateway_ids.retain(|id| lacks_revocation(NodeId::Gateway(*id)));
-                let nodes = match (self.attached.first(), self.with_snapshot_reader.first(), self.gateway_ids.first()) {
-                    (Some(name), ..) => format!("the primary of volume={name}"),
-                    (None, Some(name), _) => format!("all replicas of volume={name}"),
-                    (None, None, Some(id)) => match locked.core.get_state().find_gateway_name(*id) {
-                        Some(name) => format!("gateway={name}"),
-                        None => format!("gateway_id={id}"),
-                    },
-                    (None, None, None) => return Ok(()),
-                };
+                self.node_ids.retain(|node_id| lacks_revocation(*node_id));
+                let Some(nodes) = self.describe_pending_nodes(context, locked.core.get_state()) else { return Ok(()) };
                 if !locked.core.is_leading() {
                     // The retry waits at the next leader.
                     return Err(ApiError::NotLeader);
@@ -61,6 +59,32 @@ impl AffectedVolumes {
             }
             tokio::time::sleep(context.timeouts.report_poll_interval).await;
         }
+    }
+
+    /// Removes the `member_ids` that have `revocation_version`, up to the first that does not confirm it.
+    async fn remove_current_members(&mut self, context: &Context) {
+        while let Some(&member_id) = self.member_ids.first()
+            && let Ok(version) = context.peers.call::<u64>(member_id, "revocation-version", &()).await
+            && version >= self.revocation_version
+        {
+            self.member_ids.remove(&member_id);
+        }
+    }
+
+    /// Returns `None` if all nodes have confirmed the change.
+    fn describe_pending_nodes(&self, context: &Context, state: &ClusterState) -> Option<String> {
+        let describe_node = |node_id: &NodeId| match *node_id {
+            NodeId::Server(id) => format!("server={}", state.get_server_name(id)),
+            NodeId::Gateway(id) => {
+                state.find_gateway_name(id).map_or_else(|| format!("gateway_id={id}"), |name| format!("gateway={name}"))
+            }
+            _ => format!("node_id={node_id:?}"),
+        };
+        (self.attached.first().map(|name| format!("the primary of volume={name}")))
+            .or_else(|| self.with_snapshot_reader.first().map(|name| format!("all replicas of volume={name}")))
+            .or_else(|| self.ungranted.first().map(|name| format!("the in-sync replicas of volume={name}")))
+            .or_else(|| self.node_ids.first().map(describe_node))
+            .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.peers.members[id].0)))
     }
 }
 

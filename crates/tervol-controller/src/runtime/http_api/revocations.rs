@@ -7,14 +7,14 @@ use axum::extract::{Query, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tervol_protocol::{GatewayId, Revocation, ServerId};
+use tervol_protocol::{GatewayId, NodeId, Revocation, ServerId};
 use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
 use super::{ApiResult, Context, Routes, SharedContext, read_state};
-use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry};
+use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
 use crate::runtime::actor::find_actor_certificate;
 use crate::runtime::driver::commit_commands;
 use crate::runtime::revocation::{publish_revocations, record_certificates};
@@ -112,11 +112,13 @@ fn list_affected_volumes(context: &Context, identity: &Identity, min_serial: u64
 }
 
 /// Returns what the revoked credentials of `identity` can reach, even while its newer credentials are in use.
-fn list_accessible_volumes(state: &ClusterState, identity: &Identity) -> AffectedVolumes {
+fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &Identity) -> AffectedVolumes {
     let holder = identity.get_holder();
     let revocation = state.iter_revocations().find(|revocation| revocation.holder == holder);
     let revocation_version = revocation.map_or(0, |revocation| revocation.version);
     let mut volumes = AffectedVolumes { revocation_version, ..AffectedVolumes::default() };
+    // A revoked node cannot acknowledge anything. Its own revocation waits for its peers.
+    let is_revoked = |name: &str, role| state.is_holder_revoked(&Identity::new(name, role).get_holder());
     match identity.role {
         Role::Gateway => {
             let gateway_id = GatewayId::from_name(&identity.name);
@@ -125,15 +127,31 @@ fn list_accessible_volumes(state: &ClusterState, identity: &Identity) -> Affecte
                 list_volume_names(state, |record| record.config.readers.contains(&gateway_id));
         }
         Role::NbdClient => {
-            // A revoked reader cannot acknowledge anything. Its own revocation waits for its servers.
-            let is_revoked = |gateway_id| {
-                state
-                    .find_gateway_name(gateway_id)
-                    .is_some_and(|name| state.is_holder_revoked(&Identity::new(name, Role::Gateway).get_holder()))
-            };
+            let is_reader_revoked =
+                |id| state.find_gateway_name(id).is_some_and(|name| is_revoked(name, Role::Gateway));
             for config in state.iter_volumes_after("").map(|record| &record.config) {
-                volumes.gateway_ids.extend(config.iter_attachments().map(|attachment| attachment.gateway_id));
-                volumes.gateway_ids.extend(config.readers.iter().filter(|id| !is_revoked(**id)));
+                let holder_ids = config.iter_attachments().map(|attachment| attachment.gateway_id);
+                let reader_ids = config.readers.iter().copied().filter(|id| !is_reader_revoked(*id));
+                volumes.node_ids.extend(holder_ids.chain(reader_ids).map(NodeId::Gateway));
+            }
+        }
+        Role::Server | Role::Controller => {
+            for (server_id, server) in state.get_servers() {
+                if server.mode != ServerMode::Removed && !is_revoked(&server.registration.name, Role::Server) {
+                    volumes.node_ids.insert(NodeId::Server(*server_id));
+                }
+            }
+            for (name, _) in state.iter_grants() {
+                let has_connected = state.get_used_serial(&Identity::new(name, Role::Gateway).get_holder()) > 0;
+                if has_connected && !is_revoked(name, Role::Gateway) {
+                    volumes.node_ids.insert(NodeId::Gateway(GatewayId::from_name(name)));
+                }
+            }
+            // A follower acts on no server's message, and has the revocation before it can lead.
+            for (member_id, (name, _)) in &context.peers.members {
+                if identity.role == Role::Controller && *name != context.name && !is_revoked(name, Role::Controller) {
+                    volumes.member_ids.insert(*member_id);
+                }
             }
         }
         _ => {}
@@ -197,7 +215,7 @@ async fn revoke_credentials(
         release_volumes(&context, &identity.name, ReleaseScope::All).await?;
     }
     // `read_state` would refuse a client that has just revoked its own credentials.
-    let volumes = list_accessible_volumes(context.shared.lock().0.core.get_state(), &identity);
+    let volumes = list_accessible_volumes(&context, context.shared.lock().0.core.get_state(), &identity);
     volumes.wait_for_enforcement(&context, "revocation").await?;
     Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response())
 }
