@@ -19,6 +19,9 @@ use crate::ClusterState;
 const MIN_SNAPSHOT_COMMAND_COUNT: usize = 4000;
 /// A snapshot costs time in proportion to the volumes, so its interval grows with them.
 const SNAPSHOT_COMMANDS_PER_VOLUME: usize = 2;
+/// The version of a snapshot in which the timeline checks of a controller recovery follow a state of format 5.
+const TIMELINE_CHECKS_VERSION: u32 = 6;
+const _: () = assert!(FORMAT_VERSION < TIMELINE_CHECKS_VERSION, "store `timeline_checks` in the state of format 6");
 
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
@@ -67,7 +70,11 @@ impl StateMachine {
 }
 
 pub(super) fn encode_state(state: &ClusterState) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(&(FORMAT_VERSION, state)).map_err(io::Error::other)
+    let bytes = match state.get_timeline_checks() {
+        Some(checks) => postcard::to_stdvec(&(TIMELINE_CHECKS_VERSION, state, checks)),
+        None => postcard::to_stdvec(&(FORMAT_VERSION, state)),
+    };
+    bytes.map_err(io::Error::other)
 }
 
 pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
@@ -75,8 +82,15 @@ pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
         // The oldest format has no prefix, and starts with the tag of `cluster_id`.
         (0 | 1, _) => (OLDEST_FORMAT_VERSION, bytes),
         (version, state_bytes) if version <= FORMAT_VERSION => (version, state_bytes),
+        (TIMELINE_CHECKS_VERSION, state_bytes) => {
+            let (state, checks) =
+                tervol_protocol::decode_stored(state_bytes, FORMAT_VERSION).map_err(io::Error::other)?;
+            return Ok(ClusterState::upgrade_format(state).with_timeline_checks(checks));
+        }
         (version, _) => {
-            return Err(io::Error::other(format!("the snapshot's format_version={version} exceeds {FORMAT_VERSION}")));
+            return Err(io::Error::other(format!(
+                "the snapshot's format_version={version} exceeds {TIMELINE_CHECKS_VERSION}"
+            )));
         }
     };
     tervol_protocol::decode_stored(state_bytes, version).map(ClusterState::upgrade_format).map_err(io::Error::other)
@@ -198,6 +212,16 @@ mod tests {
                 assert_eq!(machine.recent_batches.len(), 2);
             }
         }
+    }
+
+    #[test]
+    fn raise_snapshot_version_only_after_a_recovery() {
+        let mut state = ClusterState::default();
+        assert_eq!(encode_state(&state).unwrap()[0], 5);
+        let start = crate::RecoveryCommand::Start { cluster_id: ClusterId(1), generation: 2, server_count: 3 };
+        state.apply(&Command::Recover(start));
+        let bytes = encode_state(&state).unwrap();
+        assert_eq!((bytes[0], decode_state(&bytes).unwrap()), (6, state));
     }
 
     #[tokio::test]

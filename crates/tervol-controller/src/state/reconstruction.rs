@@ -4,6 +4,7 @@
 //! only supplies names and settings. A reported replica that no config names is *unclaimed*: its server keeps it until
 //! the operator discards it.
 
+mod divergence;
 mod membership;
 mod names;
 mod resolution;
@@ -26,8 +27,9 @@ use crate::api::{ApiError, EventKind, ServerMode, UnclaimedState, UnclaimedVolum
 pub enum RecoveryCommand {
     ImportSettings(Box<SurvivingSettings>),
     ImportVolumes(Vec<VolumeRecord>),
-    /// Collects inventories until `server_count` servers have reported. A repetition may change that number.
-    Start {
+    /// Only in entries of earlier builds.
+    #[serde(rename = "Start")]
+    StartWithoutTimelineChecks {
         cluster_id: ClusterId,
         generation: u64,
         server_count: usize,
@@ -52,6 +54,13 @@ pub enum RecoveryCommand {
         gateway: String,
     },
     ImportPurgedVolumes(Vec<VolumeId>),
+    /// Collects inventories until `server_count` servers have reported. A repetition may change that number.
+    #[serde(rename = "StartWithTimelineChecks")]
+    Start {
+        cluster_id: ClusterId,
+        generation: u64,
+        server_count: usize,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +89,18 @@ pub(super) struct Reconstruction {
     granted_volume_ids: BTreeMap<String, VolumeId>,
     #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
     surviving_timeline_ids: BTreeSet<tervol_protocol::TimelineId>,
+    /// `None` without a recovery, and in one of an earlier build, whose log entries must keep their effect.
+    /// A snapshot stores it after the state, so that earlier builds can read each snapshot without it.
+    #[serde(skip)]
+    timeline_checks: Option<TimelineChecks>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimelineChecks {
+    /// The volumes that must not get their names, because another volume may have had that name later.
+    ambiguous_volume_ids: BTreeSet<VolumeId>,
+    /// The last revision that a surviving controller has of each timeline. A copy of running controllers lacks the rest.
+    surviving_timeline_ends: BTreeMap<tervol_protocol::TimelineId, Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +113,15 @@ impl ClusterState {
     /// Returns the number of inventories that a running recovery waits for.
     pub fn find_required_server_count(&self) -> Option<usize> {
         self.reconstruction.required_server_count
+    }
+
+    pub(crate) fn get_timeline_checks(&self) -> Option<&TimelineChecks> {
+        self.reconstruction.timeline_checks.as_ref()
+    }
+
+    pub(crate) fn with_timeline_checks(mut self, checks: TimelineChecks) -> Self {
+        self.reconstruction.timeline_checks = Some(checks);
+        self
     }
 
     pub(crate) fn is_collecting_inventories(&self) -> bool {
@@ -207,6 +237,15 @@ impl Transaction<'_> {
             RecoveryCommand::ImportVolumes(records) => self.import_volumes(records),
             RecoveryCommand::ImportPurgedVolumes(volume_ids) => self.import_purged_volumes(volume_ids),
             RecoveryCommand::Start { cluster_id, generation, server_count } => {
+                self.state.validate_recovery_start().ok()?;
+                self.state.reconstruction.timeline_checks.get_or_insert_default();
+                self.start_reconstruction(*cluster_id, *generation, *server_count)
+            }
+            RecoveryCommand::StartWithoutTimelineChecks { cluster_id, generation, server_count } => {
+                if self.state.revision.get_generation() == 0 {
+                    // The leader of an earlier build has ignored the timelines of an import.
+                    self.state.reconstruction.timeline_checks = None;
+                }
                 self.start_reconstruction(*cluster_id, *generation, *server_count)
             }
             RecoveryCommand::RaiseGeneration { generation } => self.raise_generation(*generation),

@@ -33,6 +33,11 @@ impl ClusterState {
         self.timelines.ids_by_first_revision.values().copied()
     }
 
+    pub(super) fn iter_timeline_ends(&self) -> impl Iterator<Item = (TimelineId, Revision)> {
+        let last_revisions = self.timelines.ids_by_first_revision.keys().skip(1).map(|first| Revision(first.0 - 1));
+        self.iter_timeline_ids().zip(last_revisions.chain([self.revision]))
+    }
+
     /// Returns `None` if `revision` precedes the oldest recorded timeline.
     pub(super) fn find_timeline_id(&self, revision: Revision) -> Option<TimelineId> {
         self.timelines.ids_by_first_revision.range(..=revision).next_back().map(|(_, timeline_id)| *timeline_id)

@@ -2,6 +2,7 @@
 
 mod absent_members;
 mod disputes;
+mod divergence;
 mod names;
 mod restored_controllers;
 mod unresolved_volumes;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tervol_controller::api::{ApiError, ControllerRecoveryStatus, UnclaimedState, UnclaimedVolume};
+use tervol_controller::api::{ApiError, ControllerRecoveryStatus, UnclaimedState, UnclaimedVolume, VolumeQuery};
 use tervol_controller::runtime::read_surviving_state;
 use tervol_protocol::VolumeId;
 
@@ -14,6 +14,7 @@ use crate::output::{Format, create_spinner, format_table, print_line};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Servers redial new controllers within a few seconds, and report within a few more.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERED_PREFIX: &str = "recovered-";
 
 #[derive(clap::Subcommand)]
 pub enum ControllerRecoveryCommand {
@@ -94,6 +95,15 @@ async fn start_recovery(client: &Client, server_count: usize, directory: Option<
     let status = wait_for_servers(client, &format!("{server_count} servers to report"), has_reports).await?;
     let volume_count = client.api.get_status().await?.volume_count;
     print_line(format_args!("Recovered:\t{volume_count} volumes\n{}", format_recovery(&status)))?;
+    let query = VolumeQuery { search: Some(RECOVERED_PREFIX.into()), ..VolumeQuery::default() };
+    for volume in
+        client.api.search_volumes(query).await?.iter().filter(|volume| volume.name.starts_with(RECOVERED_PREFIX))
+    {
+        eprintln!(
+            "volume_id={} is called {}: another volume may have had its name later, see `tervol events`",
+            volume.volume_id, volume.name
+        );
+    }
     eprintln!(
         "Next: check `tervol grant list` and `tervol credentials list-revoked`, then run `tervol recovery admit`"
     );

@@ -2,6 +2,7 @@
 
 mod audit;
 mod connections;
+mod diverged_controllers;
 mod enforcement;
 mod export_info;
 mod false_success;

@@ -7,10 +7,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tervol_protocol::{Epoch, Learner, Member, REPLICA_COUNT, Revision, Sharing, VolumeConfig, VolumeId};
+use tervol_protocol::{
+    Epoch, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelineId, VolumeConfig, VolumeId,
+};
 
-use super::ReportedReplica;
 use super::names::NameOwners;
+use super::{Reconstruction, ReportedReplica};
 use crate::api::EventKind;
 use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name, validate_name};
 
@@ -19,6 +21,9 @@ pub(super) struct Evidence<'a> {
     /// The best first: a replica that can vote, with the highest position.
     pub replicas: Vec<&'a ReportedReplica>,
     surviving_record: Option<&'a VolumeRecord>,
+    /// The replicas that may have saved writes in another history than that of the best.
+    diverged_ids: BTreeSet<ReplicaId>,
+    reconstruction: &'a Reconstruction,
 }
 
 impl<'a> Evidence<'a> {
@@ -47,6 +52,13 @@ impl<'a> Evidence<'a> {
         entries.map(|entry| entry.config_revision).chain(config_revision).max().unwrap_or_default()
     }
 
+    /// Returns the timeline of the config with `revision`, unless that is of an older format.
+    pub fn find_timeline_id(&self, revision: Revision) -> Option<TimelineId> {
+        let stored = self.replicas.iter().map(|replica| (replica.entry.config_revision, replica.entry.timeline_id));
+        let mut positions = stored.chain(self.find_newest_config().map(|config| (config.revision, config.timeline_id)));
+        positions.find(|(found, id)| *found == revision && id.0 != 0).map(|(_, timeline_id)| timeline_id)
+    }
+
     /// Returns false if all reported replicas are empty and incomplete, and at most one member's server has yet to report.
     pub fn may_have_data(&self, state: &ClusterState) -> bool {
         let members = self.find_newest_config().into_iter().flat_map(|config| &config.members);
@@ -65,12 +77,25 @@ impl<'a> Evidence<'a> {
     }
 
     fn iter_reported_configs(&self) -> impl Iterator<Item = &'a VolumeConfig> {
-        self.replicas.iter().filter_map(|replica| replica.entry.config.as_deref())
+        let replicas = self.replicas.iter().filter(|replica| !self.diverged_ids.contains(&replica.entry.replica_id));
+        replicas.filter_map(|replica| replica.entry.config.as_deref())
     }
 
     fn find_newest_config(&self) -> Option<&'a VolumeConfig> {
         let surviving_config = self.surviving_record.map(|record| &record.config);
         surviving_config.into_iter().chain(self.iter_reported_configs()).max_by_key(|config| config.revision)
+    }
+
+    /// A restored survivor may have a higher revision than the running servers, which have refused it.
+    fn find_settings_config(&self) -> Option<&'a VolumeConfig> {
+        let newest = self.find_newest_config()?;
+        let reported = self.iter_reported_configs().max_by_key(|config| config.revision).filter(|config| {
+            self.reconstruction.timeline_checks.is_some()
+                && self.reconstruction.is_unknown_to_survivor(config.timeline_id, config.revision)
+                && config.revision.get_generation() == newest.revision.get_generation()
+                && self.replicas[0].entry.config.as_deref() == Some(config)
+        });
+        reported.or(Some(newest))
     }
 
     /// Returns the newest config, if a server runs with it and no replica has seen a later epoch.
@@ -92,6 +117,7 @@ impl<'a> Evidence<'a> {
         for &replica in &self.replicas {
             let is_related = replica.entry.sealed_epoch.get_election_count() >= position.epoch.get_election_count()
                 && replica.entry.applied <= position
+                && !self.diverged_ids.contains(&replica.entry.replica_id)
                 && related.iter().all(|other| other.server_id != replica.server_id);
             related.extend((is_related || related.is_empty()).then_some(replica));
         }
@@ -128,6 +154,7 @@ impl<'a> Evidence<'a> {
         let absent_member_count = config.map_or(0, |config| self.count_absent_members(state, config));
         voter_count >= 2
             && absent_member_count < 2
+            && self.diverged_ids.is_empty()
             && stored.is_none_or(|(_, membership)| self.has_saved_writes(state, membership))
             && !state.reconstruction.purged_volume_ids.contains(&best.entry.volume_id)
             && self.replicas.iter().all(|replica| replica.entry.applied <= best.entry.last_position)
@@ -165,7 +192,7 @@ impl<'a> Evidence<'a> {
                 config.learners.push(Learner { location, session_id: None, source: None, recopy_regions: None });
             }
         }
-        if let Some(previous) = self.find_newest_config() {
+        if let Some(previous) = self.find_settings_config() {
             config.limits = previous.limits;
             config.disputes = previous.disputes.clone();
             config.is_multi_writer = previous.is_multi_writer;
@@ -187,7 +214,14 @@ impl ClusterState {
     pub(super) fn collect_evidence(&self, volume_id: VolumeId) -> Evidence<'_> {
         let mut replicas = Vec::from_iter(self.reconstruction.unclaimed_replicas.get(&volume_id).into_iter().flatten());
         replicas.sort_by_key(|replica| Reverse((replica.entry.can_vote, replica.entry.last_position)));
-        Evidence { replicas, surviving_record: self.reconstruction.surviving_volumes.get(&volume_id) }
+        let reconstruction = &self.reconstruction;
+        let diverged_ids = reconstruction.collect_diverged_ids(&replicas);
+        Evidence {
+            replicas,
+            surviving_record: reconstruction.surviving_volumes.get(&volume_id),
+            diverged_ids,
+            reconstruction,
+        }
     }
 }
 
@@ -210,7 +244,11 @@ impl Transaction<'_> {
 
     pub(super) fn reconstruct_volume(&mut self, volume_id: VolumeId, name_owners: &NameOwners) -> Option<()> {
         let evidence = self.state.collect_evidence(volume_id);
-        let position = evidence.replicas.first()?.entry.last_position;
+        // No position in another history shows that its replica is obsolete.
+        let position = match evidence.diverged_ids.is_empty() {
+            true => evidence.replicas.first()?.entry.last_position,
+            false => Default::default(),
+        };
         let was_attached = evidence.replicas.iter().any(|replica| replica.entry.attachment_generation.0 > 0);
         let is_confirmed = evidence.is_confirmed(self.state);
         let config = evidence.build_config(self.state)?;
@@ -259,7 +297,11 @@ impl Transaction<'_> {
             record.mark_deleted(former_name, self.recover_retention(&name), gateways);
             return former_name.to_owned();
         }
-        let is_reserved = |name: &String| name_owners.get(name).is_some_and(|owner_id| *owner_id != volume_id);
+        let withheld_name = self.withhold_ambiguous_name(volume_id, &name, name_owners).then(|| name.clone());
+        let is_reserved = |name: &String| {
+            withheld_name.as_ref() == Some(name)
+                || name_owners.get(name).is_some_and(|owner| owner.volume_id != volume_id)
+        };
         while validate_name(&name).is_err() || is_reserved(&name) || self.state.volume_ids_by_name.contains_key(&name) {
             name = format!("recovered-{}", self.allocate_id());
         }

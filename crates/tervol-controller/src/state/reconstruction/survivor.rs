@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{TimelineId, VolumeId};
+use tervol_protocol::{Revision, TimelineId, VolumeId};
 
 use super::RecoveryCommand;
 use crate::api::{RebuildLimits, RetentionSettings, ServerMode, SpaceLimits};
@@ -25,6 +25,8 @@ pub struct SurvivingSettings {
     fenced_names: BTreeSet<String>,
     #[serde(default)]
     timeline_ids: BTreeSet<TimelineId>,
+    #[serde(default)]
+    timeline_ends: Vec<(TimelineId, Revision)>,
 }
 
 impl ClusterState {
@@ -42,6 +44,7 @@ impl ClusterState {
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
             fenced_names: fenced_names.cloned().collect(),
             timeline_ids: self.iter_timeline_ids().collect(),
+            timeline_ends: self.iter_timeline_ends().collect(),
         };
         // The volumes that an earlier recovery left unresolved still own their names and grants.
         let records: Vec<_> =
@@ -70,6 +73,10 @@ impl Transaction<'_> {
         self.state.limits_version += 1;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
         self.state.reconstruction.surviving_timeline_ids.clone_from(&settings.timeline_ids);
+        let checks = &mut self.state.reconstruction.timeline_checks;
+        if checks.is_some() || !settings.timeline_ends.is_empty() {
+            checks.get_or_insert_default().surviving_timeline_ends = settings.timeline_ends.iter().copied().collect();
+        }
         self.state.reconstruction.fenced_names.extend(settings.fenced_names.iter().cloned());
         Some(())
     }

@@ -59,3 +59,15 @@ fn record_token_with_the_effect_of_its_request() {
     }
     assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 200);
 }
+
+#[test]
+fn suppress_retry_within_8192_tokens() {
+    let mut fixture = Fixture::new(3);
+    let build_request = |period_seconds| {
+        AdminRequest::SetRetention(RetentionSettings { period_seconds }).with_token(Some(period_seconds))
+    };
+    for period_seconds in (1..=8192).chain([1]) {
+        fixture.execute(build_request(period_seconds)).unwrap();
+    }
+    assert_eq!(fixture.core.get_state().get_retention_settings().period_seconds, 8192);
+}

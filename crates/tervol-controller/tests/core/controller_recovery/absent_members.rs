@@ -101,3 +101,33 @@ fn prefer_stored_members_to_those_of_an_older_directory() {
     let entry = add_membership(build_entry(1, 5), 30, &[10, 11], &[]);
     assert_eq!(find_unclaimed_state(&recover_with_members([8, 9, 10], &[entry.clone(), entry])), None);
 }
+
+/// Both backups have kept running and have every write. The primary's server reports without its disk.
+#[test]
+fn keep_holder_of_accepted_volume_without_lost_write() {
+    let config = Fixture::with_volume(3).0.get_config();
+    let mut fixture = Fixture::new(3);
+    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 3 };
+    fixture.commit(Command::Recover(start));
+    for &ReplicaLocation { server_id, replica_id, .. } in config.iter_locations() {
+        let entry = InventoryEntry {
+            replica_id,
+            volume_id: config.volume_id,
+            config: Some(config.clone().into()),
+            config_revision: config.revision,
+            membership: Some(Box::new((&config).into())),
+            ..build_entry(1, 5)
+        };
+        let replicas = Vec::from_iter((config.primary.unwrap().replica_id != replica_id).then_some(entry));
+        let inventory = Inventory { boot_id: BootId(1), generation: GENERATION, replicas };
+        fixture.commit(Command::Recover(RecoveryCommand::RecordInventory { server_id, inventory }));
+    }
+    assert_eq!(list_unclaimed_states(&fixture), [UnclaimedState::Unconfirmed]);
+    fixture.commit(Command::Recover(RecoveryCommand::AcceptVolume { volume_id: config.volume_id }));
+    let attachment = fixture.get_config().attachment;
+    let check_attachment = || {
+        assert!(attachment == config.attachment, "the acceptance has ended the attachment");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("has ended the attachment", check_attachment).unwrap();
+}

@@ -202,12 +202,55 @@ fn give_no_name_to_purged_volume_without_restored_directory() {
         timeline_id: TimelineId(timeline_id),
         ..build_entry(1, 5)
     });
-    let owner_id = recover_state(None, &entries).find_volume("db").map(|record| record.config.volume_id);
-    let check_owner = || {
-        assert!(owner_id != Some(VolumeId(1)), "the purged volume has the name");
-        Ok(())
-    };
-    tervol_harness::known_issue::expect_known_failure("the purged volume has the name", check_owner).unwrap();
+    let mut state = recover_state(None, &entries);
+    assert!(state.find_volume("db").is_none(), "the order of the timelines is unknown, but a volume has the name");
+    assert_eq!(state.get_volumes().len(), 2);
+    assert_eq!(state.get_events().iter().filter(|event| event.detail.contains("does not get its name")).count(), 2);
+    create_volume(&mut state);
+    assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));
+}
+
+fn build_name_claim((id, revision, timeline_id): (u64, u64, u64)) -> InventoryEntry {
+    InventoryEntry {
+        volume_id: VolumeId(id),
+        config_revision: Revision(revision),
+        timeline_id: TimelineId(timeline_id),
+        ..build_entry(1, 5)
+    }
+}
+
+#[test]
+fn withhold_ambiguous_name_from_volume_that_is_confirmed_later() {
+    for claims in [[(1, 1004, 1000), (101, 105, 101)], [(101, 105, 101), (1, 1004, 1000)]] {
+        let entries = claims.map(build_name_claim);
+        let mut state = start_recovery(None, 2);
+        report_entries(&mut state, 0..1, &entries[..1]);
+        report_entries(&mut state, 1..3, &entries);
+        assert!(state.get_volumes().len() == 2 && state.find_volume("db").is_none(), "claims={claims:?}");
+    }
+}
+
+#[test]
+fn give_name_to_successor_despite_one_replica_from_an_earlier_timeline() {
+    let entries = [(101, 105, 101), (1, 5, 100)].map(build_name_claim);
+    let mut state = start_recovery(None, 3);
+    report_entries(&mut state, 0..1, &entries);
+    report_entries(&mut state, 1..3, &entries[..1]);
+    assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(101));
+}
+
+/// The survivor was restored, and has deleted its volume again after running it in timeline 1000.
+#[test]
+fn give_no_name_to_volume_that_restored_directory_retains() {
+    let mut survivor = Fixture::new(3).core.get_state().clone();
+    survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
+    let volume_id = create_volume(&mut survivor);
+    let config_revision = survivor.get_volumes()[&volume_id].config.revision;
+    survivor.apply(&Command::RetainVolume { volume_id, config_revision, with_snapshots: false });
+    let entries = [(volume_id.0, config_revision.0, 1000), (101, 105, 101)].map(build_name_claim);
+    let mut state = recover_state(Some(&survivor), &entries);
+    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+    assert!(state.get_volumes().len() == 2 && state.find_volume("db").is_none());
 }
 
 /// The replicas of the survivor's deleted volume have the name "db" in timeline 1001, which the survivor lacks.
@@ -234,4 +277,22 @@ fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
         state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
         assert_eq!(state.find_volume("db").unwrap().config.volume_id, expected);
     }
+}
+
+/// The survivor was restored from a copy of running controllers, whose timeline 100 went on to reuse the name.
+#[test]
+fn give_name_to_volume_from_lost_end_of_known_timeline() {
+    let mut survivor = Fixture::new(3).core.get_state().clone();
+    survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(100) });
+    let volume_id = create_volume(&mut survivor);
+    let other_id = survivor.get_revision().0 + 1;
+    survivor.apply(&Command::StartTimeline { timeline_id: TimelineId(1000) });
+    for _ in 0..10 {
+        add_grant(&mut survivor, "db");
+        survivor.apply(&Command::RemoveGrant { gateway_id: GatewayId::from_name(TENANT), pattern: "db".into() });
+    }
+    let entries = [(volume_id.0, survivor.get_revision().0, 1000), (other_id, other_id + 4, 100)].map(build_name_claim);
+    let mut state = recover_state(Some(&survivor), &entries);
+    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+    assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(other_id));
 }

@@ -1,0 +1,62 @@
+//! Whether a volume's replicas have continued under both restored controllers and those that the restore has lost.
+//!
+//! Neither the revisions nor the log positions of two such histories are comparable. No header names the ancestors of its
+//! timeline, so only configs that a single history cannot contain show the divergence.
+
+use std::collections::BTreeSet;
+
+use tervol_protocol::{InventoryEntry, ReplicaId, Revision, TimelineId};
+
+use super::{Reconstruction, ReportedReplica};
+
+fn iter_replica_ids(entry: &InventoryEntry) -> impl Iterator<Item = ReplicaId> {
+    entry.membership.iter().flat_map(|stored| stored.member_ids.iter().chain(&stored.learner_ids)).copied()
+}
+
+impl Reconstruction {
+    pub(super) fn is_known_to_survivor(&self, timeline_id: TimelineId, revision: Revision) -> bool {
+        let end = self.timeline_checks.as_ref().and_then(|checks| checks.surviving_timeline_ends.get(&timeline_id));
+        self.surviving_timeline_ids.contains(&timeline_id) && end.is_none_or(|end| revision <= *end)
+    }
+
+    /// Returns false without a surviving state, and for the ID 0 of older formats.
+    pub(super) fn is_unknown_to_survivor(&self, timeline_id: TimelineId, revision: Revision) -> bool {
+        timeline_id.0 != 0
+            && !self.surviving_timeline_ids.is_empty()
+            && !self.is_known_to_survivor(timeline_id, revision)
+    }
+
+    /// Returns those of `replicas` whose history is not that of the first, if they may have saved a write in it.
+    pub(super) fn collect_diverged_ids(&self, replicas: &[&ReportedReplica]) -> BTreeSet<ReplicaId> {
+        let Some(best) = replicas.first().filter(|_| self.timeline_checks.is_some()) else { return BTreeSet::new() };
+        let entries = replicas.iter().map(|replica| &replica.entry);
+        let (diverged, others): (Vec<_>, Vec<_>) = entries
+            .filter(|entry| entry.can_vote || entry.last_position.lsn.0 > 0)
+            .partition(|entry| self.have_configs_diverged(&best.entry, entry));
+        let may_have_peer = |entry: &&InventoryEntry| {
+            iter_replica_ids(entry)
+                .any(|id| id != entry.replica_id && others.iter().all(|other| other.replica_id != id))
+        };
+        let may_have_writes = diverged.iter().any(may_have_peer);
+        diverged.iter().filter(|_| may_have_writes).map(|entry| entry.replica_id).collect()
+    }
+
+    fn have_configs_diverged(&self, left: &InventoryEntry, right: &InventoryEntry) -> bool {
+        let (lower, higher) = if left.config_revision <= right.config_revision { (left, right) } else { (right, left) };
+        let (Some(lower_set), Some(higher_set)) = (&lower.membership, &higher.membership) else { return false };
+        if lower.timeline_id == higher.timeline_id
+            || lower.config_revision.get_generation() != higher.config_revision.get_generation()
+        {
+            return false;
+        }
+        // Replica IDs are revisions, and a removed replica never returns to a config.
+        let has_returned =
+            |id: ReplicaId| id.0 <= lower.config_revision.0 && iter_replica_ids(lower).all(|lower_id| lower_id != id);
+        lower_set.epoch > higher_set.epoch
+            || lower_set.epoch == higher_set.epoch
+                && lower_set.primary_id.is_some_and(|id| Some(id) != higher_set.primary_id)
+            || iter_replica_ids(higher).any(has_returned)
+            || self.is_unknown_to_survivor(lower.timeline_id, lower.config_revision)
+                && self.is_known_to_survivor(higher.timeline_id, higher.config_revision)
+    }
+}

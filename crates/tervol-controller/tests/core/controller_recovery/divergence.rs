@@ -1,0 +1,121 @@
+//! A volume whose replicas 10 and 11 have a config of timeline 101, and whose replicas 40 and 41 have one of timeline 102.
+
+use tervol_controller::ClusterState;
+
+use super::*;
+
+/// The first of `member_ids` is the primary.
+fn build_replica(id: u64, revision: u64, epoch: u64, member_ids: &[u64]) -> InventoryEntry {
+    let member_ids = Vec::from_iter(member_ids.iter().copied().map(ReplicaId));
+    let membership =
+        StoredMembership { epoch: Epoch(epoch), primary_id: Some(member_ids[0]), member_ids, learner_ids: Vec::new() };
+    InventoryEntry {
+        replica_id: ReplicaId(id),
+        config_revision: Revision(revision),
+        timeline_id: TimelineId(if id < 40 { 101 } else { 102 }),
+        membership: Some(membership.into()),
+        ..build_entry(epoch, revision)
+    }
+}
+
+/// Each argument has the revision and the epoch of one pair.
+fn build_pairs(original: (u64, u64), moved: (u64, u64)) -> Vec<InventoryEntry> {
+    let build_pair = |ids: [u64; 2], (revision, epoch)| ids.map(|id| build_replica(id, revision, epoch, &ids));
+    [build_pair([10, 11], original), build_pair([40, 41], moved)].concat()
+}
+
+fn recover_state(survivor: Option<&ClusterState>, entries: Vec<InventoryEntry>) -> ClusterState {
+    let server_count = entries.len();
+    let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+    apply_recovery(survivor.into_iter().flat_map(ClusterState::list_import_commands).chain([start]).collect(), entries)
+}
+
+fn apply_recovery(mut commands: Vec<RecoveryCommand>, entries: Vec<InventoryEntry>) -> ClusterState {
+    let mut state = Fixture::new(entries.len()).core.get_state().clone();
+    state.apply(&Command::StartTimeline { timeline_id: TimelineId(1) });
+    for ((&server_id, server), entry) in state.get_servers().iter().zip(entries) {
+        let inventory =
+            Inventory { boot_id: server.registration.boot_id, generation: GENERATION, replicas: vec![entry] };
+        commands.push(RecoveryCommand::RecordInventory { server_id, inventory });
+    }
+    commands.into_iter().for_each(|command| drop(state.apply(&Command::Recover(command))));
+    state
+}
+
+fn list_states(state: &ClusterState) -> Vec<(UnclaimedState, usize)> {
+    state.list_unclaimed_volumes().iter().map(|volume| (volume.state, volume.replica_ids.len())).collect()
+}
+
+#[test]
+fn keep_both_histories_of_volume_that_restored_controllers_have_run() {
+    // Replicas return to the config, the epoch decreases, and an epoch has two primaries.
+    for original in [(90, 3), (30, 3), (30, 2)] {
+        let mut state = recover_state(None, build_pairs(original, (50, 2)));
+        assert_eq!(list_states(&state), [(UnclaimedState::Unconfirmed, 4)], "original={original:?}");
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1) }));
+        assert_eq!(list_states(&state), [(UnclaimedState::Diverged, 2)], "original={original:?}");
+    }
+}
+
+#[test]
+fn confirm_no_volume_with_earlier_timeline_that_the_survivor_lacks() {
+    for (timeline_ids, expected) in
+        [([100, 102], (UnclaimedState::Unconfirmed, 4)), ([101, 102], (UnclaimedState::Obsolete, 2))]
+    {
+        let mut survivor = Fixture::new(3);
+        for id in timeline_ids {
+            survivor.commit(Command::StartTimeline { timeline_id: TimelineId(id) });
+            survivor.create_volume(&format!("other-{id}")).unwrap();
+        }
+        let state = recover_state(Some(survivor.core.get_state()), build_pairs((30, 1), (50, 2)));
+        assert_eq!(list_states(&state)[0], expected);
+    }
+}
+
+#[test]
+fn confirm_volume_if_restored_controllers_have_reached_one_member() {
+    let mut entries = [(10, 45, 3), (40, 50, 2), (41, 50, 2)]
+        .map(|(id, revision, epoch)| build_replica(id, revision, epoch, &[40, 41, 10]));
+    entries[0].last_position.epoch = Epoch(2);
+    entries[0].applied.epoch = Epoch(2);
+    assert_eq!(list_states(&recover_state(None, entries.into())), []);
+}
+
+#[test]
+fn replay_recovery_without_timeline_checks() {
+    let start = serde_json::from_str(r#"{"Start":{"cluster_id":7,"generation":2,"server_count":4}}"#).unwrap();
+    assert!(apply_recovery(vec![start], build_pairs((90, 3), (50, 2))).find_volume("db").is_some());
+}
+
+/// The survivor was restored, and has raised the revision although all servers refused it.
+#[test]
+fn take_settings_from_running_servers_despite_later_revision_of_restored_survivor() {
+    let mut survivor = Fixture::new(3);
+    survivor.commit(Command::StartTimeline { timeline_id: TimelineId(1000) });
+    survivor.create_volume("db").unwrap();
+    let config = VolumeConfig {
+        revision: Revision(survivor.get_config().revision.0 - 1),
+        timeline_id: TimelineId(101),
+        is_multi_writer: true,
+        ..survivor.get_config()
+    };
+    let entries = config.iter_locations().map(|location| InventoryEntry {
+        replica_id: location.replica_id,
+        volume_id: config.volume_id,
+        config: Some(config.clone().into()),
+        ..build_entry(1, 5)
+    });
+    let state = recover_state(Some(survivor.core.get_state()), entries.collect());
+    assert!(state.find_volume("db").unwrap().config.is_multi_writer);
+}
+
+/// A guest has written to the original pair under restored controllers. A pair that was only replaced reports the same.
+#[test]
+fn report_writes_under_restored_controllers_with_lower_epoch() {
+    let states = list_states(&recover_state(None, build_pairs((30, 2), (50, 3))));
+    let check_states = || {
+        assert!(states != [(UnclaimedState::Obsolete, 2)], "replicas with saved writes are obsolete");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("replicas with saved writes are obsolete", check_states).unwrap();
+}
