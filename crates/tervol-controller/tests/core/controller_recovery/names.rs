@@ -183,13 +183,14 @@ fn give_name_to_volume_of_lost_timeline() {
         timeline_id: TimelineId(timeline_id),
         ..build_entry(1, 5)
     };
-    // With timeline 1001, the survivor is only old, and its volume has regained the name since.
-    for (timeline_id, expected) in [(1000, VolumeId(101)), (1001, volume_id)] {
+    // Timeline 1001 has either restored the survivor's volume, or belongs to restored controllers that lack its deletion.
+    for (timeline_id, expected) in [(1000, Some(VolumeId(101))), (1001, None)] {
         let entries = [build_claim(VolumeId(101), 101), build_claim(volume_id, timeline_id)];
         let mut state = recover_state(Some(&survivor), &entries);
         // The reported replica IDs are not those of the surviving config.
         state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
-        assert_eq!(state.find_volume("db").unwrap().config.volume_id, expected);
+        assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), expected);
+        assert_eq!(state.get_volumes().len(), 2);
     }
 }
 
@@ -268,14 +269,16 @@ fn rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name() {
         timeline_id: TimelineId(timeline_id),
         ..build_entry(1, 5)
     };
-    // Timeline 1001 is that of restored controllers in the first case, and undoes the deletion in the others.
+    // Timeline 1001 is that of restored controllers in the first case, and undoes the deletion in the third.
+    // In the second, it may be either.
     for (revision_offset, other_timeline_id, expected) in
-        [(1, 1000, other_id), (9, 1000, volume_id), (9, 1001, volume_id)]
+        [(1, 1000, Some(other_id)), (9, 1000, None), (9, 1001, Some(volume_id))]
     {
         let entries = [build_claim(volume_id, revision_offset, 1001), build_claim(other_id, 5, other_timeline_id)];
         let mut state = recover_state(Some(&survivor), &entries);
         state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
-        assert_eq!(state.find_volume("db").unwrap().config.volume_id, expected);
+        assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), expected);
+        assert_eq!(state.get_volumes().len(), 2);
     }
 }
 
