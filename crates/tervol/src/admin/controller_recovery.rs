@@ -29,7 +29,7 @@ pub enum ControllerRecoveryCommand {
     },
     /// Show the servers that have reported, and the replicas that belong to no volume yet
     Status(Format),
-    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery
+    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or that used an accepted one
     Admit {
         #[arg(required = true, value_name = "GATEWAY")]
         gateways: Vec<String>,
@@ -70,6 +70,7 @@ impl ControllerRecoveryCommand {
                     api.accept_unconfirmed_volume(volume.volume_id).await?;
                     print_line(format_args!("Accepted {}", volume.name))?;
                 }
+                eprintln!("Next: stop their guests, then run `tervol volume attach` for each volume");
             }
             Self::Discard { volume_ids, obsolete } => {
                 for volume in select_volumes(client, &volume_ids, obsolete).await? {

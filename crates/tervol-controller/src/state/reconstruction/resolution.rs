@@ -275,6 +275,10 @@ impl Transaction<'_> {
         if was_attached || self.state.has_timeline() {
             record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
         }
+        // An earlier admission does not cover the guest that loses its attachment now.
+        if !is_confirmed && self.state.reconstruction.timeline_checks.is_some() {
+            self.state.reconstruction.admitted_gateways.iter().for_each(|id| record.fences.add_fence(*id));
+        }
         self.start_synchronization(&mut record);
         let name = self.assign_recovered_name(&mut record, name_owners);
         if self.state.has_timeline() {

@@ -299,3 +299,15 @@ fn give_name_to_volume_from_lost_end_of_known_timeline() {
     state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
     assert_eq!(state.find_volume("db").unwrap().config.volume_id, VolumeId(other_id));
 }
+
+#[test]
+fn fence_admitted_gateway_from_volume_that_is_accepted_later() {
+    let mut state = start_recovery(None, 1);
+    report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
+    state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
+    let mut confirmed_state = state.clone();
+    report_entries(&mut confirmed_state, 1..3, &[build_entry(1, 5)]);
+    attach_volume(&mut confirmed_state).unwrap();
+    state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1) }));
+    assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));
+}
