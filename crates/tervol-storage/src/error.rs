@@ -89,6 +89,10 @@ pub enum ExportError {
         "the replica of volume_name={volume_name:?} is incomplete: its rebuild has not finished, or its index is damaged"
     )]
     Incomplete { volume_name: String },
+    #[error(
+        "the replica of volume_name={volume_name:?} has an unfinished import, so only its snapshots are consistent"
+    )]
+    UnfinishedImport { volume_name: String },
     #[error("cannot write output={}: {source}", output.display())]
     Output { output: PathBuf, source: io::Error },
 }

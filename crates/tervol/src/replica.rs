@@ -56,9 +56,9 @@ impl ReplicaCommand {
             };
             tervol_storage::export_replica(&data_directory, request, &image_path, report_progress).map_err(|error| {
                 let condition = match error {
-                    ExportError::Incomplete { .. } | ExportError::Read(ReadError::Damaged { .. }) => {
-                        " without --salvage"
-                    }
+                    ExportError::Incomplete { .. }
+                    | ExportError::UnfinishedImport { .. }
+                    | ExportError::Read(ReadError::Damaged { .. }) => " without --salvage",
                     ExportError::Shard { .. } if !salvage => " without --salvage",
                     ExportError::AmbiguousReplica { .. } => " without --replica-id",
                     _ => "",
@@ -78,6 +78,9 @@ impl ReplicaCommand {
         }
         if !summary.is_complete {
             eprintln!("warning: this replica is incomplete, so any block may be outdated or zero");
+        }
+        if summary.has_unfinished_import {
+            eprintln!("warning: this replica has an unfinished import, so any block may be from before it");
         }
         for byte_range in &summary.damaged_byte_ranges {
             eprintln!("warning: byte_range={byte_range:?} is damaged, and is zero in the image");

@@ -36,6 +36,8 @@ pub struct ExportSummary {
     pub is_suspect: bool,
     /// If false, any block may be missing or outdated.
     pub is_complete: bool,
+    /// The image may mix the content from before an import with that of its stream.
+    pub has_unfinished_import: bool,
     /// Ascending by offset.
     pub damaged_byte_ranges: Vec<Range<u64>>,
 }
@@ -59,11 +61,19 @@ pub fn export_replica(
         (_, Some(error)) if !request.should_salvage => return Err(error),
         (selection, _) => selection?,
     };
+    if has_unfinished_import(replica, request) && !request.should_salvage {
+        return Err(ExportError::UnfinishedImport { volume_name: request.volume_name.to_owned() });
+    }
     let file = File::options().write(true).create_new(true).mode(0o600).open(output);
     let file = file.map_err(|source| ExportError::Output { output: output.to_owned(), source })?;
     let export = write_image(&shard.store, replica, request, &file, output, report_progress);
     // A partial image must not be mistaken for a complete one.
     run_until(&shard.directory, &shard.queue, export).inspect_err(|_| drop(std::fs::remove_file(output)))
+}
+
+/// An import changes no snapshot.
+fn has_unfinished_import(replica: &StoredReplica, request: ExportRequest) -> bool {
+    replica.header.has_unfinished_import && request.snapshot.is_none()
 }
 
 /// Returns the shards that can be opened, and the error of the first one that cannot. Fails if none can.
@@ -238,6 +248,7 @@ async fn write_image(
         data_bytes: writer.data_bytes,
         is_suspect: replica.header.is_suspect,
         is_complete: replica.coverage.is_complete,
+        has_unfinished_import: has_unfinished_import(replica, request),
         damaged_byte_ranges: writer.damaged_byte_ranges,
     })
 }

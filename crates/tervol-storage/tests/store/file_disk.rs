@@ -221,3 +221,25 @@ async fn export_one_of_two_replicas_only_by_its_id() {
     assert!(matches!(export_by_id(Some(LEARNER)), Err(ExportError::UnknownReplica { .. })));
     assert_eq!(export_by_id(Some(other_id)).unwrap().position.lsn, Lsn(0));
 }
+
+#[tokio::test]
+async fn export_head_of_unfinished_import_only_with_salvage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, output) = (directory.path().join("data"), directory.path().join("image"));
+    write_records(FileDisk::open(&path).unwrap()).await;
+    wait_for_unlock(&path);
+    run_store(FileDisk::open(&path).unwrap(), async |store, _| {
+        let ticket = store.write_header(REPLICA, ReplicaHeader { has_unfinished_import: true, ..create_header(1) });
+        while store.get_durable_ticket() < ticket {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+    wait_for_unlock(&path);
+    let request = create_request("volume", None);
+    let export_image = |request| export_replica(&path, request, &output, |_, _| ());
+    assert!(matches!(export_image(request), Err(ExportError::UnfinishedImport { .. })));
+    assert!(export_image(ExportRequest { should_salvage: true, ..request }).unwrap().has_unfinished_import);
+    std::fs::remove_file(&output).unwrap();
+    assert!(!export_image(create_request("volume", Some(SnapshotId(4)))).unwrap().has_unfinished_import);
+}
