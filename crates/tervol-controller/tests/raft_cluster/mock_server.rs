@@ -8,16 +8,17 @@ use tervol_transport::{Network, NetworkEvent};
 
 use crate::cluster::FAILURE_TIMEOUT;
 
-/// Registers, sends heartbeats and answers seals. Its fingerprint never matches, so each heartbeat fetches the configs.
+/// Registers, sends heartbeats and answers seals. Each heartbeat fetches the configs.
 pub async fn run_mock_server(name: &'static str, mut network: Network) {
     let (boot_id, capacity_bytes, free_bytes) = (BootId(1), 1 << 40, 1 << 40);
     let mut heartbeats = tokio::time::interval(FAILURE_TIMEOUT / 10);
+    let mut config_fingerprint = 0;
     loop {
         let (mut events, mut requests) = (Vec::new(), Vec::new());
         tokio::select! {
                    () = network.receive_events(&mut events) => {}
                    _ = heartbeats.tick() => requests.push(ControlRequest::Heartbeat(Heartbeat {
-                       boot_id, has_assignments: false, config_fingerprint: 0, wal_positions: 0.into(),
+                       boot_id, has_assignments: false, config_fingerprint, wal_positions: 0.into(),
                        space: SpaceReport { capacity_bytes, free_bytes, ..SpaceReport::default() },
                        is_disk_stalled: false, volumes: Vec::new(), unconfirmed_volumes: Vec::new(),
         telemetry: None, holdings: Default::default(),
@@ -44,6 +45,7 @@ pub async fn run_mock_server(name: &'static str, mut network: Network) {
                     }))
                 }
                 ControlCommand::Assignments { configs, .. } => {
+                    config_fingerprint = configs.iter().fold(0, |sum, config| sum ^ config.compute_fingerprint());
                     for config in configs.iter().filter(|config| config.primary.is_none()) {
                         let location =
                             config.iter_locations().find(|location| location.server_id == ServerId::from_name(name));
