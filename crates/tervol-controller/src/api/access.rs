@@ -23,3 +23,6 @@ pub struct RevocationEntry {
     /// A serial is the time of issue in microseconds since 1970.
     pub min_serial: u64,
 }
+
+/// In the response to the removal of a grant, if a deleted volume had it. The list of grants omits those.
+pub const RETAINED_GRANT_HEADER: &str = "tervol-retained-grant";

@@ -2,11 +2,11 @@
 
 use std::error::Error;
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder, Response};
 use tervol_protocol::Revocation;
 
 use super::{ApiClient, ClientError, READ_TIMEOUT};
-use crate::api::{ApiError, GatewayGrants, RevocationEntry};
+use crate::api::{ApiError, GatewayGrants, IdempotencyQuery, RETAINED_GRANT_HEADER, RevocationEntry};
 use crate::state::validate_grant;
 
 impl ApiClient {
@@ -23,9 +23,23 @@ impl ApiClient {
 
     /// Succeeds also if there is no such grant, because an attempt whose response was lost may have removed it.
     pub async fn remove_grant(&self, gateway: &str, pattern: &str, is_forced: bool) -> Result<(), ClientError> {
+        self.remove_unlisted_grant(gateway, pattern, is_forced).await.map(drop)
+    }
+
+    /// Like [`Self::remove_grant`], and returns whether the last attempt has removed the grant of a deleted volume.
+    pub async fn remove_unlisted_grant(
+        &self,
+        gateway: &str,
+        pattern: &str,
+        is_forced: bool,
+    ) -> Result<bool, ClientError> {
         let path = format_grant_path(gateway, pattern)?;
-        match self.send_with_token(Method::DELETE, &path, |request| request.query(&[("is_forced", is_forced)])).await {
-            Err(ClientError::Api(ApiError::UnknownGrant { .. })) => Ok(()),
+        let query = IdempotencyQuery { idempotency_token: Some(rand::random()) };
+        let add_query = |request: RequestBuilder| request.query(&[("is_forced", is_forced)]).query(&query);
+        let has_header =
+            |response: Response| std::future::ready(Ok(response.headers().contains_key(RETAINED_GRANT_HEADER)));
+        match self.send_to_leader(Method::DELETE, &path, add_query, has_header).await {
+            Err(ClientError::Api(ApiError::UnknownGrant { .. })) => Ok(false),
             result => result,
         }
     }

@@ -14,6 +14,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
@@ -94,6 +95,24 @@ impl Peers {
         causes
             .filter_map(|cause| cause.downcast_ref::<io::Error>())
             .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    /// Must precede a command that earlier builds of this format cannot decode, because it would block the log otherwise.
+    /// Those builds lack the method that this calls.
+    pub async fn validate_upgraded_quorum(&self, leader_name: &str) -> Result<(), ApiError> {
+        let followers = self.members.iter().filter(|(_, (name, _))| name != leader_name);
+        let mut calls =
+            FuturesUnordered::from_iter(followers.map(|(id, _)| self.call::<u64>(*id, "revocation-version", &())));
+        let mut missing_count = self.members.len() / 2;
+        while missing_count > 0 {
+            let Some(result) = calls.next().await else {
+                return Err(ApiError::Timeout {
+                    condition: "a majority of the controllers to run this version".into(),
+                });
+            };
+            missing_count -= usize::from(result.is_ok());
+        }
+        Ok(())
     }
 
     pub async fn call<T: DeserializeOwned>(

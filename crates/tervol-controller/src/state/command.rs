@@ -267,6 +267,11 @@ pub enum Command {
         revision: Revision,
         disputes: Vec<tervol_protocol::Dispute>,
     },
+    /// Like `RemoveGrant`, but also for the deleted volumes that were called `name`.
+    RemoveRetainedGrants {
+        gateway: String,
+        name: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]

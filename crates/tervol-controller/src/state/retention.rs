@@ -147,6 +147,15 @@ impl ClusterState {
         self.retention.volume_ids.range(first_id..).filter_map(|(id, _)| self.find_retained_item(*id))
     }
 
+    /// Returns the deleted volumes that were called `name`, and whose restoration would grant them to `gateway`.
+    pub(crate) fn list_retained_grants(&self, gateway: &str, name: &str) -> Vec<VolumeId> {
+        let has_grant = |record: &&VolumeRecord| {
+            record.deletion.as_ref().is_some_and(|deletion| deletion.gateways.iter().any(|other| other == gateway))
+                && parse_deleted_name(&record.config.name) == Some(name)
+        };
+        self.volumes.values().filter(has_grant).map(|record| record.config.volume_id).collect()
+    }
+
     pub(crate) fn validate_restoration(&self, retention_id: u64, name: &str) -> Result<&VolumeRecord, ApiError> {
         super::validate_name(name)?;
         let item = self.find_retained_item(retention_id).filter(|item| item.snapshot.is_none());
@@ -225,6 +234,16 @@ impl Transaction<'_> {
         for gateway in deletion.gateways {
             self.add_grant(GatewayId::from_name(&gateway), &gateway, name);
         }
+        Some(())
+    }
+
+    pub(super) fn remove_retained_grants(&mut self, gateway: &str, name: &str) -> Option<()> {
+        for volume_id in self.state.list_retained_grants(gateway, name) {
+            self.state.volumes.get_mut(&volume_id)?.deletion.as_mut()?.gateways.retain(|other| other != gateway);
+            let detail = format!("gateway={gateway} deleted volume_id={volume_id}");
+            self.log_event(EventKind::GrantRemoved, Some(name), None, detail);
+        }
+        self.remove_grant(GatewayId::from_name(gateway), name);
         Some(())
     }
 

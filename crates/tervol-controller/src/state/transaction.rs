@@ -58,6 +58,7 @@ impl Transaction<'_> {
             }
             Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
             Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
+            Command::RemoveRetainedGrants { gateway, name } => self.remove_retained_grants(gateway, name),
             Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
             Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {
                 self.start_snapshot_operation(*volume_id, *previous_operation_id, command)

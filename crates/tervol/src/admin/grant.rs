@@ -58,19 +58,22 @@ async fn remove_grants(client: &Client, gateway: &str, patterns: &[String], is_f
     let grants = client.api.list_grants().await?.into_iter().find(|grants| grants.gateway == gateway);
     let mut granted = grants.map(|grants| grants.patterns).unwrap_or_default();
     let mut failures = Vec::new();
-    for pattern in patterns.iter().filter(|pattern| !granted.contains(pattern)) {
+    let (listed_patterns, unlisted_patterns): (Vec<_>, Vec<_>) =
+        patterns.iter().partition(|pattern| granted.contains(pattern));
+    for pattern in unlisted_patterns {
         let message = format!("gateway {gateway:?} has no grant {pattern:?}; its grants are {granted:?}");
         // An earlier command may have stored the removal and then failed. This request completes it.
-        failures.push(match client.api.remove_grant(gateway, pattern, false).await {
-            Ok(()) => Error::msg(message),
-            Err(error) => Error::from(error).context(message),
-        });
+        match client.api.remove_unlisted_grant(gateway, pattern, false).await {
+            Ok(true) => print_line(format_args!("Removed {pattern} from {gateway}"))?,
+            Ok(false) => failures.push(Error::msg(message)),
+            Err(error) => failures.push(Error::from(error).context(message)),
+        }
     }
     if !failures.is_empty() {
         return report_failures(failures);
     }
     granted.retain(|pattern| !patterns.contains(pattern));
-    for pattern in patterns {
+    for pattern in listed_patterns {
         // An unreachable server of one volume must not prevent the removal of the other grants.
         if let Err(error) = client.api.remove_grant(gateway, pattern, is_forced).await {
             let error = Error::from(error);

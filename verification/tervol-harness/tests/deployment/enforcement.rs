@@ -257,3 +257,18 @@ fn fail_removal_of_unused_grant_that_two_members_have_not_received() -> Result<(
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn remove_grant_of_deleted_volume() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    for line in ["grant add h1 db", "grant add h2 db", "volume delete db", "grant remove h1 db"] {
+        run_line(&cluster, line)?;
+    }
+    assert_error(run_line(&cluster, "grant remove h1 db"), "has no grant");
+    run_line(&cluster, "volume restore db --as private")?;
+    let grants = run_line(&cluster, "grant list")?;
+    assert!(!grants.contains("h1") && grants.contains("h2"), "grants={grants:?}");
+    cluster.close();
+    Ok(())
+}

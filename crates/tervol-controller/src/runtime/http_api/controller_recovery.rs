@@ -62,6 +62,7 @@ async fn start_controller_recovery(
         let (locked, now) = context.shared.lock();
         locked.core.read_status(now)?.plan_controller_recovery(surviving_state.as_ref(), query.server_count)?
     };
+    context.peers.validate_upgraded_quorum(&context.name).await?;
     let mut commands = surviving_state.map(|state| state.list_import_commands()).unwrap_or_default();
     commands.push(start_command);
     commit_in_order(&context, commands).await

@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
 use super::idempotency::{bind_token, commit_once};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
-use crate::api::{ApiError, GatewayGrants, TokenQuery};
+use crate::api::{ApiError, GatewayGrants, RETAINED_GRANT_HEADER, TokenQuery};
 use crate::state::validate_grant;
 use crate::{ClusterState, Command, VolumeRecord};
 
@@ -81,8 +81,23 @@ async fn remove_grant(
         let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
         ApiError::check_affected_guests(volumes)?;
     }
-    let command = has_grant.then(|| Command::RemoveGrant { gateway_id, pattern: pattern.clone() });
-    commit_once(&context, token, command).await?;
+    let is_retained = |state: &ClusterState| !is_repeated && !state.list_retained_grants(&gateway, &pattern).is_empty();
+    let remove_retained_grants = async |token| {
+        context.peers.validate_upgraded_quorum(&context.name).await?;
+        let command = Command::RemoveRetainedGrants { gateway: gateway.clone(), name: pattern.clone() };
+        commit_once(&context, token, Some(command)).await
+    };
+    let has_retained_grant = read_state(&context, is_retained).await?;
+    if has_retained_grant {
+        remove_retained_grants(token).await?;
+    } else {
+        let command = has_grant.then(|| Command::RemoveGrant { gateway_id, pattern: pattern.clone() });
+        commit_once(&context, token, command).await?;
+        // A deletion may have preceded the command.
+        if read_state(&context, is_retained).await? {
+            remove_retained_grants(None).await?;
+        }
+    }
     release_volumes(&context, &gateway, ReleaseScope::Ungranted).await?;
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
@@ -104,7 +119,9 @@ async fn remove_grant(
         }
     };
     read_state(&context, list_affected_volumes).await?.wait_for_enforcement(&context, "removal").await?;
-    if has_grant || is_repeated {
+    if has_retained_grant {
+        Ok(([(RETAINED_GRANT_HEADER, "removed")], Json(())).into_response())
+    } else if has_grant || is_repeated {
         Ok(Json(()).into_response())
     } else {
         Err(ApiError::UnknownGrant { gateway, pattern })
