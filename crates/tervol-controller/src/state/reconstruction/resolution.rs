@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tervol_protocol::{
-    Epoch, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelineId, VolumeConfig, VolumeId,
+    Epoch, InventoryEntry, Learner, Member, REPLICA_COUNT, ReplicaId, Revision, Sharing, TimelineId, VolumeConfig,
+    VolumeId,
 };
 
 use super::names::NameOwners;
@@ -66,10 +67,32 @@ impl<'a> Evidence<'a> {
             || members.filter(|member| state.is_inventory_required(member.location.server_id)).count() >= 2
     }
 
+    /// Returns a timeline in which the primary, or two replicas, know the last writer and have no unfinished import.
+    fn find_timeline_without_import(&self) -> Option<TimelineId> {
+        let best = &self.replicas.first().filter(|_| self.reconstruction.timeline_checks.is_some())?.entry;
+        let entries = self.replicas.iter().map(|replica| &replica.entry).filter(|entry| {
+            !entry.has_unfinished_import
+                && entry.attachment_generation == best.attachment_generation
+                && entry.config_revision.0 >= best.attachment_generation.0.max(1)
+        });
+        let is_witnessed = |entry: &&InventoryEntry| {
+            entry.membership.as_ref().is_some_and(|membership| membership.primary_id == Some(entry.replica_id))
+                || entries.clone().filter(|other| other.timeline_id == entry.timeline_id).count() >= 2
+        };
+        entries.clone().find(is_witnessed).map(|entry| entry.timeline_id)
+    }
+
     /// The surviving record decides only if all headers are of an older format.
     fn has_unfinished_import(&self) -> bool {
         let mut entries = self.replicas.iter().map(|replica| &replica.entry);
-        let header_mark = entries.clone().map(|entry| (entry.config_revision, entry.has_unfinished_import)).max();
+        // A mark in another timeline is then of an import that has written nothing, or one that a restore has revived.
+        let timeline_id = self.find_timeline_without_import();
+        let is_comparable = |entry: &&InventoryEntry| timeline_id.is_none_or(|id| id == entry.timeline_id);
+        let header_mark = entries
+            .clone()
+            .filter(is_comparable)
+            .map(|entry| (entry.config_revision, entry.has_unfinished_import))
+            .max();
         let read_mark = |record: &VolumeRecord| (record.config.revision, record.import_token.is_some());
         let mark = header_mark.filter(|(revision, _)| revision.0 > 0).or(self.surviving_record.map(read_mark));
         // A later attachment may be that of a guest, whose writes the rollback of an import would discard.

@@ -119,3 +119,20 @@ fn report_writes_under_restored_controllers_with_lower_epoch() {
     };
     tervol_harness::known_issue::expect_known_failure("replicas with saved writes are obsolete", check_states).unwrap();
 }
+
+/// Replica 10 was offline from the middle of an import, and restored controllers have sent it that config again.
+/// With generation 60, the last writer is instead unknown to the other replicas' config, and may be a later import.
+#[test]
+fn ignore_import_mark_of_stale_replica_in_another_timeline() {
+    for generation in [45, 60] {
+        let mut entries = [(10, 90), (40, 50), (41, 50)].map(|(id, revision)| InventoryEntry {
+            attachment_generation: AttachmentGeneration(generation),
+            ..build_replica(id, revision, 2, &[40, 41, 10])
+        });
+        // It has caught up from the primary, which still runs with the lost config.
+        let position = entries[1].last_position;
+        (entries[0].has_unfinished_import, entries[0].applied, entries[0].last_position) = (true, position, position);
+        let state = recover_state(None, entries.into());
+        assert_eq!(state.find_volume("db").unwrap().config.has_unfinished_import, generation == 60);
+    }
+}
