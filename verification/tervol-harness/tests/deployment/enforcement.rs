@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use tervol_harness::process::map_in_parallel;
 use tervol_harness::{LocalCluster, wait_until};
-use tervol_nbd::client::NbdClient;
+use tervol_nbd::client::{ClientError, NbdClient};
 
 use crate::support::*;
 
@@ -269,6 +269,31 @@ fn remove_grant_of_deleted_volume() -> Result<()> {
     run_line(&cluster, "volume restore db --as private")?;
     let grants = run_line(&cluster, "grant list")?;
     assert!(!grants.contains("h1") && grants.contains("h2"), "grants={grants:?}");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_guest_of_volume_that_is_accepted_after_admission() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let mut guest = volume.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let lost_nodes = [&cluster.list_node_names("controller")?, &cluster.list_node_names("server")?[..2]].concat();
+    lost_nodes.iter().try_for_each(|name| cluster.kill_node(name))?;
+    lost_nodes.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    lost_nodes.iter().try_for_each(|name| cluster.start_node(name))?;
+    for line in ["recovery start --server-count 3", "grant add gateway-1 *", "recovery admit gateway-1"] {
+        run_line(&cluster, line)?;
+    }
+    let status: serde_json::Value = serde_json::from_str(&run_line(&cluster, "recovery status --json")?)?;
+    run_line(&cluster, &format!("recovery accept {}", status["unclaimed_volumes"][0]["volume_id"]))?;
+    let result = guest.read_at(0, 4096).map(drop);
+    assert!(matches!(result, Err(ClientError::RequestFailed { error_code: 5 })), "expected EIO: result={result:?}");
+    assert_error(volume.connect().map(drop), "fenced");
+    drop(guest);
+    run_line(&cluster, "volume attach db --gateway gateway-1")?;
+    wait_until(TIMEOUT, || Ok(volume.connect()?.write_at(0, &[2; 4096])?))?;
     cluster.close();
     Ok(())
 }
