@@ -37,7 +37,12 @@ impl Reconstruction {
             iter_replica_ids(entry)
                 .any(|id| id != entry.replica_id && others.iter().all(|other| other.replica_id != id))
         };
-        let may_have_writes = diverged.iter().any(may_have_peer);
+        // The first replica may be alone with its config, and have the log of the others.
+        let is_diverged = |id: ReplicaId| diverged.iter().any(|entry| entry.replica_id == id);
+        let has_one_log = iter_replica_ids(&best.entry).all(|id| id == best.entry.replica_id || is_diverged(id))
+            && best.entry.membership.as_ref().is_some_and(|stored| stored.primary_id != Some(best.entry.replica_id))
+            && diverged.iter().any(|entry| entry.last_position == best.entry.last_position);
+        let may_have_writes = !has_one_log && diverged.iter().any(may_have_peer);
         diverged.iter().filter(|_| may_have_writes).map(|entry| entry.replica_id).collect()
     }
 

@@ -76,9 +76,11 @@ fn confirm_no_volume_with_earlier_timeline_that_the_survivor_lacks() {
 fn confirm_volume_if_restored_controllers_have_reached_one_member() {
     let mut entries = [(10, 45, 3), (40, 50, 2), (41, 50, 2)]
         .map(|(id, revision, epoch)| build_replica(id, revision, epoch, &[40, 41, 10]));
-    entries[0].last_position.epoch = Epoch(2);
-    entries[0].applied.epoch = Epoch(2);
-    assert_eq!(list_states(&recover_state(None, entries.into())), []);
+    for lsn in [45, 50] {
+        let position = Position { epoch: Epoch(2), lsn: Lsn(lsn) };
+        (entries[0].applied, entries[0].last_position) = (position, position);
+        assert_eq!(list_states(&recover_state(None, entries.to_vec())), [], "lsn={lsn}");
+    }
 }
 
 #[test]
