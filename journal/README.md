@@ -113,6 +113,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A killed guest's write changed a block that its successor had read](bugs/dead-writer-changes-read-block.md)
 - [A primary in a dispute's minority returned EIO indefinitely](bugs/decided-dispute-never-ended.md)
 - [An open export read a deleted snapshot from a partitioned replica](bugs/deleted-snapshot-stays-readable.md)
+- [The grant of a deleted volume could not be removed](bugs/deleted-volume-kept-its-grant.md)
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
 - [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
@@ -141,6 +142,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`grant remove` succeeded while the gateway kept writing](bugs/grant-removal-not-enforced.md)
 - [`grant remove` left the remaining grants after a timeout](bugs/grant-removal-stops-at-timeout.md)
 - [The grants of a discarded volume passed to a later one](bugs/grants-outlived-a-discarded-volume.md)
+- [A guest reconnected to an accepted volume](bugs/guest-reconnected-to-accepted-volume.md)
 - [Overlapping handshakes prevented a reload](bugs/handshakes-prevented-reload.md)
 - [A closed connection with a full queue counted as open](bugs/hangup-unnoticed-under-backpressure.md)
 - [A volume was healthy before its restarted backup was confirmed](bugs/healthy-before-confirmation.md)
@@ -198,6 +200,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A new volume took the name of an unconfirmed one](bugs/recovery-left-name-of-unconfirmed-volume-free.md)
 - [A controller recovery lost a rename that most replicas had missed](bugs/recovery-lost-a-rename.md)
 - [A controller recovery misassigned names, and lost fences, grants and import marks](bugs/recovery-lost-names-and-fences.md)
+- [A controller recovery compared revisions across timelines](bugs/recovery-merged-two-histories.md)
 - [A forced recovery lost more than its plan stated](bugs/recovery-plan-misstates-loss.md)
 - [A recovery plan omitted a block whose repair was being written](bugs/recovery-plan-omitted-block-under-repair.md)
 - [A recovery plan omitted most blocks of an unreadable disk](bugs/recovery-plan-omitted-unreadable-blocks.md)
@@ -220,6 +223,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [After a controller recovery, a returning disk made its server refuse the controllers](bugs/repeated-inventory-sealed-later-volumes.md)
 - [A replaced controller was trusted before it had caught up](bugs/replaced-controller-trusted-early.md)
 - [Replicas of a lost server were never replaced](bugs/replacements-that-never-start.md)
+- [`replica export` ignored an unfinished import](bugs/replica-export-ignored-unfinished-import.md)
 - [Servers obeyed controllers that had lost changes](bugs/replicas-deleted-by-omission.md)
 - [A `volume attach` that raced a `grant remove` left a reservation](bugs/reservation-outlives-grant-removal.md)
 - [A reserved clone never got a primary](bugs/reserved-clone-without-primary.md)

@@ -183,12 +183,12 @@ All are new, and on the page controller-recovery.
 
 | ID | Promise |
 |---|---|
-| CR1 | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
+| CR1† | With at most one server omitted or without its disk, no acknowledged write is lost; a volume in doubt needs `recovery accept` |
 | CR2 | A recovery reuses no epoch or ID, servers delete only what the controllers have removed, and old directories cannot join. **Weaker:** across a restore, IDs are only probably unique |
-| CR3 | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names. **Weaker:** the guest of a volume that needs `recovery accept` also gets EIO |
+| CR3† | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names. **Weaker:** the guest of a volume that needs `recovery accept` also gets EIO |
 | CR4 | A directory of any age supplies snapshot names, grants, revocations, modes, protection and limits |
 | CR5 | Only `retention purge` ends the retention of a volume that was deleted earlier |
-| CR6† | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID`, unless the other's servers report none of its data |
+| CR6 | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID`, unless the other's servers report none of its data. **Weaker:** if nothing orders the two, neither gets the name |
 | CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved |
 | CR8 | An unfinished import stays incomplete |
 

@@ -12,4 +12,7 @@ But the position does not survive a restart, and lacks the writes of other gatew
 
 **Cost.** The guest of an accepted volume gets `EIO` even if no write was lost.
 
-**Test.** `end_attachment_of_accepted_volume`.
+**Not fixed.** That cost remains. A volume needs an acceptance exactly if its inventories are also those of a history with a lost write, so no rule of the
+controllers can keep the guest safely. There was no second attempt.
+
+**Tests.** `end_attachment_of_accepted_volume`. `keep_holder_of_accepted_volume_without_lost_write` is an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** If the directory retains a deleted volume with that name, only the revisions decide. That applies to all volumes with the name, so that a later restoration still wins.
 
-**Cost.** If the kept directory is a restored one and retains such a volume, the order of the two timelines is unknown again.
+**Cost.** If the kept directory is a restored one and retains such a volume, the order of the two timelines is unknown again, and neither volume gets the name.
 
 **Test.** `rank_by_revision_if_survivor_has_deleted_a_volume_with_the_name`.

@@ -8,6 +8,10 @@
 
 **Cost.** Up to one config per server for each removal of a wildcard.
 
-**Limit.** The command does not wait until the replicas have stored that config, and a purge of the volume removes the evidence.
+**Second fix.** The command succeeded although no replica had that config. It now waits until fewer than two members of each volume lack it, and one has it
+(`fail_removal_of_unused_grant_that_two_members_have_not_received`). That takes a heartbeat, and fails after 10 s while such a volume is unavailable.
+
+**Limit.** A heartbeat shows that the config is applied, and its WAL entry may still be in flight. A purge of the volume removes the evidence.
+A lost purge, added grant or server mode stays undetected, as the manual says: no replica stores them. No fix was attempted.
 
 **Test.** `refuse_controllers_that_lack_the_removal_of_an_unused_grant`.

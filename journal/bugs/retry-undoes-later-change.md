@@ -14,3 +14,6 @@ and `set-primary`.
 
 **Tests.** In `raft_cluster`: `keep_grant_removed_after_retried_addition`, `keep_later_grant_after_retried_removal`, `keep_restored_volume_after_retried_deletion`
 and `keep_later_cluster_settings_after_retries`. In `core`: `repeat_interrupted_handover_only_if_its_target_has_lost` and `record_token_with_the_effect_of_its_request`.
+
+**Limit.** A retry after 8,192 other tokens executes again, as the API's manual says (`suppress_retry_within_8192_tokens` checks the bound). Clients choose arbitrary tokens,
+so a bounded state cannot tell a forgotten one from a new one.

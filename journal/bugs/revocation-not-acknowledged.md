@@ -13,8 +13,10 @@ The first version of this fix let a node skip a pushed entry and acknowledge it,
 
 **Cost.** Three small messages per node for each revocation and each change of the leader. While one of those nodes is down, the command fails after 10 s.
 
-**Not fixed.** A partitioned node cannot learn of a revocation. That of a server or a controller does not wait for it: every node is affected, so one dead node
-would fail each such command. `refuse_revoked_server_on_partitioned_server` is an expected failure.
+**Second fix.** The revocation of a server or a controller did not wait. It now waits for all servers that are not removed, and all gateways with a grant that
+have connected. That of a controller also asks the other controllers for their version. Revoked nodes are skipped. One dead node therefore fails each such command, until
+it is removed, revoked or without grants (`refuse_revoked_server_on_partitioned_server`, `fail_revocation_of_controller_that_a_follower_has_not_received`).
+The partitioned node itself still accepts the credentials, because nothing can reach it.
 
 **Tests.** `fail_revocation_of_older_credentials_that_a_replica_accepts` and `fail_revocation_of_nbd_client_that_its_gateway_has_not_received`;
 `enforce_acknowledged_revocation_despite_equal_version_from_previous_cluster` in `network`.

@@ -28,6 +28,9 @@ another model tester showed that a merely recent message is not enough. The test
 If they fail between the report and its result, nobody else knows the size, and new connections are refused until they return
 (`connect_after_controllers_fail_during_commit_of_resize`, an expected failure).
 
+No further fix was attempted. The primary sees the same messages whether or not the controllers have committed the size and reported success, so either answer
+can be wrong. A further round trip only moves that window.
+
 **Cost.** A resize takes 0.3 s instead of 0.04 s. Two round trips per connection, and 2 s while the volume is unavailable. If the controllers are unreachable as well, new connections are refused.
 
 **Tests.** `get_new_size_from_primary`, `request_config_after_controller_disconnects`, `get_new_size_while_gateway_is_partitioned_from_controllers`,

@@ -8,6 +8,9 @@
 **Not fixed.** A first fix replaced the stored entries of servers with the leader's list. It was reverted, because it
 [accepted revoked servers](gateway-discards-stored-revocations.md). A correct fix needs the cluster's ID in the message and in the stored list, and neither has it.
 
+That ID was not added, because it is not enough. Before a recovery, empty controllers have a new ID too, while the gateway still serves the old cluster's volumes.
+It would then accept that cluster's revoked servers. The message would also need a new node protocol, which rules out a rolling upgrade.
+
 **Cost.** A new cluster with the same authority needs new credentials.
 
 **Test.** `serve_guest_despite_server_revocations_from_previous_cluster` is an expected failure.

@@ -19,11 +19,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
-- Restored controllers are accepted if they lack only a change that no replica has stored, such as a purge, an added grant or a server's mode.
-  `grant remove` does not wait until a replica has stored it.
-- A controller recovery compares the revisions of configs and memberships across timelines.
 - A dispute is forgotten if the primary fails before the controllers store it, and a rebuild session finds only its first difference.
 - A dispute can end while a copy of its minority is a learner, whose catch-up then misses the block.
-- A retry that is older than 8,192 other tokens executes again.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
