@@ -97,6 +97,30 @@ pub struct BlockVersions {
     pub payload: Payload,
 }
 
+impl BlockVersions {
+    /// Returns one hash of all versions for each block of the prefix of `blocks` that has versions. The result is empty if a
+    /// run lies outside `blocks`. The payload must match the runs.
+    pub fn compute_block_digests(&self, blocks: &Range<u64>) -> Vec<Digest> {
+        let mut hashers = std::collections::BTreeMap::<u64, blake3::Hasher>::new();
+        let mut data_blocks = self.payload.data.chunks(BLOCK_SIZE);
+        for run in &self.runs {
+            for block in (run.first_block..u64::MAX).take(run.block_count as usize) {
+                if !blocks.contains(&block) {
+                    return Vec::new();
+                }
+                let data = if run.has_data { data_blocks.next().unwrap_or_default() } else { &[] };
+                hashers
+                    .entry(block)
+                    .or_default()
+                    .update(&run.stamp.0.to_le_bytes())
+                    .update(&[run.has_data.into()])
+                    .update(data);
+            }
+        }
+        blocks.clone().map_while(|block| Some(Digest(hashers.get(&block)?.finalize().into()))).collect()
+    }
+}
+
 /// A BLAKE3 hash of replica content. In the digest of a range of regions, the sum of the stamps replaces the last 8 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);

@@ -5,7 +5,7 @@ mod snapshots;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::disputes::Dispute;
+pub use self::disputes::*;
 pub use self::snapshots::*;
 use crate::{
     AttachmentGeneration, ClusterId, ConfigVersion, Epoch, GatewayId, ReplicaId, Revision, ServerId, SessionId,

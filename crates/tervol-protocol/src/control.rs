@@ -369,6 +369,29 @@ pub struct Proof {
     pub digest: Digest,
 }
 
+/// Says whether two members have confirmed what a rebuild has copied. It replaces the last 8 bytes of [`Proof::digest`],
+/// which earlier builds only display, so they can store and replicate it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProofTag {
+    /// From the primary: two members have confirmed all data that the learner lacked when it was last complete.
+    ChangesWitnessed = 1,
+    /// From the primary: two members have confirmed all data of the learner.
+    AllDataWitnessed = 2,
+    /// From the leader: the replica is no unconfirmed copy of another, so its vote in a dispute is independent.
+    Independent = 3,
+}
+
+impl Proof {
+    pub fn with_tag(mut self, tag: ProofTag) -> Self {
+        *self.digest.0.last_chunk_mut().expect("a digest has 32 bytes") = (tag as u64).to_be_bytes();
+        self
+    }
+
+    pub fn has_tag(&self, tag: ProofTag) -> bool {
+        self.digest.0.ends_with(&(tag as u64).to_be_bytes())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SessionEndReason {
     /// The learner disconnected or lost its session.

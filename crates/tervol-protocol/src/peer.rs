@@ -264,7 +264,8 @@ pub enum RepairMessage {
         volume_id: VolumeId,
         replica_id: ReplicaId,
         blocks: Range<u64>,
-        /// `versions` hold all live versions of the blocks before this one.
+        /// `versions` hold all live versions of the blocks before this one. `blocks.start` is a refusal, whose `versions` are
+        /// those of a replica that a dispute excludes.
         end_block: u64,
         current_lsn: Option<Lsn>,
         /// From the sender's watermark of the region to its applied LSN. `None` if it may lack older versions.

@@ -16,6 +16,8 @@ pub(crate) struct LocalState {
     pub config: VolumeConfig,
     /// Those of `config`. A primary changes them before the controller has stored the change.
     pub disputes: Vec<Dispute>,
+    /// The learners whose sessions have compared all regions despite a difference, since `disputes` was last empty.
+    pub scanned_learner_ids: Vec<ReplicaId>,
     pub log: Log,
     /// The last epoch in which this boot was the primary.
     pub led_epoch: Option<Epoch>,
@@ -38,6 +40,10 @@ impl LocalState {
     /// Returns whether this replica's content of `blocks` may be wrong although its checksums pass.
     pub fn has_disputed_blocks(&self, blocks: &Range<u64>) -> bool {
         self.disputes.iter().any(|dispute| dispute.overlaps_blocks(blocks) && dispute.excludes_replica(self.replica_id))
+    }
+
+    pub fn is_excluded_by_dispute(&self) -> bool {
+        self.disputes.iter().any(|dispute| dispute.excludes_replica(self.replica_id))
     }
 
     /// Returns whether the replica follows the log of an admitted rebuild session.

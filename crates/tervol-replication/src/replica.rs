@@ -9,7 +9,7 @@ use tervol_protocol::mutation::Mutation;
 use tervol_protocol::{
     Epoch, Fenced, FollowerMessage, GatewayShard, GuestReplyBody, GuestRequest, InventoryEntry, NodeId, PrimaryMessage,
     REPLICA_COUNT, ReaderRequest, RepairMessage, ReplicaId, ServerId, SnapshotId, StoredReplica, VolumeConfig,
-    VolumeReport, mutation,
+    VolumeReport, insert_dispute, mutation,
 };
 
 use crate::follower::Follower;
@@ -48,6 +48,7 @@ impl Replica {
             coverage: stored.coverage,
             config,
             disputes: Vec::new(),
+            scanned_learner_ids: Vec::new(),
             log,
             led_epoch: None,
             is_confirmed: !is_recovered,
@@ -69,6 +70,7 @@ impl Replica {
     /// Returns the replica's share of the retention budget.
     pub fn close(self, server: &mut ServerState) {
         server.memory.replace_part(self.memory, MemoryUsage::default());
+        server.excluded_replica_ids.remove(&self.local.replica_id);
         self.repairer.close(&self.local, server);
     }
 
@@ -94,7 +96,7 @@ impl Replica {
     /// recovery may have yet to delete an incomplete one.
     pub fn has_intact_snapshot(&self, id: SnapshotId) -> bool {
         let snapshot = self.local.log.get_applied_state().catalog.find_content(id);
-        let is_disputed = self.local.disputes.iter().any(|dispute| dispute.excludes_replica(self.local.replica_id));
+        let is_disputed = self.local.is_excluded_by_dispute();
         snapshot.is_some() && self.is_readable() && !is_disputed && self.local.config.recovery.is_none()
     }
 
@@ -113,6 +115,12 @@ impl Replica {
 
     pub fn handle_config(&mut self, context: &mut Context, config: VolumeConfig) {
         if config.revision > self.local.config.revision {
+            // A primary keeps its own list. The controller adds only this kind of dispute.
+            for dispute in config.disputes.iter().filter(|dispute| dispute.is_uncompared()) {
+                if !self.local.config.disputes.iter().any(|known| known.implies_dispute(dispute)) {
+                    insert_dispute(&mut self.local.disputes, dispute.clone());
+                }
+            }
             self.local.config = config;
             self.apply_config(context);
         }
@@ -385,6 +393,11 @@ impl Replica {
             Role::Follower(follower) => follower.run_due_work(&mut self.local, context),
         };
         self.resign_if_suspect(context);
+        if self.local.is_excluded_by_dispute() {
+            context.server.excluded_replica_ids.insert(self.local.replica_id);
+        } else {
+            context.server.excluded_replica_ids.remove(&self.local.replica_id);
+        }
         let is_repair_waiting = self.repairer.drive_repairs(&self.local, context);
         let memory = self.measure_memory();
         context.server.memory.replace_part(self.memory, memory);

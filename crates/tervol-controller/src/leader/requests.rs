@@ -8,7 +8,7 @@ use tervol_protocol::{
 use super::Leader;
 use super::claims::compute_demand;
 use super::snapshots::send_snapshot_list;
-use super::view::{ClusterView, VolumeView};
+use super::view::VolumeView;
 use super::volumes::VolumeTracker;
 use crate::api::ServerMode;
 use crate::state::{AttachCommand, is_proposal_resolved};
@@ -226,9 +226,10 @@ impl Leader {
                 self.outbox.propose(Command::SurrenderVote { volume_id, replica_id, revision });
             }
             // A stale proposal goes through the log too, so that its refusal is on record.
-            ControlRequest::ProposeMembers(proposal) if !is_proposal_resolved(record, &proposal) => {
+            ControlRequest::ProposeMembers(mut proposal) if !is_proposal_resolved(record, &proposal) => {
                 let is_current = proposal.config_version == config.config_version;
                 if is_primary || !is_current {
+                    proposal.proof = proposal.proof.map(|proof| record.classify_proof(proof));
                     self.outbox.propose(Command::ProposeMembers { sender, proposal });
                 }
                 return is_current.then_some(());
@@ -258,12 +259,16 @@ impl Leader {
                 let reason = record.classify_session_end(replica_id, reason);
                 self.outbox.propose(Command::EndSession { volume_id, replica_id, session, reason, has_progressed });
             }
-            ControlRequest::SetDisputes { volume_id, revision, disputes }
+            ControlRequest::SetDisputes { volume_id, revision, mut disputes }
                 if is_primary && revision == config.revision =>
             {
-                let cluster = ClusterView { now, timeouts: &self.timeouts, state, servers: &self.servers };
-                self.verifications.verify_related_volumes(cluster, &mut self.ids, record, &disputes);
-                self.outbox.propose(Command::SetDisputes { volume_id, revision, disputes });
+                let related_ids = self.shared_disputes.share_new_disputes(state, &mut self.outbox, record, &disputes);
+                self.verifications.require_verifications(related_ids);
+                record.classify_disputes(state, &mut disputes);
+                // A primary keeps repeating a dispute to which the leader has added a replica.
+                if disputes != config.disputes {
+                    self.outbox.propose(Command::SetDisputes { volume_id, revision, disputes });
+                }
             }
             ControlRequest::HandoverReady { volume_id, epoch, target } if is_primary && epoch == config.epoch => {
                 let target_server = record.find_server(target)?;

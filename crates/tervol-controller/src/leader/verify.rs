@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    ControlCommand, Dispute, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport,
-    VolumeId,
+    ControlCommand, Epoch, NodeId, REGION_BYTES, ReplicaDifference, Timestamp, VerifyOutcome, VerifyReport, VolumeId,
 };
 
 use super::context::{LeaderContext, UniqueIds};
@@ -13,6 +12,8 @@ use crate::api::{ApiError, DifferentRange, VerifyResult, VerifyStatus};
 use crate::{ClusterState, VolumeRecord};
 
 const VERIFICATION_CAPACITY: usize = 1024;
+/// Required verifications wait while this many are running, because each reads a whole volume.
+const MAX_REQUIRED_RUNNING_COUNT: usize = 16;
 
 struct Verification {
     volume_id: VolumeId,
@@ -26,6 +27,9 @@ struct Verification {
 pub(super) struct VerificationTable {
     /// Keyed by `verify_id`.
     verifications: BTreeMap<u64, Verification>,
+    /// The volumes that may share blocks with a disputed one, each with the `verify_id` of its last attempt.
+    required_volumes: BTreeMap<VolumeId, Option<u64>>,
+    next_start_at: Timestamp,
 }
 
 impl VerificationTable {
@@ -76,26 +80,31 @@ impl VerificationTable {
         Ok(status)
     }
 
-    /// If `disputes` has a new region, verifies the origin, the siblings and the clones of `record`, which may share its blocks.
-    pub fn verify_related_volumes(
-        &mut self,
-        cluster: ClusterView,
-        ids: &mut UniqueIds,
-        record: &VolumeRecord,
-        disputes: &[Dispute],
-    ) {
-        let is_known =
-            |new: &Dispute| record.config.disputes.iter().any(|old| old.regions.contains(&new.regions.start));
-        if disputes.iter().all(is_known) {
+    /// Repeats the verification of each of `volume_ids` until one is complete.
+    pub fn require_verifications(&mut self, volume_ids: impl IntoIterator<Item = VolumeId>) {
+        self.required_volumes.extend(volume_ids.into_iter().map(|volume_id| (volume_id, None)));
+    }
+
+    pub fn start_required_verifications(&mut self, cluster: ClusterView, ids: &mut UniqueIds) {
+        if self.required_volumes.is_empty() || cluster.now < self.next_start_at {
             return;
         }
-        let (volume_id, origin_id) = (record.config.volume_id, record.config.origin.map(|origin| origin.volume_id));
-        let origin = origin_id.and_then(|id| cluster.state.get_volumes().get(&id));
-        let clones = origin_id.into_iter().chain([volume_id]).flat_map(|id| cluster.state.iter_clones(id));
-        for related in origin.into_iter().chain(clones).filter(|related| related.config.volume_id != volume_id) {
-            if let Err(error) = self.start_verification(cluster, ids, related) {
-                tracing::warn!(volume = related.config.name, %error, "cannot verify a volume that may share a disputed block");
+        self.next_start_at = cluster.now + cluster.timeouts.retry_interval;
+        let mut running_count = self.iter_running_volumes().count();
+        let mut required_volumes = Vec::from_iter(std::mem::take(&mut self.required_volumes));
+        // Volumes whose attempts keep failing must not starve the others.
+        required_volumes.sort_by_key(|(_, verify_id)| *verify_id);
+        for (volume_id, mut verify_id) in required_volumes {
+            let Some(record) = cluster.state.get_volumes().get(&volume_id) else { continue };
+            match verify_id.and_then(|id| self.verifications.get(&id)).map(|attempt| &attempt.status.outcome) {
+                Some(Some(VerifyResult::Identical { .. } | VerifyResult::Different { .. })) => continue,
+                None | Some(Some(VerifyResult::Interrupted)) if running_count < MAX_REQUIRED_RUNNING_COUNT => {
+                    verify_id = self.start_verification(cluster, ids, record).ok().map(|status| status.verify_id);
+                    running_count += usize::from(verify_id.is_some());
+                }
+                _ => {}
             }
+            self.required_volumes.insert(volume_id, verify_id);
         }
     }
 

@@ -36,6 +36,7 @@ pub(crate) use self::writes::get_touched_blocks;
 use crate::link::{Announcement, FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::rebuild::delegation::BackupSource;
+use crate::rebuild::disputes::are_disputes_stored;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
 use crate::{Context, Job, JobOutput, JobTag, ServerState};
@@ -251,7 +252,7 @@ impl Primary {
             self.peers.iter_mut().filter_map(|peer| peer.rebuild.as_mut()).map(|rebuild| &mut rebuild.prover);
         rebuilds
             .chain(self.verification.as_mut().map(|verification| &mut verification.prover))
-            .chain(self.dispute_monitor.find_prover())
+            .chain(self.dispute_monitor.iter_provers())
     }
 
     fn record_digest(&mut self, replica_id: ReplicaId, lsn: Lsn, digest: Option<Digest>) {
@@ -390,7 +391,7 @@ impl Primary {
                 && peer.is_healthy_backup(server)
                 && peer.link.acknowledged_lsn == local.log.get_last_lsn()
         });
-        if is_ready && (!handover.is_reported || is_heartbeat) {
+        if is_ready && are_disputes_stored(local) && (!handover.is_reported || is_heartbeat) {
             handover.is_reported = true;
             let volume_id = local.header.volume_id;
             let epoch = local.header.sealed_epoch;

@@ -10,7 +10,7 @@ use tervol_protocol::{
 use super::Peer;
 use crate::Context;
 use crate::local_state::LocalState;
-use crate::rebuild::disputes::record_dispute;
+use crate::rebuild::disputes::{are_disputes_stored, record_dispute};
 use crate::rebuild::mismatch::Mismatch;
 use crate::rebuild::proof::{Prover, Verdict};
 
@@ -22,6 +22,8 @@ pub(super) struct Verification {
     pub verify_id: u64,
     pub prover: Prover,
     pub outcome: Option<VerifyOutcome>,
+    /// Becomes `outcome` once the controller has stored the disputes, so that no failover forgets a reported difference.
+    pending_outcome: Option<VerifyOutcome>,
     differences: Vec<ReplicaDifference>,
     first_difference_lsn: Option<Lsn>,
     outvoted_members: BTreeSet<ReplicaId>,
@@ -35,6 +37,7 @@ impl Verification {
             verify_id,
             prover: Prover::new(context, DigestAudience::Members, replicas),
             outcome: None,
+            pending_outcome: None,
             differences: Vec::new(),
             first_difference_lsn: None,
             outvoted_members: BTreeSet::new(),
@@ -51,8 +54,11 @@ impl Verification {
         if self.outcome.is_some() {
             return None;
         }
-        self.outcome = self.poll_outcome(local, context, peers);
-        if self.outcome.is_some() {
+        if self.pending_outcome.is_none() {
+            self.pending_outcome = self.poll_outcome(local, context, peers);
+        }
+        if self.pending_outcome.is_some() {
+            self.outcome = Some(self.pending_outcome.take_if(|_| are_disputes_stored(local))?);
             self.send_report(local, context);
             let is_complete = self.outcome != Some(VerifyOutcome::Interrupted);
             return self.outvoted_members.first().copied().filter(|_| is_complete && self.outvoted_members.len() == 1);

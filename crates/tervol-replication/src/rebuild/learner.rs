@@ -255,6 +255,10 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
     let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(local.config.ancestor_ids.iter().rev().copied());
     if let Some(lsn) = snapshot_ids.find_map(|snapshot_id| context.io.inherit_snapshot(snapshot_id)) {
         context.server.counters.cloned_replicas += 1;
+        // The inherited files may hold a wrong block with a valid checksum. The proof of a suspect replica hashes all data.
+        if context.server.excluded_replica_ids.iter().any(|id| *id != local.replica_id) {
+            local.mark_suspect(context);
+        }
         local.coverage.watermarks = vec![Watermark { end_region: END_REGION, lsn }];
         context.io.set_coverage(local.coverage.clone());
     }

@@ -26,6 +26,8 @@ struct Comparison {
     answers: Vec<(ReplicaId, Option<Digest>)>,
     /// The backups whose answers a rebuild waits for.
     witnesses: Vec<ReplicaId>,
+    /// The primary may have sent the regions, so its answer does not confirm them.
+    needs_witness: bool,
 }
 
 impl Comparison {
@@ -63,6 +65,8 @@ pub(crate) struct Prover {
     pub verified_region_count: u64,
     /// All regions before this one have matched.
     pub verified_region: u64,
+    /// Some regions have matched no member but their source.
+    pub has_unwitnessed_match: bool,
 }
 
 impl Prover {
@@ -84,6 +88,7 @@ impl Prover {
             total_region_count: context.io.count_allocated_regions(),
             verified_region_count: 0,
             verified_region: 0,
+            has_unwitnessed_match: false,
         }
     }
 
@@ -189,9 +194,17 @@ impl Prover {
             DigestAudience::Learner(id) => (DigestAudience::LearnerAndMembers(id), self.witnesses.clone()),
             audience => (audience, self.witnesses.clone()),
         };
+        let needs_witness = matches!(audience, DigestAudience::LearnerAndMembers(_));
         let body = RecordBody::Digest { audience, scope };
         let lsn = local.log.sequence_record(context, local.header.sealed_epoch, body);
-        self.comparisons.push_back(Comparison { lsn, regions, allocated_region_count, answers: Vec::new(), witnesses });
+        self.comparisons.push_back(Comparison {
+            lsn,
+            regions,
+            allocated_region_count,
+            answers: Vec::new(),
+            witnesses,
+            needs_witness,
+        });
     }
 
     pub fn is_waiting_for(&self, lsn: Lsn) -> bool {
@@ -225,6 +238,7 @@ impl Prover {
             (Some(_), false, Some(regions)) => {
                 self.verified_region_count += comparison.allocated_region_count;
                 self.verified_region = regions.end;
+                self.has_unwitnessed_match |= comparison.needs_witness && answers.len() == self.replicas.len();
                 Verdict::RegionsMatch { end_region: regions.end }
             }
             (_, _, None) if !self.is_table_scanned => {

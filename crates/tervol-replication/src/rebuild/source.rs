@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tervol_protocol::{
     BaseImage, BaseLimits, BaseProgress, BlockVersions, Bottleneck, ControlRequest, DigestAudience, DigestScope,
-    END_REGION, FollowerMessage, Lane, Learner, Lsn, PrimaryMessage, Proof, REGION_BYTES, RebuildPhase, RebuildReport,
-    RebuildState, ReplicaId, Session, SessionEndReason, StartRebuild, Watermark,
+    END_REGION, FollowerMessage, Lane, Learner, Lsn, Member, PrimaryMessage, Proof, ProofTag, REGION_BYTES,
+    RebuildPhase, RebuildReport, RebuildState, ReplicaId, Session, SessionEndReason, StartRebuild, Watermark,
 };
 
 use super::checkpoints::LearnerCheckpoints;
 use super::delegation::{BackupSource, BaseCopy};
-use super::disputes::record_dispute;
+use super::disputes::{are_disputes_stored, record_dispute};
 use super::log_lane::Coalescer;
 use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
@@ -52,6 +52,11 @@ enum Phase {
     /// The learner makes its completeness durable.
     Completing(Proof),
     Proven(Proof),
+    /// Has ended. It reports that once the controller has stored the disputes, so that no failover forgets a reported one.
+    StoringDisputes {
+        reason: SessionEndReason,
+        wrong_member: Option<ReplicaId>,
+    },
     Ended(SessionEndReason),
 }
 
@@ -65,6 +70,9 @@ pub(crate) struct Rebuild {
     learner_watermarks: Vec<Watermark>,
     /// A member whose content the proof has shown to be wrong.
     pub wrong_member: Option<ReplicaId>,
+    /// Set while the session only looks for further differences between a former member and the members.
+    deferred_end_reason: Option<SessionEndReason>,
+    initial_members: Vec<Member>,
     checkpoints: LearnerCheckpoints,
     copy_wait: RepairWait,
     proof_wait: RepairWait,
@@ -85,8 +93,10 @@ impl Rebuild {
         is_epoch_committed: bool,
     ) -> Self {
         context.server.counters.rebuilds_started += 1;
+        let learner_id = learner.location.replica_id;
         let is_outvoted = (local.disputes.iter())
-            .any(|dispute| dispute.is_decided && dispute.minority_ids.contains(&learner.location.replica_id));
+            .filter(|dispute| dispute.is_decided && dispute.excludes_replica(learner_id))
+            .any(|dispute| dispute.minority_ids.is_empty() || dispute.minority_ids.contains(&learner_id));
         let is_witnessed = local.config.has_failed_proof || is_outvoted;
         let create_audience = if is_witnessed { DigestAudience::LearnerAndMembers } else { DigestAudience::Learner };
         let audience = create_audience(link.endpoint.session.id);
@@ -98,6 +108,8 @@ impl Rebuild {
             is_witnessed,
             learner_watermarks: Vec::new(),
             wrong_member: None,
+            deferred_end_reason: None,
+            initial_members: local.config.members.clone(),
             copy_wait: RepairWait::default(),
             proof_wait: RepairWait::default(),
             checkpoints: LearnerCheckpoints::default(),
@@ -155,13 +167,31 @@ impl Rebuild {
     }
 
     pub fn end_session(&mut self, context: &mut Context, link: &mut FollowerLink, reason: SessionEndReason) {
-        if !matches!(self.phase, Phase::Ended(_)) {
+        if !self.has_ended() {
             context.server.counters.rebuilds_interrupted += 1;
             context.server.counters.rebuilds_stalled += u64::from(reason == SessionEndReason::NoProgress);
-            self.phase = Phase::Ended(reason);
+            self.phase = match self.deferred_end_reason.take() {
+                Some(reason) => Phase::StoringDisputes { reason, wrong_member: None },
+                None => Phase::Ended(reason),
+            };
             self.coalescer = Coalescer::default();
             link.detach();
             self.send_phase_request(context, link);
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.phase, Phase::StoringDisputes { .. } | Phase::Ended(_))
+    }
+
+    /// Returns `None` unless two of the current members have confirmed all that the learner has copied so far.
+    fn find_proof_tag(&self, local: &LocalState) -> Option<ProofTag> {
+        match split_watermarks(&self.prover.watermarks).0 {
+            _ if self.prover.has_unwitnessed_match || self.initial_members != local.config.members => None,
+            [] | [Watermark { lsn: Lsn(0), .. }] => Some(ProofTag::AllDataWitnessed),
+            [_] => Some(ProofTag::ChangesWitnessed),
+            // An earlier session has proved some regions.
+            _ => None,
         }
     }
 
@@ -175,7 +205,7 @@ impl Rebuild {
 
     /// Returns whether the session can make no more progress until records commit.
     pub fn is_commit_required(&self) -> bool {
-        !matches!(self.phase, Phase::Starting(_) | Phase::Ended(_)) && !self.is_copying()
+        !matches!(self.phase, Phase::Starting(_)) && !self.has_ended() && !self.is_copying()
     }
 
     /// The lag beyond which the guest is paced. If the guest outruns the lane, it is small at the end, so that the
@@ -276,7 +306,7 @@ impl Rebuild {
     ) -> bool {
         match self.phase {
             Phase::AwaitingCommit if progress.is_epoch_committed => self.set_base_lsn(local, context, link, true),
-            Phase::AwaitingCommit | Phase::Ended(_) => {}
+            Phase::AwaitingCommit | Phase::StoringDisputes { .. } | Phase::Ended(_) => {}
             _ if link.is_disk_full && link.had_free_space => {
                 self.end_session(context, link, SessionEndReason::LearnerDiskFull)
             }
@@ -284,6 +314,13 @@ impl Rebuild {
             _ => self.peak_retained_bytes = self.peak_retained_bytes.max(local.log.get_retained_bytes()),
         }
         self.handle_verdicts(local, context, link);
+        if let Phase::StoringDisputes { reason, wrong_member } = &self.phase
+            && are_disputes_stored(local)
+        {
+            self.wrong_member = self.wrong_member.or(*wrong_member);
+            self.phase = Phase::Ended(reason.clone());
+            self.send_phase_request(context, link);
+        }
         let backups = if self.is_witnessed { &[] } else { backups };
         let is_waiting = self.advance_copy(local, context, link, progress, backups);
         self.advance_proof(local, context, link, progress);
@@ -397,7 +434,12 @@ impl Rebuild {
         {
             let (replica_id, session): (_, Session) = (link.endpoint.replica_id, link.endpoint.session);
             match verdict {
+                Verdict::RegionsMatch { end_region } if self.deferred_end_reason.is_some() => {
+                    self.continue_scan(local, context, link, end_region)
+                }
                 Verdict::RegionsMatch { end_region } => {
+                    // The learner keeps two watermarks, so the next session does not take this one for witnessed.
+                    let end_region = end_region.min(END_REGION - u64::from(self.find_proof_tag(local).is_none()));
                     let Prover { verified_region_count, total_region_count, .. } = self.prover;
                     let is_checkpoint_due =
                         self.checkpoints.record_verified_region(end_region, verified_region_count, total_region_count);
@@ -408,8 +450,8 @@ impl Rebuild {
                     }
                 }
                 Verdict::BarrierMatches { lsn: target_lsn, digest } => {
-                    self.phase =
-                        Phase::Completing(Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest });
+                    let proof = Proof { replica_id, session, base_lsn: self.base_lsn, target_lsn, digest };
+                    self.phase = Phase::Completing(self.find_proof_tag(local).map_or(proof, |tag| proof.with_tag(tag)));
                     self.send_phase_request(context, link);
                 }
                 Verdict::Differs(mismatch) => self.handle_mismatch(local, context, link, &mismatch),
@@ -446,8 +488,39 @@ impl Rebuild {
             true => mismatch.judge_witnessed_proof(is_new_copy),
             false => (mismatch.judge_first_proof(is_new_copy), None),
         };
-        self.wrong_member = wrong_member;
-        self.end_session(context, link, reason);
+        self.deferred_end_reason.get_or_insert(reason);
+        if wrong_member.is_none() && self.is_witnessed && !is_new_copy {
+            return self.continue_scan(local, context, link, mismatch.get_regions().end);
+        }
+        self.end_session(context, link, SessionEndReason::Interrupted);
+        // A member that has lost writes must stop serving even if no controller answers.
+        if mismatch.find_dispute().is_none_or(|dispute| dispute.is_decided) {
+            self.wrong_member = wrong_member;
+        } else if let Phase::StoringDisputes { wrong_member: pending_member, .. } = &mut self.phase {
+            *pending_member = wrong_member;
+        }
+    }
+
+    /// A learner in an undecided dispute may have the only right copy of further regions. So one of its sessions compares
+    /// those after `end_region` too, without advancing its watermarks. Any other session ends with `deferred_end_reason`.
+    fn continue_scan(
+        &mut self,
+        local: &mut LocalState,
+        context: &mut Context,
+        link: &mut FollowerLink,
+        end_region: u64,
+    ) {
+        let learner_id = link.endpoint.replica_id;
+        let is_scan_due = !local.scanned_learner_ids.contains(&learner_id)
+            && local.disputes.iter().any(|dispute| !dispute.is_decided && dispute.has_replica(learner_id));
+        self.prover.verified_region = end_region;
+        if is_scan_due && end_region == END_REGION {
+            local.scanned_learner_ids.retain(|id| local.config.find_learner(*id).is_some());
+            local.scanned_learner_ids.push(learner_id);
+        }
+        if !is_scan_due || end_region == END_REGION {
+            self.end_session(context, link, SessionEndReason::Interrupted);
+        }
     }
 
     /// Sends the log lane's records. Only overwrites found during the copy cause an omission, so every omitted
@@ -494,7 +567,7 @@ impl Rebuild {
             Phase::Copying(_) if self.is_copying() => RebuildPhase::Copying,
             Phase::Copying(_) | Phase::Completing(_) => RebuildPhase::Proving,
             Phase::Proven(_) => RebuildPhase::Promoting,
-            Phase::Ended(_) => return None,
+            Phase::StoringDisputes { .. } | Phase::Ended(_) => return None,
         };
         Some(RebuildReport {
             replica_id: link.endpoint.replica_id,

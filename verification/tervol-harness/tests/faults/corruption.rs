@@ -1,6 +1,7 @@
 //! Bit flips and unreadable blocks are detected and repaired from a peer, and never returned or copied.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Instant;
 
@@ -201,6 +202,22 @@ fn rebuild_from_damaged_primary() -> Result<()> {
 #[test]
 fn rebuild_from_damaged_backup() -> Result<()> {
     check_damaged_source(false)
+}
+
+#[test]
+fn repair_two_members_whose_wrong_blocks_have_valid_checksums() -> Result<()> {
+    const REFLECTED_CRC32C_POLYNOMIAL: u64 = 0x1_05ec_76f1;
+    let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
+    // The search reads through the primary, so its block changes last.
+    for (index, server) in [&scenario.backups[0], &scenario.primary].into_iter().enumerate() {
+        let block = &find_stored_blocks(&scenario, server)?[index];
+        let word = u64::from_le_bytes(*block.data.first_chunk().unwrap()) ^ REFLECTED_CRC32C_POLYNOMIAL;
+        fs::File::options().write(true).open(&block.path)?.write_all_at(&word.to_le_bytes(), block.offset)?;
+    }
+    assert!(scenario.run_tervol(&["volume", "verify", VOLUME]).is_err());
+    wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "verify", VOLUME]))?;
+    assert!(!scenario.find_events(0, EventKind::DisputesChanged, None)?.is_empty());
+    scenario.finish()
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Replicas differ in region 0 although their checksums pass. No guest may get its content until one of them is known to be right.
 
+mod clones;
 mod decisions;
+mod detection;
 
 use std::time::Duration;
 

@@ -22,7 +22,7 @@ fn start_three_servers(seed: u64) -> Outcome<(Simulation, Client, [usize; 3])> {
     Ok((simulation, client, servers))
 }
 
-fn find_verify_outcome(envelope: &Envelope) -> Option<&VerifyOutcome> {
+pub fn find_verify_outcome(envelope: &Envelope) -> Option<&VerifyOutcome> {
     let Message::ControlRequest(request) = &envelope.message else { return None };
     let ControlRequest::VerifyReport(report) = &**request else { return None };
     report.outcome.as_ref()

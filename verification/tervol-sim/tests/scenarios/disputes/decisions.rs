@@ -1,6 +1,5 @@
 //! Repairs, rebuilds and clones must not spread the content that a dispute excludes.
 
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::{ControlCommand, Message};
 use tervol_sim::RuleAction;
 
@@ -19,13 +18,13 @@ define_tests!(
     outvote_wrong_backup_after_rolling_restart,
 );
 
-fn wait_until_decided(simulation: &mut Simulation) -> Outcome {
+pub(super) fn wait_until_decided(simulation: &mut Simulation) -> Outcome {
     simulation.wait_until(TIMEOUT, "a dispute is decided", |simulation| {
         simulation.get_volume_config(0).disputes.iter().any(|dispute| dispute.is_decided)
     })
 }
 
-fn wait_until_resolved(simulation: &mut Simulation) -> Outcome {
+pub(super) fn wait_until_resolved(simulation: &mut Simulation) -> Outcome {
     simulation.wait_until(TIMEOUT, "all disputes end", |simulation| simulation.get_volume_config(0).disputes.is_empty())
 }
 
@@ -100,14 +99,11 @@ fn rebuild_two_members_that_differ_in_separate_regions(seed: u64) -> Outcome {
         simulation.tolerate_corruption(server);
     }
     verify_volume(&mut simulation)?;
-    wait_until_decided(&mut simulation)?;
-    expect_unresolved_dispute(&mut simulation)
-}
-
-fn expect_unresolved_dispute(simulation: &mut Simulation) -> Outcome {
-    let outcome = wait_until_resolved(simulation).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: all disputes end", || outcome).unwrap();
-    Ok(())
+    wait_until_resolved(&mut simulation)?;
+    assert!(simulation.get_count("server.repairs") > 0);
+    simulation.read_block(client, BLOCKS_PER_REGION)?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
 }
 
 fn decide_dispute_despite_other_damage_in_its_region(seed: u64) -> Outcome {
@@ -117,7 +113,9 @@ fn decide_dispute_despite_other_damage_in_its_region(seed: u64) -> Outcome {
     start_dispute_between_members(&mut simulation, members)?;
     assert!(simulation.corrupt_block(b, 0, 1));
     simulation.start_server(c);
-    expect_unresolved_dispute(&mut simulation)
+    wait_until_resolved(&mut simulation)?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
 }
 
 fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {
@@ -132,7 +130,9 @@ fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {
     assert!(simulation.corrupt_block_undetectably(c, 0, 0));
     simulation.tolerate_corruption(c);
     verify_volume(&mut simulation)?;
-    expect_unresolved_dispute(&mut simulation)
+    wait_until_resolved(&mut simulation)?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
 }
 
 fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {
@@ -144,7 +144,7 @@ fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {
 }
 
 /// Returns the clone's index too. A and B are its only members.
-fn start_with_clone(seed: u64) -> Outcome<(Simulation, usize, [usize; 3])> {
+pub(super) fn start_with_clone(seed: u64) -> Outcome<(Simulation, usize, [usize; 3])> {
     let (mut simulation, _, members @ [.., c]) = start_without_audits(seed, 3)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
     let clone = simulation.clone_volume(0, "base")?;
@@ -176,7 +176,5 @@ fn repeat_interrupted_verification_of_clone(seed: u64) -> Outcome {
     start_dispute_between_members(&mut simulation, members)?;
     simulation.run_for(TIMEOUT / 2)?;
     simulation.disable_rule(rule);
-    let outcome = wait_for_clone_dispute(&mut simulation, clone).map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: the clone has a dispute", || outcome).unwrap();
-    Ok(())
+    wait_for_clone_dispute(&mut simulation, clone)
 }
