@@ -88,11 +88,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A handoff's cancellation ignored the fence of the source](bugs/cancellation-ignores-fence-of-source.md)
 - [A handoff's cancellation succeeded although the source was fenced](bugs/cancellation-succeeded-after-forced-attach.md)
 - [A cancelled handoff did not fence a destination that had not connected](bugs/cancelled-handoff-leaves-destination-unfenced.md)
+- [After a rolling restart, two intact members could not outvote a third](bugs/catch-up-counted-as-unconfirmed-copy.md)
 - [A catch-up promoted a damaged replica](bugs/catch-up-promoted-damaged-replica.md)
 - [A catch-up used a full server's whole reserve](bugs/catch-up-used-whole-reserve.md)
 - [A client was refused during a long rollback](bugs/client-refused-during-long-rollback.md)
 - [A new leader served a client without recording it](bugs/client-served-before-its-record.md)
 - [A clone was charged for all data of its source](bugs/clone-charged-for-its-source.md)
+- [A clone counted an inherited copy as a second source](bugs/clone-counted-inherited-copy-as-source.md)
 - [A clone lost readable blocks with its source's table page](bugs/clone-inherits-lost-page.md)
 - [A clone served a block that was disputed in its origin](bugs/clone-served-disputed-block.md)
 - [A TLS writer that closed its socket under backpressure reconnected read-only](bugs/closed-tls-socket-counted-as-alive.md)
@@ -106,6 +108,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A wrong primary and its copy overwrote the only intact replica](bugs/copy-outvoted-intact-replica.md)
 - [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
+- [Other damage in a disputed region kept it undecided](bugs/damage-kept-dispute-undecided.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
 - [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)
@@ -116,6 +119,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The grant of a deleted volume could not be removed](bugs/deleted-volume-kept-its-grant.md)
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
+- [A dispute ended while a learner still had the wrong block](bugs/dispute-ended-before-learner-was-compared.md)
 - [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
 - [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
 - [`server drain` and `server remove` ignored replicas that cannot move](bugs/drain-ignored-replicas-that-cannot-move.md)
@@ -132,6 +136,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [`replica export` of a diverged replica wrote another replica's content](bugs/export-selects-other-replica.md)
 - [Concurrent snapshot exports took all connections of a gateway](bugs/exports-exhaust-connections.md)
 - [An installation succeeded although the gateway's reload had failed](bugs/failed-reload-goes-unnoticed-in-upgrade.md)
+- [A failover forgot a dispute that had been reported](bugs/failover-forgot-dispute.md)
 - [A fence was reported before the servers enforced it](bugs/fence-reported-before-enforcement.md)
 - [Old servers wrote into a new cluster's files](bugs/files-opened-by-path.md)
 - [A controller accepted another cluster's snapshot](bugs/foreign-controller-snapshot.md)
@@ -255,6 +260,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The scrub started at the first block after each restart](bugs/scrub-restarted-at-first-block.md)
 - [A second client of 0.1.0 overwrote the first one's write](bugs/second-client-of-first-release.md)
 - [A second process wrote on the source of a finished migration](bugs/second-writer-on-migration-source.md)
+- [A session's first difference hid all further ones](bugs/session-found-only-first-difference.md)
 - [Many shards exceeded the memory limit](bugs/shards-exceed-memory-limit.md)
 - [Full servers kept replicas that share their data with a clone](bugs/shared-data-stayed-on-full-servers.md)
 - [The simulator accepted three kinds of failure](bugs/simulator-excuses.md)

@@ -11,6 +11,6 @@ agree and have no lower stamps than the others. A former member of the majority 
 
 **Cost.** An intact replacement refuses the region until the next comparison with the majority, which runs every 2 s while one of its replicas is a member.
 
-**Remains.** A dispute can end while such a copy is a learner. Its catch-up then compares only changed regions, so only the next verification finds the block.
+A dispute could still [end while such a copy was a learner](dispute-ended-before-learner-was-compared.md).
 
 **Tests.** The simulator's `refuse_region_on_copy_of_minority` and `add_intact_replica_to_majority`.

@@ -9,7 +9,10 @@ against the primary, which stayed the primary and refused the region.
 
 **Cost.** The volume has two members during that rebuild.
 
-**Remains.** Without two members that are right in every disputed region, no member is rebuilt. The regions in which the primary is wrong return EIO until
-an operator moves the primary or overwrites them. `rebuild_two_members_that_differ_in_separate_regions` is an expected failure.
+**Second fix**, by a model fixer. Without two members that are right in every disputed region, no member was rebuilt. If two members are in minorities, each now
+repairs its decided regions from their majority, like damaged blocks, and keeps its vote.
 
-**Test.** The simulator's `rebuild_minority_primary_without_second_verification`.
+**Cost.** Such a member rewrites those regions every 2 s until the comparison matches.
+
+**Tests.** The simulator's `rebuild_minority_primary_without_second_verification` and `rebuild_two_members_that_differ_in_separate_regions`, and the fault test
+`repair_two_members_whose_wrong_blocks_have_valid_checksums`.

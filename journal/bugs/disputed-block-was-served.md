@@ -18,13 +18,17 @@ The same reading showed that a replacement counted as independent after any catc
 **Cost.** An undecided region of 1 MiB fails with EIO until an operator acts, even if the primary is right, and even for blocks that were written since.
 Beyond 64 disputes, ranges are merged and include intact regions. The config has a new field, so the controller's format and the gateway's reload state changed.
 
-**Remains.** The wrong block is read and copied before the first comparison. No protocol prevents that within the other promises:
+**Remains.** The wrong block is read and copied before the first comparison. With CRC32C as the stored checksum, no protocol prevents that within the other promises:
 
 - A block with a valid checksum differs from an intact one only in a comparison with another replica. Preventing the read would take two disk reads for each guest read.
   A longer checksum would only lower the probability.
 - While no backup is reachable, the primary's state is the same whether its block is right or wrong. To promote no wrong copy, it would have to promote none,
   and a volume would stay unavailable after the loss of both backups.
 
-A dispute is also forgotten until the next comparison if the primary fails before the controller has stored it. A session finds only its first difference.
+A second model fixer checked this argument. It holds for the stored format: the primary's state in the test is exactly that after a guest's write of the wrong block, which
+must be promoted. It understates the longer checksum, though. A cryptographic hash per block would be a fix in practice, and would make the test pass. It needs new formats of the
+block table, the WAL and each payload, would not cover existing blocks, and was not attempted.
+
+A dispute could also be [forgotten](failover-forgot-dispute.md), and a session [found only its first difference](session-found-only-first-difference.md).
 
 **Tests.** The simulator's `disputes`, and the controller's `count_replacement_as_copy_after_its_catch_up`. `promote_no_unwitnessed_copy_of_wrong_primary` remains an expected failure.

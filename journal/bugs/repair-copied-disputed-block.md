@@ -7,6 +7,6 @@ That replica repaired it from the wrong one. The two then agreed, the guest read
 
 **Fix.** An excluded replica refuses the request, and the requester treats the reply of one as a refusal.
 
-**Cost.** In an undecided region, no damaged block is repaired until the dispute is decided or the guest overwrites the block. Otherwise the damaged replica's disk must be replaced too.
+**Cost.** In an undecided region, a damaged block on which [the two sides do not agree](damage-kept-dispute-undecided.md) is not repaired until the dispute is decided or the guest overwrites the block. Otherwise the damaged replica's disk must be replaced too.
 
 **Test.** The simulator's `repair_no_block_from_excluded_replica`.

@@ -19,7 +19,6 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
-- A dispute is forgotten if the primary fails before the controllers store it, and a rebuild session finds only its first difference.
-- A dispute can end while a copy of its minority is a learner, whose catch-up then misses the block.
+- A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and the origin's replicas that show this are gone.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).

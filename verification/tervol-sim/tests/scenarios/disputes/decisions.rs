@@ -15,6 +15,8 @@ define_tests!(
     repeat_interrupted_verification_of_clone,
     rebuild_two_members_that_differ_in_separate_regions,
     decide_dispute_despite_other_damage_in_its_region,
+    decide_dispute_despite_other_damage_on_wrong_member,
+    repair_no_block_from_copy_and_its_source,
     outvote_wrong_backup_after_rolling_restart,
 );
 
@@ -116,6 +118,28 @@ fn decide_dispute_despite_other_damage_in_its_region(seed: u64) -> Outcome {
     wait_until_resolved(&mut simulation)?;
     simulation.read_block(client, 0)?;
     simulation.finish().map(drop)
+}
+
+fn decide_dispute_despite_other_damage_on_wrong_member(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [a, _, c]) = start_without_audits(seed, 3)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
+    start_dispute_between_members(&mut simulation, members)?;
+    assert!(simulation.corrupt_block(a, 0, 1));
+    simulation.start_server(c);
+    wait_until_resolved(&mut simulation)?;
+    simulation.read_block(client, 0)?;
+    simulation.finish().map(drop)
+}
+
+/// A and C return equal versions of the block, which are wrong.
+fn repair_no_block_from_copy_and_its_source(seed: u64) -> Outcome {
+    let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
+    outvote_intact_backup(&mut simulation, members)?;
+    assert!(simulation.corrupt_block(b, 0, 0));
+    simulation.run_for(TIMEOUT / 2)?;
+    assert!(simulation.get_server_counters(b).damaged_reads > 0);
+    assert_region_refused(&mut simulation, client)
 }
 
 fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {
