@@ -109,6 +109,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Retained clones got a new clone refused](bugs/creation-refused-during-purge.md)
 - [Each damaged block ended a rebuild session](bugs/damage-ended-rebuild-sessions.md)
 - [Other damage in a disputed region kept it undecided](bugs/damage-kept-dispute-undecided.md)
+- [Damage in a disputed region overwrote the former member that was right](bugs/damage-overwrote-disputing-member.md)
 - [A controller led with a damaged or foreign log](bugs/damaged-controller-log.md)
 - [A damaged primary became the only member, and could not use the intact replicas](bugs/damaged-member-evicted-intact-replicas.md)
 - [A damaged election winner could not repair itself from an intact former member](bugs/damaged-winner-could-not-use-former-member.md)

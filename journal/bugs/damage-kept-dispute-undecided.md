@@ -11,4 +11,4 @@ If the replicas that can read the region all agree, they form a majority without
 
 **Cost.** A refusal carries up to about one region of data.
 
-**Test.** The simulator's `decide_dispute_despite_other_damage_in_its_region`.
+**Tests.** The simulator's `decide_dispute_despite_other_damage_in_its_region` and `decide_dispute_despite_other_damage_on_wrong_member`.

@@ -119,15 +119,18 @@ impl VolumeRecord {
 
     /// Returns whether `replica_id` may have the only right copy of some region.
     pub(crate) fn has_disputed_content(&self, replica_id: ReplicaId) -> bool {
+        self.replicas[&replica_id].is_disputing() || self.is_needed_for_dispute(replica_id)
+    }
+
+    fn is_needed_for_dispute(&self, replica_id: ReplicaId) -> bool {
         let replica = &self.replicas[&replica_id];
         let is_undecided = |dispute: &Dispute| !dispute.is_decided && dispute.has_replica(replica_id);
         let is_last_reference = |dispute: &Dispute| {
             !dispute.excludes_replica(replica_id)
                 && self.config.members.iter().all(|member| dispute.excludes_replica(member.location.replica_id))
         };
-        replica.is_disputing()
-            || replica.was_member()
-                && self.config.disputes.iter().any(|dispute| is_undecided(dispute) || is_last_reference(dispute))
+        replica.was_member()
+            && self.config.disputes.iter().any(|dispute| is_undecided(dispute) || is_last_reference(dispute))
     }
 
     /// Returns the reason to commit for the session of `replica_id`, for which the primary has reported `reason`.
@@ -144,6 +147,10 @@ impl VolumeRecord {
             }
             // Only a session that follows a failed proof compares all members.
             SessionEndReason::UnconfirmedMismatch { regions } if was_member && self.config.has_failed_proof => {
+                SessionEndReason::DisputedMismatch { regions }
+            }
+            // Copying the damaged regions again could overwrite the only right version of a block.
+            SessionEndReason::LearnerDamaged { regions } if self.is_needed_for_dispute(replica_id) => {
                 SessionEndReason::DisputedMismatch { regions }
             }
             reason => reason,

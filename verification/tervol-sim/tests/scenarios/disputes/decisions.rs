@@ -132,11 +132,13 @@ fn decide_dispute_despite_other_damage_on_wrong_member(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// A and C return equal versions of the block, which are wrong.
+/// A and C return equal versions of block 0, which are wrong. B has damage in that block or the next.
 fn repair_no_block_from_copy_and_its_source(seed: u64) -> Outcome {
     let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
+    simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT / 10)?;
     outvote_intact_backup(&mut simulation, members)?;
-    assert!(simulation.corrupt_block(b, 0, 0));
+    assert!(simulation.corrupt_block(b, 0, seed / 2 % 2));
     simulation.run_for(TIMEOUT / 2)?;
     assert!(simulation.get_server_counters(b).damaged_reads > 0);
     assert_region_refused(&mut simulation, client)
