@@ -1,11 +1,14 @@
 //! The in-memory suffix of a replica's log, and how far it is durable, committed and applied.
 
+mod eviction_epochs;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{Epoch, Lsn, Position, Record, RecordBody, ReplicaHeader, VolumeState};
 
+use self::eviction_epochs::{EvictionEpochs, split_history};
 use crate::{Context, LogWrite};
 
 /// The number of recent epochs whose first position is kept after their records are released.
@@ -31,6 +34,7 @@ pub(crate) struct Log {
     floor_offset: u64,
     /// The first known position of each recent epoch through that of `floor`, ascending. May have gaps.
     released_history: VecDeque<Position>,
+    eviction_epochs: EvictionEpochs,
     entries: VecDeque<Entry>,
     durable_lsn: Lsn,
     commit_lsn: Lsn,
@@ -51,20 +55,30 @@ pub(crate) fn contradicts_history(position: Position, history: &[Position]) -> b
         || later.first().is_some_and(|known| known.epoch < position.epoch)
 }
 
-/// Replaces the epochs between the first `pinned_count` and the recent ones with a gap.
-fn omit_middle_epochs(history: &mut VecDeque<Position>, pinned_count: usize) {
+/// Replaces epochs with gaps, except the first `pinned_count`, the recent ones, and those that were recent at an eviction.
+fn omit_middle_epochs(history: &mut VecDeque<Position>, pinned_count: usize, eviction_epochs: &EvictionEpochs) {
     let recent_index = history.len().saturating_sub(MAX_RELEASED_EPOCH_COUNT);
-    if recent_index > pinned_count + 1 {
-        history[pinned_count].epoch = GAP_EPOCH;
-        history.drain(pinned_count + 1..recent_index);
+    if recent_index <= pinned_count + 1 {
+        return;
     }
+    let find_index = |epoch| history.iter().rposition(|start| start.epoch <= epoch);
+    let eviction_indexes: Vec<_> = eviction_epochs.iter_epochs().filter_map(find_index).collect();
+    for (index, start) in history.iter_mut().enumerate().take(recent_index).skip(pinned_count) {
+        if !eviction_indexes.iter().any(|other| (index..index + MAX_RELEASED_EPOCH_COUNT).contains(other)) {
+            start.epoch = GAP_EPOCH;
+        }
+    }
+    let mut previous_epoch = None;
+    history.retain(|start| previous_epoch.replace(start.epoch) != Some(start.epoch));
 }
 
-fn list_recent_epoch_starts(mut history: Vec<Position>) -> Vec<Position> {
-    history.dedup_by_key(|position| position.epoch);
-    let mut history = history.into();
-    omit_middle_epochs(&mut history, MAX_PINNED_EPOCH_COUNT);
-    history.into()
+fn list_recent_epoch_starts(history: Vec<Position>) -> Vec<Position> {
+    let (starts, suffix) = split_history(&history);
+    let mut starts = starts.to_vec();
+    starts.dedup_by_key(|position| position.epoch);
+    let mut starts = starts.into();
+    omit_middle_epochs(&mut starts, MAX_PINNED_EPOCH_COUNT, &EvictionEpochs::decode_suffix(suffix));
+    starts.iter().chain(suffix).copied().collect()
 }
 
 impl Log {
@@ -82,6 +96,7 @@ impl Log {
         self.pending_writes.iter_mut().for_each(|lsn| *lsn = Lsn(0));
         self.floor = base;
         self.released_history = [base].into();
+        self.eviction_epochs = EvictionEpochs::default();
         self.applied_state = state;
         self.durable_lsn = base.lsn;
         self.commit_lsn = base.lsn;
@@ -191,19 +206,27 @@ impl Log {
         position.lsn > self.get_last_lsn() || contradicts_history(position, &self.list_full_history())
     }
 
-    /// Like [`Self::get_history`], and also has the recent epochs whose records are released.
+    /// Like [`Self::get_history`], and also has the recent epochs whose records are released, and the eviction epochs.
     pub fn list_full_history(&self) -> Vec<Position> {
-        self.released_history.iter().copied().chain(self.get_history()).collect()
+        self.released_history
+            .iter()
+            .copied()
+            .chain(self.get_history())
+            .chain(self.eviction_epochs.encode_suffix())
+            .collect()
     }
 
     /// Prepends the earlier epochs of another log's `history`, if that log has a record of the first known epoch. One primary
     /// has sequenced all records of an epoch, so both logs then have the same records before it.
     pub fn extend_history(&mut self, history: &[Position]) {
+        let (history, suffix) = split_history(history);
         let first = self.released_history[0];
         let index = history.iter().position(|known| known.epoch == first.epoch && known.lsn <= first.lsn);
         if let Some(index) = index {
-            let positions = history[..=index].iter().chain(&self.released_history);
-            self.released_history = list_recent_epoch_starts(positions.copied().collect()).into();
+            let positions = history[..=index].iter().chain(&self.released_history).chain(suffix);
+            let history = list_recent_epoch_starts(positions.copied().collect());
+            self.released_history = history[..history.len() - suffix.len()].to_vec().into();
+            self.eviction_epochs = EvictionEpochs::decode_suffix(suffix);
         }
     }
 
@@ -212,19 +235,27 @@ impl Log {
     fn prune_history(&mut self, header: &ReplicaHeader) {
         let Some(membership) = &header.membership else { return };
         let history = &mut self.released_history;
+        self.eviction_epochs.retain_learners(&membership.learner_ids);
+        // The oldest epochs cover each earlier eviction.
+        if history.len() > MAX_RELEASED_EPOCH_COUNT {
+            self.eviction_epochs.insert_learners(&membership.learner_ids, membership.epoch);
+        }
         if membership.learner_ids.is_empty() && history.len() > MAX_RELEASED_EPOCH_COUNT {
             history.drain(..history.len() - MAX_RELEASED_EPOCH_COUNT);
         } else if membership.member_ids.len() > 1 {
-            omit_middle_epochs(history, PINNED_EPOCH_COUNT);
+            omit_middle_epochs(history, PINNED_EPOCH_COUNT, &self.eviction_epochs);
         }
     }
 
-    /// Writes `header` if the epoch of the last record has changed. The applied position suffices for a history of one epoch.
+    /// Writes `header` if the epoch of the last record or an eviction epoch has changed. The applied position suffices for a
+    /// history of one epoch.
     pub fn store_history(&mut self, context: &mut Context, header: &mut ReplicaHeader) {
         self.prune_history(header);
         let last_epoch = self.get_position(self.get_last_lsn()).epoch;
-        let is_stored = header.epoch_starts.last().is_some_and(|start| start.epoch == last_epoch);
-        if !is_stored && self.released_history[0].epoch != last_epoch {
+        let (starts, suffix) = split_history(&header.epoch_starts);
+        let is_stored = starts.last().is_some_and(|start| start.epoch == last_epoch);
+        let is_suffix_stored = self.eviction_epochs.encode_suffix().eq(suffix.iter().copied());
+        if !is_stored && self.released_history[0].epoch != last_epoch || !is_suffix_stored {
             let epoch_starts = list_recent_epoch_starts(self.list_full_history());
             // The history lacks `last_epoch` if a faulty peer has sent records with decreasing epochs.
             if epoch_starts != header.epoch_starts {
@@ -344,7 +375,7 @@ impl Log {
             let entry = self.entries.pop_front().expect("records after the floor are retained");
             if entry.record.position.epoch != self.floor.epoch {
                 self.released_history.push_back(entry.record.position);
-                omit_middle_epochs(&mut self.released_history, MAX_PINNED_EPOCH_COUNT);
+                omit_middle_epochs(&mut self.released_history, MAX_PINNED_EPOCH_COUNT, &self.eviction_epochs);
             }
             self.floor = entry.record.position;
             self.floor_offset = entry.end_offset;
@@ -354,6 +385,8 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
+    use tervol_protocol::ReplicaId;
+
     use super::*;
 
     fn create_positions(pairs: &[(u64, u64)]) -> Vec<Position> {
@@ -396,6 +429,30 @@ mod tests {
             assert_eq!(log.find_common_prefix(&history, Lsn(1000)), expected_lsn, "epoch={epoch}");
             assert!(!restarted.lacks_position(log.get_position(Lsn(epoch))), "epoch={epoch}");
         }
+    }
+
+    #[test]
+    fn confirm_only_committed_records_before_an_eviction_in_a_gap() {
+        let pairs: Vec<_> = (1..=1000).map(|epoch| (epoch, epoch)).collect();
+        let mut primary = create_log(&pairs);
+        primary.eviction_epochs.insert_learners(&[ReplicaId(1)], Epoch(400));
+        primary.eviction_epochs.insert_learners(&[ReplicaId(1), ReplicaId(2)], Epoch(700));
+        primary.applied_lsn = Lsn(1000);
+        primary.release_through(Lsn(1000));
+        let mut restarted = create_log(&[(1000, 1000)]);
+        restarted.extend_history(&list_recent_epoch_starts(primary.list_full_history()));
+        let history = restarted.list_full_history();
+        assert_eq!(history, primary.list_full_history());
+        let is_known = |lsn: &u64| matches!(lsn, 0..=256 | 337..=400 | 637..=700 | 937..);
+        for epoch in 2..=1000 {
+            let log = create_log(&[(epoch - 1, epoch - 1), (epoch, epoch), (epoch, epoch + 1)]);
+            let expected_lsn = [epoch, epoch - 1].into_iter().find(is_known).map(Lsn);
+            assert_eq!(log.find_common_prefix(&history, Lsn(1000)), expected_lsn, "epoch={epoch}");
+            assert!(!restarted.lacks_position(log.get_position(Lsn(epoch))), "epoch={epoch}");
+        }
+        restarted.eviction_epochs.retain_learners(&[]);
+        let position_count = list_recent_epoch_starts(restarted.list_full_history()).len();
+        assert_eq!(position_count, MAX_PINNED_EPOCH_COUNT + 1 + MAX_RELEASED_EPOCH_COUNT);
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_sim::{Address, CrashKind, Simulation, SimulationConfig};
 
 use crate::support::*;
@@ -15,7 +14,8 @@ define_tests!(
     keep_saved_write_after_a_replacement_of_the_sole_member,
     keep_saved_write_of_first_former_member_despite_gaps_in_the_history,
     keep_saved_write_of_last_former_member_despite_gaps_in_the_history,
-    keep_saved_write_in_a_gap_of_the_history
+    keep_saved_write_in_a_gap_of_the_history,
+    keep_saved_write_in_a_gap_of_the_history_across_restarts
 );
 
 /// B flushes a write, and is evicted before it learns that the write is committed. A commits later records, restarts
@@ -127,8 +127,9 @@ fn keep_saved_write_of_last_former_member_despite_gaps_in_the_history(seed: u64)
 
 /// The epoch of the write is neither among the oldest ones, nor among those before the last eviction.
 fn keep_saved_write_in_a_gap_of_the_history(seed: u64) -> Outcome {
-    let outcome = check_saved_write_after_elections(seed, [130, 70, 0]);
-    let outcome = outcome.map_err(|violation| anyhow::anyhow!("{violation}"));
-    expect_known_failure("timeout: the learner is promoted", || outcome).unwrap();
-    Ok(())
+    check_saved_write_after_elections(seed, [130, 70, 0])
+}
+
+fn keep_saved_write_in_a_gap_of_the_history_across_restarts(seed: u64) -> Outcome {
+    check_saved_write_after_elections(seed, [200, 140, 3])
 }
