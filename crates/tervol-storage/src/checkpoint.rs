@@ -7,9 +7,10 @@ use futures::future::join_all;
 use tervol_protocol::{Coverage, ReplicaId};
 
 use crate::context::StoreContext;
+use crate::file_name::FileName;
 use crate::geometry::{Address, Extent};
 use crate::index::{IndexUpdate, IndexWriter};
-use crate::io::{HolePuncher, Io, IoClass};
+use crate::io::{HolePuncher, Io, IoClass, OpenFiles};
 use crate::manifest::{ManifestContent, ManifestEntry, ManifestWriter};
 use crate::map::MapBudget;
 use crate::options::StoreOptions;
@@ -48,6 +49,7 @@ pub(crate) struct Checkpointer {
     map_budget: Rc<MapBudget>,
     replicas: Rc<ReplicaRegistry>,
     io: Rc<Io>,
+    open_files: Rc<OpenFiles>,
     puncher: Rc<HolePuncher>,
     index_writer: Rc<IndexWriter>,
     log: Rc<LogWriter>,
@@ -61,8 +63,22 @@ impl Checkpointer {
         log: Rc<LogWriter>,
         manifest: Rc<ManifestWriter>,
     ) -> Rc<Self> {
-        let StoreContext { options, runtime, wal, space, map_budget, replicas, io, puncher, .. } = context.clone();
-        Rc::new(Self { options, runtime, wal, space, map_budget, replicas, io, puncher, index_writer, log, manifest })
+        let StoreContext { options, runtime, wal, space, map_budget, replicas, io, open_files, puncher, .. } =
+            context.clone();
+        Rc::new(Self {
+            options,
+            runtime,
+            wal,
+            space,
+            map_budget,
+            replicas,
+            io,
+            open_files,
+            puncher,
+            index_writer,
+            log,
+            manifest,
+        })
     }
 
     /// Requests a checkpoint that starts after this call. The future resolves when it is durable or `replica` deleted.
@@ -151,7 +167,7 @@ impl Checkpointer {
             join_all(files.into_iter().map(|file| self.io.flush_file(replica, file))).await;
         };
         let ((), index) = futures::join!(write_data, self.index_writer.write_index_update(replica, update));
-        let extent = index.extent;
+        let (extent, referenced_generations) = (index.extent, index.list_referenced_generations());
         let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(metadata, extent) };
         self.manifest.reserve_entry(replica, &entry).await;
         if replica.is_deleted() {
@@ -175,12 +191,15 @@ impl Checkpointer {
             state.is_durably_complete = is_complete && state.reset_count == reset_count;
         });
         if old_extent.generation != extent.generation {
+            let old_generations = self.open_files.list_index_generations(replica.id, extent.generation);
             let puncher = self.puncher.clone();
             let owner = replica.clone();
             self.replicas.spawn_replica_task(replica, async move {
                 // An older view may have yet to load its groups.
                 owner.wait_for_readers(switch_sequence, |_| true).await;
-                puncher.remove_file(old_extent.get_file(owner.id)).await;
+                for &generation in old_generations.difference(&referenced_generations) {
+                    puncher.remove_file(FileName::Index { replica_id: owner.id, generation }).await;
+                }
             });
         }
         if let Some(freed_units) = freed_units {

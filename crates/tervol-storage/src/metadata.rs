@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{
-    Coverage, Lsn, Position, REPLICA_COUNT, ReplicaHeader, ReplicaId, StampSet, VolumeState, Watermark,
-};
+use tervol_protocol::{Coverage, Lsn, Position, ReplicaHeader, ReplicaId, StampSet, VolumeState, Watermark};
 
 /// Marks the stored coverage of a quarantined replica. It covers no region, so no rebuild produces it.
 const QUARANTINE_WATERMARK: Watermark = Watermark { end_region: 0, lsn: Lsn(0) };
@@ -37,9 +35,9 @@ impl ReplicaMetadata {
         self.volume_state.catalog.is_well_formed()
     }
 
-    pub(crate) fn is_degraded_member(&self) -> bool {
+    pub(crate) fn is_member_of_at_most(&self, member_count: usize) -> bool {
         let member_ids = self.header.membership.as_ref().map(|membership| &membership.member_ids);
-        !self.is_retired && member_ids.is_some_and(|ids| ids.len() < REPLICA_COUNT && ids.contains(&self.replica_id))
+        !self.is_retired && member_ids.is_some_and(|ids| ids.len() <= member_count && ids.contains(&self.replica_id))
     }
 
     pub(crate) fn has_quarantine_mark(&self) -> bool {

@@ -12,6 +12,7 @@ use crate::table::DataVersion;
 const DELTA_BYTES: u64 = size_of::<DataVersion>() as u64;
 /// The memory of one change: in its group, and until the next checkpoint also in the queue for that.
 pub(crate) const CHANGE_BYTES: u64 = 2 * size_of::<(u32, MapChange)>() as u64;
+const POSTPONED_CHANGE_LIMIT: usize = 1 << 17;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -26,6 +27,8 @@ pub struct StoreOptions {
     /// Above this number of changes that no group's frame holds yet, index files are rewritten. At twice this number,
     /// writes wait.
     pub tail_change_limit: usize,
+    /// This many further changes stay in memory while a rewrite waits for the recovery of a frame.
+    pub postponed_change_limit: usize,
     /// A replica's deltas are merged into its table when it has more than this many. A region with deltas counts as
     /// five more.
     pub replica_delta_limit: usize,
@@ -64,6 +67,7 @@ impl StoreOptions {
             cache_bytes: (memory_bytes / 16) as usize,
             map_bytes: (memory_bytes / 16 * 3) as usize,
             tail_change_limit: (memory_bytes / 16 / CHANGE_BYTES / 2) as usize,
+            postponed_change_limit: POSTPONED_CHANGE_LIMIT,
             replica_delta_limit: delta_limit,
             total_delta_limit: delta_limit,
             max_scanned_region_count: 256,
@@ -111,6 +115,7 @@ impl StoreOptions {
             cache_bytes: 2 << 10,
             map_bytes: 6 << 10,
             tail_change_limit: 2048,
+            postponed_change_limit: POSTPONED_CHANGE_LIMIT,
             replica_delta_limit: 32,
             total_delta_limit: 64,
             max_scanned_region_count: 256,

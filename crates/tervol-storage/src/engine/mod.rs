@@ -80,7 +80,7 @@ impl Engine {
             manifest.clone(),
             checkpointer.clone(),
         );
-        let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone());
+        let frame_recoverer = FrameRecoverer::new(&context, index_reader.clone(), groups.clone());
         Self {
             context,
             index_reader,

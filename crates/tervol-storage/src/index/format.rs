@@ -10,7 +10,9 @@ use tervol_protocol::{DiskId, Record, ReplicaId};
 use crate::file_name::FileName;
 use crate::frame::{FrameChecksum, FrameKey, FrameLocation};
 use crate::geometry::Region;
-use crate::map::{END_GROUP, GroupIndex, GroupSummary, LayerRegions, MapChange, MapSummary, are_regions_valid};
+use crate::map::{
+    END_GROUP, FrameReference, GroupIndex, GroupSummary, LayerRegions, MapChange, MapSummary, are_regions_valid,
+};
 use crate::replica::IndexExtent;
 use crate::space::Section;
 use crate::wal::RedirectedWrite;
@@ -60,6 +62,8 @@ pub(crate) enum IndexItem {
     /// This variant and the next complete the locations in `GroupFrames` and `Root`. Format version 1 lacks them.
     GroupChecksums(Vec<(GroupIndex, FrameChecksum)>),
     SlotChecksums(Vec<(Section, FrameChecksum)>),
+    /// Precedes all changes.
+    FrameReferences(Vec<FrameReference>),
 }
 
 impl IndexItem {
@@ -77,6 +81,11 @@ impl IndexItem {
             Self::GroupSummaries(summaries) => summaries.iter().all(|(index, _)| *index < END_GROUP),
             Self::GroupChecksums(checksums) => checksums.iter().all(|(index, _)| *index < END_GROUP),
             Self::SlotChecksums(_) => true,
+            Self::FrameReferences(references) => references.iter().all(|reference| {
+                reference.index < END_GROUP
+                    && reference.generation < extent.generation
+                    && reference.location.get_end() < 1 << 48
+            }),
             Self::Summary(summary) => summary.is_well_formed(),
             Self::Record(record) => record.is_well_formed(),
             Self::RedirectedRecord(write) => write.is_well_formed(),

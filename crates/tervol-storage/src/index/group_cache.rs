@@ -122,6 +122,8 @@ impl GroupCache {
         tracing::error!(%file, ?regions, %cause, is_restored, "damaged index frame; unless it is restored from memory, its regions need a repair");
         if cause == FormatError::Unreadable && !is_restored {
             replica.modify_state(|state| state.map.retain_frame(index));
+        } else if !is_restored {
+            replica.modify_state(|state| state.map.replaced_frames.remove(&index));
         }
         self.replicas
             .change_replica(replica, |state| state.map.replace_frame(index, &state.metadata.volume_state.catalog));

@@ -157,6 +157,9 @@ fn load_item(state: &mut ReplicaState, item: IndexItem, is_last_checkpoint: bool
         IndexItem::GroupSummaries(summaries) => {
             summaries.into_iter().for_each(|(index, summary)| map.update_group(index, |group| group.summary = summary));
         }
+        IndexItem::FrameReferences(references) => {
+            references.into_iter().for_each(|reference| map.restore_frame_reference(reference));
+        }
         IndexItem::Summary(summary) => map.restore_summary(*summary),
         IndexItem::Record(record) if is_last_checkpoint => {
             state.unapplied.push_back(PendingRecord { record, redirect: None })

@@ -12,8 +12,8 @@ use crate::error::FormatError;
 use crate::frame::{FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
-use crate::map::{BlockMap, END_GROUP, GroupHistory, GroupIndex, GroupSummary, LayerRegions, ReplacedFrame};
-use crate::replica::DiskReplica;
+use crate::map::{BlockMap, END_GROUP, FrameReference, GroupHistory, GroupIndex, GroupSummary, LayerRegions};
+use crate::replica::{DiskReplica, ReplicaState};
 use crate::space::{FreeSlots, Section, UsedUnits};
 
 /// The groups of one step have about this many bytes of frames and changes.
@@ -26,6 +26,8 @@ pub(crate) struct IndexRewrite {
     pub layers: Vec<LayerRegions>,
     pub allocated_regions: RoaringBitmap,
     pub used_units: UsedUnits,
+    pub frame_references: Vec<FrameReference>,
+    old_generation: u64,
     free_slots: FreeSlots,
     tail_change_count: usize,
 }
@@ -39,7 +41,8 @@ pub(crate) struct StoredFrames {
 }
 
 impl IndexRewrite {
-    pub fn capture(map: &mut BlockMap) -> Self {
+    pub fn capture(state: &mut ReplicaState) -> Self {
+        let (map, old_generation) = (&mut state.map, state.index_extent.generation);
         let used_units = map.allocator.list_used_units();
         let groups = map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone()));
         Self {
@@ -47,6 +50,8 @@ impl IndexRewrite {
             layers: map.get_layers().values().cloned().collect(),
             allocated_regions: map.get_allocated_regions().clone(),
             used_units,
+            frame_references: map.iter_frame_references(old_generation).filter(|_| !state.is_quarantined).collect(),
+            old_generation,
             free_slots: map.allocator.get_free_slots().clone(),
             tail_change_count: map.get_tail_change_count(),
         }
@@ -57,10 +62,8 @@ impl IndexRewrite {
         for ((index, _, history), frame) in self.groups.iter().zip(frames.groups) {
             map.update_group(*index, |group| group.history.replace_prefix(history, frame));
             // The new generation has a copy only of a frame that was replaced after the capture.
-            if map.replaced_frames.remove(index).is_some() && history.frame.is_some() {
-                map.replaced_frames
-                    .insert(*index, ReplacedFrame { location: frame, failure_times: None, is_pinned: false });
-            }
+            let copy = history.frame.and(Some(frame));
+            map.relocate_replaced_frames(*index, self.old_generation, copy, &self.frame_references);
         }
         map.allocator.set_slot_frames(frames.sections);
         map.release_tail_changes(self.tail_change_count);

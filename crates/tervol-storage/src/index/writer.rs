@@ -1,6 +1,6 @@
 //! Appends what a checkpoint has captured to the log of an index file.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::rc::Rc;
 
@@ -40,6 +40,12 @@ pub(crate) struct WrittenIndex {
 }
 
 impl WrittenIndex {
+    /// Returns the earlier generations that a new one refers to.
+    pub fn list_referenced_generations(&self) -> BTreeSet<u64> {
+        let references = self.rewrite.iter().flat_map(|(rewrite, _)| &rewrite.frame_references);
+        references.map(|reference| reference.generation).collect()
+    }
+
     /// Returns the extent that it replaces.
     pub fn install(self, state: &mut ReplicaState) -> IndexExtent {
         if let Some((rewrite, frames)) = self.rewrite {
@@ -55,7 +61,7 @@ impl IndexUpdate {
         let IndexExtent { length, base_length, .. } = state.index_extent;
         state.is_rewrite_requested |= length > rewrite_bytes.max(base_length.saturating_mul(2));
         let map = state.map.start_checkpoint();
-        let rewrite = state.is_rewrite_due(map_budget).then(|| IndexRewrite::capture(&mut state.map));
+        let rewrite = state.is_rewrite_due(map_budget).then(|| IndexRewrite::capture(state));
         Self { map, rewrite, records: state.unapplied.clone() }
     }
 
@@ -108,6 +114,7 @@ impl FrameWriter<'_> {
         self.push_elements(slot_checksums, IndexItem::SlotChecksums).await;
         let summaries = rewrite.groups.iter().map(|(index, summary, _)| (*index, *summary));
         self.push_elements(summaries, IndexItem::GroupSummaries).await;
+        self.push_elements(rewrite.frame_references.iter().copied(), IndexItem::FrameReferences).await;
         summary.set_used_units(take(&mut rewrite.used_units));
         self.push_item(IndexItem::Summary(summary), FRAME_BYTES).await;
         self.extent.base_length = self.extent.length;

@@ -23,6 +23,16 @@ impl OpenFiles {
         self.files.borrow().iter().copied().collect()
     }
 
+    /// Returns the generations of the index of `replica_id` before `end_generation`.
+    pub fn list_index_generations(&self, replica_id: ReplicaId, end_generation: u64) -> BTreeSet<u64> {
+        let [first, end] = [0, end_generation].map(|generation| FileName::Index { replica_id, generation });
+        let find_generation = |file: &FileName| match file {
+            FileName::Index { generation, .. } => Some(*generation),
+            _ => None,
+        };
+        self.files.borrow().range(first..end).filter_map(find_generation).collect()
+    }
+
     pub fn insert_file(&self, file: FileName) {
         self.files.borrow_mut().insert(file);
     }

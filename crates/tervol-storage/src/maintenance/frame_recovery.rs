@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use crate::context::StoreContext;
 use crate::error::FormatError;
-use crate::index::IndexReader;
+use crate::index::{GroupCache, IndexReader};
 use crate::io::IoClass;
 use crate::map::{GroupContent, GroupIndex, ReplacedFrame, get_group_regions};
-use crate::replica::{DiskReplica, ReplicaRegistry};
+use crate::replica::{DiskReplica, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 
 /// The delay before a retry is this fraction of the time for which the frame has been unreadable.
@@ -16,16 +16,24 @@ const RETRY_DELAY_DIVISOR: u32 = 4;
 /// Applies until the frame has timed out.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
 
+/// Requests the rewrite that removes the earlier index files, once none of them is needed.
+fn release_old_generations(state: &mut ReplicaState) {
+    let generation = state.index_extent.generation;
+    state.is_rewrite_requested |=
+        state.map.iter_frame_references(generation).all(|reference| reference.generation == generation);
+}
+
 pub(crate) struct FrameRecoverer {
     runtime: Rc<Runtime>,
     replicas: Rc<ReplicaRegistry>,
     index_reader: Rc<IndexReader>,
+    groups: Rc<GroupCache>,
 }
 
 impl FrameRecoverer {
-    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>) -> Rc<Self> {
+    pub fn new(context: &StoreContext, index_reader: Rc<IndexReader>, groups: Rc<GroupCache>) -> Rc<Self> {
         let StoreContext { runtime, replicas, .. } = context.clone();
-        Rc::new(Self { runtime, replicas, index_reader })
+        Rc::new(Self { runtime, replicas, index_reader, groups })
     }
 
     /// Starts the due retries of `replica`, unless its previous ones are running.
@@ -37,9 +45,14 @@ impl FrameRecoverer {
         let (recoverer, owner) = (self.clone(), replica.clone());
         self.replicas.spawn_replica_task(replica, async move {
             let mut next_index = 0;
+            let mut has_old_generation = false;
             while let Some((index, frame)) = recoverer.find_due_frame(&owner, next_index) {
                 recoverer.recover_frame(&owner, index, frame).await;
                 next_index = index + 1;
+                has_old_generation |= frame.generation.is_some();
+            }
+            if has_old_generation {
+                owner.modify_state(release_old_generations);
             }
             owner.modify_state(|state| state.is_recovering_frames = false);
         });
@@ -52,38 +65,63 @@ impl FrameRecoverer {
             frame.failure_times.is_none_or(|(_, last_time)| self.runtime.get_time() - last_time >= delay)
         };
         replica.read_state(|state| {
-            let (index, frame) = state.map.replaced_frames.range(first_index..).find(|(_, frame)| is_due(frame))?;
+            let mut groups = state.map.replaced_frames.range(first_index..);
+            let (index, frame) =
+                groups.find_map(|(index, frames)| Some((index, frames.last().copied().filter(is_due)?)))?;
             // The map of a quarantined replica may lack a table page that has replaced one of the frame.
-            (!state.is_deleted && !state.is_quarantined).then_some((*index, *frame))
+            (!state.is_deleted && !state.is_quarantined).then_some((*index, frame))
         })
     }
 
     async fn recover_frame(&self, replica: &Rc<DiskReplica>, index: GroupIndex, frame: ReplacedFrame) {
-        if replica.modify_state(|state| state.map.list_lost_regions(index)).is_empty() {
+        let mut file = self.index_reader.get_index_file(replica);
+        let current_generation = file.generation;
+        file.generation = frame.generation.unwrap_or(current_generation);
+        let is_outdated = |state: &ReplicaState| {
+            let last_frame = state.map.replaced_frames.get(&index).and_then(|frames| frames.last());
+            state.is_deleted
+                || state.index_extent.generation != current_generation
+                || last_frame.is_none_or(|last_frame| last_frame.generation != frame.generation)
+        };
+        let group_pin = self.groups.load_group(replica, index, false).await;
+        if replica.read_state(is_outdated) {
+            return;
+        }
+        if group_pin.is_none() {
+            return self.record_failure(replica, index);
+        }
+        if replica.read_state(|state| state.map.list_lost_regions(index)).is_empty() {
             replica.modify_state(|state| state.map.replaced_frames.remove(&index));
             return;
         }
-        let file = self.index_reader.get_index_file(replica);
         let key = file.get_group_key(index, frame.location);
         let _pin = replica.pin_files();
         let result = self.index_reader.read_frame_body(file, key, frame.location, IoClass::Bulk).await;
-        if replica.is_deleted() || replica.get_index_extent().generation != file.generation {
+        if replica.read_state(is_outdated) {
             return;
         }
         if let Err(FormatError::Unreadable) = result {
-            let now = self.runtime.get_time();
-            let first_time = frame.failure_times.map_or(now, |(first_time, _)| first_time);
-            let is_pinned = self.replicas.has_degraded_dependent(replica);
-            let frame = ReplacedFrame { failure_times: Some((first_time, now)), is_pinned, ..frame };
-            replica.modify_state(|state| state.map.replaced_frames.insert(index, frame));
+            return self.record_failure(replica, index);
+        }
+        let Some(content) = result.ok().and_then(|body| GroupContent::decode(&body)) else {
+            replica.modify_state(|state| state.map.replaced_frames.remove(&index));
             return;
-        }
-        replica.modify_state(|state| state.map.replaced_frames.remove(&index));
-        if let Some(content) = result.ok().and_then(|body| GroupContent::decode(&body)) {
-            tracing::info!(file = %file.get_name(), regions = ?get_group_regions(index), "recovered an index frame");
-            self.replicas.change_replica(replica, |state| {
-                state.map.recover_regions(index, &content, &state.metadata.volume_state.catalog)
-            });
-        }
+        };
+        tracing::info!(file = %file.get_name(), regions = ?get_group_regions(index), "recovered an index frame");
+        self.replicas.change_replica(replica, |state| {
+            state.map.recover_regions(index, &content, &state.metadata.volume_state.catalog)
+        });
+    }
+
+    /// The failure counts for all replaced frames of the group `index`.
+    fn record_failure(&self, replica: &DiskReplica, index: GroupIndex) {
+        let now = self.runtime.get_time();
+        let is_pinned = self.replicas.has_degraded_dependent(replica);
+        replica.modify_state(|state| {
+            for frame in state.map.replaced_frames.get_mut(&index).into_iter().flatten() {
+                let first_time = frame.failure_times.map_or(now, |(first_time, _)| first_time);
+                *frame = ReplacedFrame { failure_times: Some((first_time, now)), is_pinned, ..*frame };
+            }
+        });
     }
 }

@@ -19,8 +19,6 @@ use crate::write::LogWriter;
 const TOTAL_LOG_FACTOR: u64 = 4;
 /// On an exhausted disk, rewrites and merges may wait for the space that trims free, so the limits are this much higher.
 const EXHAUSTED_DISK_FACTOR: usize = 2;
-/// This many further changes stay in memory while a rewrite waits for the recovery of a frame.
-const MAX_POSTPONED_CHANGE_COUNT: usize = 1 << 17;
 
 pub(crate) struct MapLimiter {
     options: Rc<StoreOptions>,
@@ -61,6 +59,8 @@ impl MapLimiter {
         let replicas = self.replicas.list_all();
         let sizes = replicas.iter().map(|replica| replica.modify_state(ReplicaState::measure_summary_bytes));
         self.map_budget.set_summary_bytes(sizes.sum());
+        let region_count = self.replicas.sum_states(|state| state.write_blocking_regions.len());
+        self.map_budget.set_write_blocking_region_count(region_count);
     }
 
     /// Tells the other stores what this one uses, and returns memory that they have claimed, even if this one is idle.
@@ -106,10 +106,10 @@ impl MapLimiter {
                 },
             );
         let change_count = self.replicas.sum_states(|state| state.map.get_tail_change_count());
-        let excess_count =
-            (change_count - postponed_count.min(MAX_POSTPONED_CHANGE_COUNT)).saturating_sub(change_limit);
+        let postponed_limit = self.options.postponed_change_limit;
+        let excess_count = (change_count - postponed_count.min(postponed_limit)).saturating_sub(change_limit);
         let is_exhausted = has_delta_excess || excess_count > change_limit;
-        let is_forced = excess_count > change_limit && postponed_count > MAX_POSTPONED_CHANGE_COUNT;
+        let is_forced = excess_count > change_limit && postponed_count > postponed_limit;
         self.map_budget.set_forced_change_count(is_forced.then(|| self.find_max_postponed_count()).flatten());
         let was_exhausted = self.map_budget.is_exhausted();
         self.map_budget.finish_check(excess_count > change_limit / 2, is_exhausted);

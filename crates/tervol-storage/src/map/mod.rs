@@ -20,7 +20,7 @@ pub(crate) use self::group::{
     END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP, RegionEntry,
     get_group, get_group_regions, get_groups, intersect_group,
 };
-pub(crate) use self::replaced_frames::{ReplacedFrame, UNREADABLE_METADATA_TIMEOUT};
+pub(crate) use self::replaced_frames::{FrameReference, ReplacedFrame, UNREADABLE_METADATA_TIMEOUT};
 pub(crate) use self::summary::{MapSummary, MapUpdate, are_regions_valid};
 use crate::geometry::{END_ADDRESS, REGION_BLOCK_COUNT, Region};
 use crate::space::{Allocator, Gaps, MapCounts, SpaceCounters, UnitKind, estimate_bitmap_bytes};
@@ -82,7 +82,8 @@ pub(crate) struct BlockMap {
     tail_change_count: usize,
     /// The number of groups whose frame was replaced by a salvaged content, or recovered.
     loss_count: u64,
-    pub replaced_frames: BTreeMap<GroupIndex, ReplacedFrame>,
+    /// The frames of a group ascend by generation.
+    pub replaced_frames: BTreeMap<GroupIndex, Vec<ReplacedFrame>>,
     period_start_time: Timestamp,
 }
 
@@ -243,6 +244,7 @@ impl BlockMap {
             + bitmaps.map(estimate_bitmap_bytes).sum::<usize>()
             + self.allocator.compute_summary_bytes()
             + self.gaps.compute_memory_bytes()
+            + self.replaced_frames.values().map(|frames| size_of_val(&frames[..])).sum::<usize>()
     }
 
     pub fn count_overwrites(&self) -> u64 {

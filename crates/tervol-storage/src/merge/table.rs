@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
@@ -42,8 +43,11 @@ const MIN_COLD_PERIOD_COUNT: u8 = 2;
 /// Cold deltas stay unless a replica has deltas in this many times more regions than a barrier would scan anyway.
 const COLD_MERGE_FACTOR: u64 = 16;
 
-/// An unreadable page is not kept for clones once its region has this many more deltas than live versions.
+/// An unreadable page is not kept for clones once its region has this many more deltas than live versions. If a sole
+/// member may need it, the store refuses writes instead.
 const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
+/// The interval between the merges of a region that blocks writes.
+const BLOCKING_REGION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Each includes the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -129,7 +133,7 @@ impl ReplicaState {
 
     /// Returns whether the merge of `content` must wait. A repair supplies only this replica's live versions, so a new page
     /// would make a transient read error permanent for its clones. `is_pinned` restarts the timeout.
-    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp, is_pinned: bool) -> bool {
+    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp, is_pinned: bool, is_only_copy: bool) -> bool {
         let deadline = self.unreadable_page_deadlines.remove(&content.region);
         let deadline = deadline.filter(|_| !is_pinned).unwrap_or(now + UNREADABLE_METADATA_TIMEOUT);
         let has_capacity = |deltas: &VersionSet| {
@@ -137,10 +141,13 @@ impl ReplicaState {
             let live_count = content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
             deltas.data_versions.len() + deltas.tombstones.len() < live_count + MAX_DEAD_DELTA_COUNT
         };
-        let is_postponed = !self.clones.is_empty()
-            && now < deadline
-            && content.may_hide_cloned_versions()
-            && content.deltas.as_deref().is_some_and(has_capacity);
+        let is_needed = !self.clones.is_empty() && now < deadline && content.may_hide_cloned_versions();
+        let has_capacity = content.deltas.as_deref().filter(|_| is_needed).map(has_capacity);
+        let blocks_writes = is_only_copy && has_capacity == Some(false);
+        self.write_blocking_regions.remove(&content.region);
+        self.write_blocking_regions.extend(blocks_writes.then_some(content.region));
+        let is_postponed = blocks_writes || has_capacity == Some(true);
+        let deadline = if blocks_writes { now + BLOCKING_REGION_RETRY_DELAY } else { deadline };
         self.unreadable_page_deadlines.extend(is_postponed.then_some((content.region, deadline)));
         is_postponed
     }
@@ -376,11 +383,13 @@ impl TableMerger {
         let min_fragment_count = self.options.min_fragment_count;
         let is_pinned = replica.read_state(|state| !state.unreadable_page_deadlines.is_empty())
             && self.replicas.has_degraded_dependent(replica);
+        let is_only_copy =
+            contents.iter().any(StoredRegion::is_page_lost) && self.replicas.has_dependent_member(replica, 1);
         let postponed_regions: BTreeSet<_> = replica.modify_state(|state| {
             let now = self.runtime.get_time();
             contents
                 .iter()
-                .filter(|content| state.postpone_merge(content, now, is_pinned))
+                .filter(|content| state.postpone_merge(content, now, is_pinned, is_only_copy))
                 .map(|content| content.region)
                 .collect()
         });

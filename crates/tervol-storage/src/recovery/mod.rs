@@ -15,6 +15,7 @@ use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
 use crate::options::StoreOptions;
+use crate::replica::ReplicaState;
 use crate::runtime::{Runtime, TaskReceiver};
 
 /// A recovered store that has not changed the directory yet.
@@ -64,6 +65,15 @@ async fn open_files(disk: &DiskQueue) -> Result<(BTreeSet<FileName>, Vec<FileNam
     Ok((files, unusable_copies))
 }
 
+fn is_unused_index(state: &ReplicaState, file: FileName) -> bool {
+    let FileName::Index { generation, .. } = file else { return false };
+    let current_generation = state.index_extent.generation;
+    let is_referenced =
+        || state.map.iter_frame_references(current_generation).any(|reference| reference.generation == generation);
+    // The unread part of a quarantined replica's log may have references.
+    generation > current_generation || generation < current_generation && !state.is_quarantined && !is_referenced()
+}
+
 impl LoadedStore {
     pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
         let (files, unusable_copies) = open_files(&disk).await?;
@@ -99,11 +109,11 @@ impl LoadedStore {
             if let Some(replica) = replica.as_ref().filter(|replica| !replica.is_quarantined()) {
                 puncher.punch_unallocated_end(replica, file).await;
             }
-            match replica.map(|replica| replica.get_index_extent()) {
+            match replica {
                 None if !open_files.is_removing_files(replica_id) => {
                     self.engine.lifecycle.start_file_removal(replica_id, None);
                 }
-                Some(extent) if matches!(file, FileName::Index { .. }) && file != extent.get_file(replica_id) => {
+                Some(replica) if replica.read_state(|state| is_unused_index(state, file)) => {
                     open_files.remove_file(file);
                     disk.execute(DiskOperation::Remove { file }).await?;
                 }

@@ -105,6 +105,8 @@ pub(crate) struct ReplicaState {
     pub is_merging_table: bool,
     /// Until these times, merges keep the unreadable table pages of these regions for the clones.
     pub unreadable_page_deadlines: BTreeMap<Region, Timestamp>,
+    /// Those of its regions that have too many dead deltas. While there is one, the store reports a full disk.
+    pub write_blocking_regions: BTreeSet<Region>,
     /// The proof since the last reset has started the digests of the regions before this one.
     pub first_undigested_region: u64,
     pub compaction: CompactionQueue,
@@ -296,7 +298,7 @@ impl ReplicaState {
         *self.summary_bytes.get_or_insert_with(|| self.map.compute_summary_bytes())
     }
 
-    /// A rewrite discards the replaced frames, so it waits for their recovery unless writes wait for it.
+    /// A rewrite cannot remove a file with replaced frames, so it waits for their recovery unless writes wait for it.
     pub fn is_rewrite_due(&self, map_budget: &MapBudget) -> bool {
         self.is_rewrite_requested
             && (!self.map.has_recoverable_frame()

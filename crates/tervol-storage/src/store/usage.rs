@@ -78,7 +78,7 @@ impl Store {
             free_bytes: disk_space.free_bytes,
             reserved_bytes: space.get_budget().get_reserve_bytes(),
             can_create_replica: !disk_space.is_out_of_files && !map_budget.is_full(),
-            is_disk_full: space.is_disk_full() || map_budget.is_full(),
+            is_disk_full: space.is_disk_full() || map_budget.is_full() || map_budget.has_write_blocking_region(),
             is_wal_exhausted: space.has_blocked_write() && wal.get_status().is_nearly_full(),
             backlog_bytes: self.engine.log.get_backlog_bytes(),
             stall_duration: io.get_disk().get_stall_duration(runtime.get_time()),

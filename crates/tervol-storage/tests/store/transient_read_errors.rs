@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use rand::Rng;
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::*;
 use tervol_storage::*;
 
@@ -29,9 +28,14 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// The store caches no frame and no table page.
     fn new(seed: u64) -> Self {
+        Self::with_postponed_limit(seed, StoreOptions::new_tiny().postponed_change_limit)
+    }
+
+    /// The store caches no frame and no table page.
+    fn with_postponed_limit(seed: u64, postponed_change_limit: usize) -> Self {
         let options = StoreOptions {
+            postponed_change_limit,
             map_bytes: 0,
             cache_bytes: 0,
             tail_change_limit: [16, 256][seed as usize % 2],
@@ -80,6 +84,11 @@ impl Fixture {
 
     fn find_index_file(&self) -> Option<FileName> {
         self.driver.disk.list_files().into_iter().rfind(|file| matches!(file, FileName::Index { .. }))
+    }
+
+    fn list_index_files(&self) -> Vec<FileName> {
+        let is_index = |file: &FileName| matches!(file, FileName::Index { replica_id: REPLICA, .. });
+        self.driver.disk.list_files().into_iter().filter(is_index).collect()
     }
 
     fn set_member_count(&mut self, id: ReplicaId, member_count: u64) {
@@ -231,11 +240,99 @@ fn keep_the_unreadable_metadata_of_a_degraded_clone_despite_writes_to_its_origin
     fixture.set_member_count(CLONE, 1);
     (0..7200).for_each(|_| fixture.write_blocks(0..20));
     fixture.end_read_errors();
-    let verify_clone = || {
-        verify_content(&mut fixture.driver, CLONE, &clone_content);
-        Ok(())
-    };
-    expect_known_failure("Damaged { blocks: 0..256 }", verify_clone).unwrap();
+    verify_content(&mut fixture.driver, CLONE, &clone_content);
+}
+
+/// The origin's trims and writes have added over 4,096 dead deltas to the region of a table page that its clone needs. Also returns the
+/// content of the clone.
+fn start_with_dead_deltas(clone_member_count: u64) -> (Fixture, Content) {
+    let mut fixture = Fixture::new(3);
+    fixture.write_blocks(0..40);
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
+    fixture.set_member_count(CLONE, clone_member_count);
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.write_blocks(0..20);
+    fixture.change_faults(|operation| match operation {
+        DiskOperation::Read { file: FileName::Table { .. }, .. } => Fault::Fail,
+        _ => Fault::None,
+    });
+    fixture.repair_blocks(0..256);
+    assert!(!fixture.driver.store.get_status().is_disk_full);
+    for _ in 0..110 {
+        fixture.commit_body(RecordBody::Trim { blocks: (0..40).map(|index| 2 * index..2 * index + 1).collect() });
+        fixture.write_blocks(0..20);
+    }
+    fixture.driver.run_for(SECOND);
+    (fixture, clone_content)
+}
+
+#[test]
+fn refuse_writes_instead_of_discarding_the_table_page_of_a_sole_member() {
+    let (mut fixture, clone_content) = start_with_dead_deltas(1);
+    let was_disk_full = fixture.driver.store.get_status().is_disk_full;
+    fixture.end_read_errors();
+    verify_content(&mut fixture.driver, CLONE, &clone_content);
+    verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    assert!(was_disk_full && !fixture.driver.store.get_status().is_disk_full);
+}
+
+#[test]
+fn accept_writes_once_no_sole_member_needs_an_unreadable_table_page() {
+    assert!(!start_with_dead_deltas(2).0.driver.store.get_status().is_disk_full);
+    for is_deleted in [false, true] {
+        let (mut fixture, _) = start_with_dead_deltas(1);
+        if is_deleted {
+            fixture.driver.store.delete_replica(CLONE);
+        } else {
+            fixture.set_member_count(CLONE, 2);
+        }
+        fixture.driver.run_for(8 * SECOND);
+        assert!(!fixture.driver.store.get_status().is_disk_full, "is_deleted={is_deleted}");
+        fixture.end_read_errors();
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+    }
+}
+
+/// Each of three earlier index files has a replaced frame of group 0, with the only reference to some blocks.
+fn start_with_referenced_frames() -> Fixture {
+    let mut fixture = Fixture::with_postponed_limit(0, 0);
+    fixture.set_member_count(REPLICA, 2);
+    (0..3).for_each(|region| fixture.write_blocks(region * 256..region * 256 + 20));
+    fixture.change_faults(fail_metadata_reads);
+    for block in 0..256 {
+        fixture.write_blocks(block..block + 2);
+        fixture.driver.run_for(SECOND / 4);
+        if fixture.list_index_files().len() > 3 {
+            return fixture;
+        }
+    }
+    panic!("too few index files are kept: {:?}", fixture.list_index_files());
+}
+
+#[test]
+fn recover_replaced_frames_from_earlier_index_files() {
+    for is_restarted in [false, true] {
+        let mut fixture = start_with_referenced_frames();
+        fixture.driver.run_for(700 * SECOND);
+        if is_restarted {
+            fixture.driver = fixture.driver.restart_randomly();
+        }
+        fixture.end_read_errors();
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+        assert_eq!(fixture.list_index_files().len(), 1);
+    }
+}
+
+#[test]
+fn remove_earlier_index_files_after_their_frames_have_timed_out() {
+    let mut fixture = start_with_referenced_frames();
+    let old_file = fixture.list_index_files()[0];
+    fixture.set_member_count(REPLICA, 3);
+    fixture.driver.run_for(700 * SECOND);
+    (0..8).for_each(|_| fixture.write_blocks(0..20));
+    fixture.driver.run_for(8 * SECOND);
+    assert!(!fixture.list_index_files().contains(&old_file));
 }
 
 #[test]
@@ -286,47 +383,52 @@ fn ignore_a_base_chunk_that_is_merged_after_the_proof() {
 
 #[test]
 fn lose_nothing_to_repairs_and_crashes_during_transient_read_errors() {
-    crate::check_seeds(60, |seed| {
-        let mut fixture = Fixture::new(seed);
-        let mut clones = Vec::new();
-        for clone_id in (CLONE.0..).take(4).map(ReplicaId) {
-            for step in 0..160 {
-                let rng = &mut fixture.driver.rng;
-                let (blocks, snapshot_id) =
-                    (generate_range(rng, 16), SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
-                let region_blocks = get_region_blocks(blocks.start / 256..blocks.start / 256 + 1);
-                let has_errors = step >= 60 && rng.random_bool(0.95);
-                fixture.driver.select_fault = if has_errors { fail_metadata_reads } else { |_| Fault::None };
-                match rng.random_range(0..40) {
-                    0 => {
-                        fixture.driver = fixture.driver.restart_randomly();
-                        fixture.driver.store.apply_through(REPLICA, fixture.content.applied.lsn);
-                    }
-                    1 => write_checkpoint(&mut fixture.driver),
-                    2 => fixture.driver.run_for(SECOND),
-                    3 => drop(fixture.driver.spawn_future(fixture.driver.store.scrub_metadata(REPLICA))),
-                    4..6 if clones.iter().all(|(id, _)| *id != clone_id) => {
-                        clones.extend(fixture.clone_snapshot(clone_id, snapshot_id).map(|content| (clone_id, content)));
-                    }
-                    6..8 => fixture.repair_blocks(region_blocks),
-                    8..11 => fixture.repair_blocks(blocks.start..blocks.end.min(region_blocks.end)),
-                    11..16 => {
-                        let replicas = clones.iter().map(|(id, content)| (*id, content));
-                        for (id, content) in replicas.chain([(REPLICA, &fixture.content)]) {
-                            let read = fixture.driver.store.read_blocks(id, blocks.clone());
-                            let expected = content.head.read_blocks(blocks.clone());
-                            assert!(fixture.driver.resolve_future(read).ok().is_none_or(|payload| payload == expected));
-                        }
-                    }
-                    _ => {
-                        let record = generate_record(rng, fixture.content.applied.lsn.0 + 1);
-                        fixture.commit_body(record.body.clone());
+    crate::check_seeds(60, |seed| check_repairs_and_crashes(Fixture::new(seed)));
+}
+
+#[test]
+fn lose_nothing_to_forced_rewrites_during_transient_read_errors() {
+    crate::check_seeds(60, |seed| check_repairs_and_crashes(Fixture::with_postponed_limit(seed, 0)));
+}
+
+fn check_repairs_and_crashes(mut fixture: Fixture) {
+    let mut clones = Vec::new();
+    for clone_id in (CLONE.0..).take(4).map(ReplicaId) {
+        for step in 0..160 {
+            let rng = &mut fixture.driver.rng;
+            let (blocks, snapshot_id) = (generate_range(rng, 16), SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
+            let region_blocks = get_region_blocks(blocks.start / 256..blocks.start / 256 + 1);
+            let has_errors = step >= 60 && rng.random_bool(0.95);
+            fixture.driver.select_fault = if has_errors { fail_metadata_reads } else { |_| Fault::None };
+            match rng.random_range(0..40) {
+                0 => {
+                    fixture.driver = fixture.driver.restart_randomly();
+                    fixture.driver.store.apply_through(REPLICA, fixture.content.applied.lsn);
+                }
+                1 => write_checkpoint(&mut fixture.driver),
+                2 => fixture.driver.run_for(SECOND),
+                3 => drop(fixture.driver.spawn_future(fixture.driver.store.scrub_metadata(REPLICA))),
+                4..6 if clones.iter().all(|(id, _)| *id != clone_id) => {
+                    clones.extend(fixture.clone_snapshot(clone_id, snapshot_id).map(|content| (clone_id, content)));
+                }
+                6..8 => fixture.repair_blocks(region_blocks),
+                8..11 => fixture.repair_blocks(blocks.start..blocks.end.min(region_blocks.end)),
+                11..16 => {
+                    let replicas = clones.iter().map(|(id, content)| (*id, content));
+                    for (id, content) in replicas.chain([(REPLICA, &fixture.content)]) {
+                        let read = fixture.driver.store.read_blocks(id, blocks.clone());
+                        let expected = content.head.read_blocks(blocks.clone());
+                        assert!(fixture.driver.resolve_future(read).ok().is_none_or(|payload| payload == expected));
                     }
                 }
+                _ => {
+                    let record = generate_record(rng, fixture.content.applied.lsn.0 + 1);
+                    fixture.commit_body(record.body.clone());
+                }
             }
-            fixture.end_read_errors();
-            verify_content(&mut fixture.driver, REPLICA, &fixture.content);
-            clones.iter().for_each(|(id, content)| verify_content(&mut fixture.driver, *id, content));
         }
-    });
+        fixture.end_read_errors();
+        verify_content(&mut fixture.driver, REPLICA, &fixture.content);
+        clones.iter().for_each(|(id, content)| verify_content(&mut fixture.driver, *id, content));
+    }
 }
