@@ -20,6 +20,7 @@ use super::watchdog::Watchdog;
 use super::watermarks::{compute_copy_watermarks, find_watermark, split_watermarks};
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
+use crate::log::contradicts_history;
 use crate::{Context, JobOutput};
 
 /// How far the copy may run ahead of the proof while records commit.
@@ -250,6 +251,12 @@ impl Rebuild {
             (Phase::Starting(start), FollowerMessage::RebuildRequired) if !start.is_base_current => {
                 self.phase = Phase::AwaitingCommit;
                 link.detach();
+            }
+            // A learner of an earlier build takes a gap in the history for another epoch.
+            (Phase::Starting(start), FollowerMessage::CommittedRecordMissing(position))
+                if !contradicts_history(position, &start.history) =>
+            {
+                self.end_session(context, link, SessionEndReason::Interrupted);
             }
             (Phase::Starting(_), FollowerMessage::CommittedRecordMissing(position)) => {
                 context.server.counters.rollbacks_detected += 1;

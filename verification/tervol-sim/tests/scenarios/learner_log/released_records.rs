@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tervol_sim::{Address, CrashKind, Simulation, SimulationConfig};
+use tervol_protocol::{Epoch, FollowerMessage, Lsn, Message, Position};
+use tervol_sim::{Address, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -15,7 +16,8 @@ define_tests!(
     keep_saved_write_of_first_former_member_despite_gaps_in_the_history,
     keep_saved_write_of_last_former_member_despite_gaps_in_the_history,
     keep_saved_write_in_a_gap_of_the_history,
-    keep_saved_write_in_a_gap_of_the_history_across_restarts
+    keep_saved_write_in_a_gap_of_the_history_across_restarts,
+    keep_votes_if_an_old_learner_misreads_a_gap
 );
 
 /// B flushes a write, and is evicted before it learns that the write is committed. A commits later records, restarts
@@ -132,4 +134,27 @@ fn keep_saved_write_in_a_gap_of_the_history(seed: u64) -> Outcome {
 
 fn keep_saved_write_in_a_gap_of_the_history_across_restarts(seed: u64) -> Outcome {
     check_saved_write_after_elections(seed, [200, 140, 3])
+}
+
+/// A learner of an earlier build takes a gap for another epoch, and reports its applied record as lost.
+fn keep_votes_if_an_old_learner_misreads_a_gap(seed: u64) -> Outcome {
+    let mut config = SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) };
+    config.replacement_delay = 100 * TIMEOUT;
+    let (mut simulation, client, [a, b, c]) = start_cluster(config)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    alternate_primary(&mut simulation, [a, b], 300)?;
+    let expected = simulation.write_block(client, 1)?;
+    let rule = simulation.intercept_kind(RuleAction::Hold, MessageKind::RebuildStarted);
+    simulation.resume_node(Address::Server(c));
+    simulation.wait_until(TIMEOUT, "C has replied", |simulation| !simulation.get_held_messages(rule).is_empty())?;
+    simulation.disable_rule(rule);
+    let mut reply = simulation.take_held_messages(rule).remove(0);
+    let Message::Follower(fenced) = &mut reply.message else { panic!("unexpected message={:?}", reply.message) };
+    fenced.body = FollowerMessage::CommittedRecordMissing(Position { epoch: Epoch(200), lsn: Lsn(200) });
+    simulation.deliver_message(reply);
+    simulation.wait_for_promotion(c)?;
+    assert_eq!(simulation.get_server_counters(a).rollbacks_detected, 0);
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
 }
