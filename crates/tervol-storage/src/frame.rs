@@ -9,7 +9,7 @@ use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
 
 /// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
-pub(crate) const FORMAT_VERSION: u32 = 4;
+pub(crate) const FORMAT_VERSION: u32 = 5;
 /// Its frames lack the [`FrameChecksum`]s, and otherwise equal those of version 2.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;

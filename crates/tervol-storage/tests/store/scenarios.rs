@@ -314,11 +314,11 @@ fn report_a_hung_wal_at_once_and_a_hung_data_file_within_ten_seconds() {
 fn refuse_an_unknown_format_version_and_an_invalid_wal_size() {
     let (mut disk, file) = (start_with_records(&[]).cut_power(), FileName::Manifest { copy: 1 });
     let mut page = read_page(&mut disk, file, 0);
-    page[4] = 5;
+    page[4] = 6;
     seal_manifest(&mut page);
     write_page(&mut disk, file, 0, &page);
     let message = Driver::open(disk, 0).err().unwrap().to_string();
-    assert_eq!(message, "file=manifest.1 has format_version=5, but this build supports only 1 to 4");
+    assert_eq!(message, "file=manifest.1 has format_version=6, but this build supports only 1 to 5");
 
     let options = StoreOptions { wal_bytes: 5000, ..StoreOptions::default() };
     let result = Driver::open_with_options(MemoryDisk::default(), 0, options);
