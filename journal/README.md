@@ -131,6 +131,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The status did not say how to end an election's wait](bugs/election-wait-not-explained.md)
 - [A volume stayed attached after a controller recovery](bugs/empty-controllers-answered-a-detach.md)
 - [Writes failed with ENOSPC although retained items could be purged](bugs/enospc-before-purge.md)
+- [A gap in the history hid a former member's saved write](bugs/eviction-in-history-gap.md)
 - [An eviction that was sent to paused controllers blocked I/O later](bugs/eviction-with-paused-controllers-blocked-writes.md)
 - [An eviction that no controller could commit blocked writes later](bugs/eviction-without-controllers-blocked-writes.md)
 - [`NBD_OPT_INFO` disagreed with `NBD_OPT_GO`](bugs/export-info-disagrees-with-go.md)
@@ -173,6 +174,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Throttled volumes with mixed request sizes stalled another volume](bugs/mixed-request-sizes-bypass-throttled-share.md)
 - [The procedure that keeps a server's name made the new server exit](bugs/name-reuse-procedure.md)
 - [A returning backup was never readmitted on full disks](bugs/no-catch-up-on-full-disks.md)
+- [An older learner misread a gap in the history](bugs/old-learner-misread-history-gap.md)
 - [A connection got the old size from another client's attach](bugs/old-size-from-pending-attach.md)
 - [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
 - [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
@@ -306,3 +308,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)
 - [A gateway that restarted in its own PID namespace released running writers](bugs/writer-released-after-pid-namespace-change.md)
 - [One returning connection ended the claim of a process with two](bugs/writer-released-with-second-connection-lost.md)
+- [Writes made a replica discard unreadable metadata](bugs/writes-discarded-unreadable-metadata.md)

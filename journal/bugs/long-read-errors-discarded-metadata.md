@@ -11,10 +11,7 @@ Only the waiting rewrite with the most changes is forced.
 
 **Cost.** A degraded volume reads a bad sector in a frame every 15 s until its regions are repaired, and frees the space of a kept page's region later.
 
-**Remains.** The bounds on memory still apply: 131,072 changes, and 4,096 dead deltas of a region. A sole member takes no writes, but its origin does, and repairs
-count too. No fix was implemented. Delaying the writes would stop every volume of the shard for one bad sector, including the forced recovery that could end it.
-Refusing the repairs would keep a frame with a bad sector from ever being replaced.
-`keep_the_unreadable_metadata_of_a_degraded_clone_despite_writes_to_its_origin` is an expected failure. No test reaches the bound on dead deltas.
+The bounds on memory needed [another fix](writes-discarded-unreadable-metadata.md).
 
 **Tests.** The scenario `heal_sole_member_after_11_minutes_of_read_errors`, and the store's `keep_a_replaced_frame_while_its_volume_is_degraded`,
 `keep_an_unreadable_table_page_while_a_clone_is_degraded` and `keep_a_replaced_frame_while_writes_force_the_rewrite_of_another_index`.

@@ -12,11 +12,9 @@ or of a write that only one member holds. A position with the epoch `u64::MAX` m
 **Rejected.** An unmarked gap would extend the epoch before it, and so confirm discarded records. A stamp and a CRC32C do not identify a record, and a damaged table
 page has neither. Keeping the epochs of each learner exactly needs its eviction position in the config, which changes the controllers' format and the node protocol.
 
-**Cost.** A header holds up to 321 positions instead of 64. No type has changed. An older learner whose applied position is in a gap reports a lost record, which
-makes the volume wait for a forced recovery. That takes over 128 elections of a degraded volume during one upgrade.
+**Cost.** A header holds up to 321 positions instead of 64. No type has changed. [An older learner misread a gap](old-learner-misread-history-gap.md).
 
-**Remains.** A volume has a learner throughout. Over 64 elections precede a second eviction, and over 64 follow it while two other members hold the write. If both
-then lose it, the former member still drops its copy. `keep_saved_write_in_a_gap_of_the_history` is an expected failure.
+An eviction in the gap needed [another fix](eviction-in-history-gap.md).
 
 **Tests.** The scenarios `keep_saved_write_after_70_restarts_of_the_sole_member`, `keep_saved_write_of_first_former_member_despite_gaps_in_the_history` and
 `keep_saved_write_of_last_former_member_despite_gaps_in_the_history`, and the unit test `neither_confirm_nor_contradict_a_record_in_a_gap`.

@@ -19,6 +19,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
+- A backup that misses both the promotion and the next eviction of a learner keeps the epochs of the earlier eviction. That matters only after 128 elections of a degraded volume.
 - A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and the origin's replicas that show this are gone.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
