@@ -303,6 +303,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
+- [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A dead connection's write overwrote its successor's](bugs/write-of-dead-connection.md)
 - [A gateway's crash lost a writer that the controllers had not recorded](bugs/writer-lost-in-gateway-crash.md)

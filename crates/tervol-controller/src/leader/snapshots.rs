@@ -213,6 +213,11 @@ pub(super) fn place_clone(cluster: ClusterView, goal: &CloneGoal, name: &str, to
     if source.is_being_deleted(origin) {
         return Ok(Step::Wait);
     }
+    if source.config.disputes.iter().any(|dispute| !dispute.is_decided && !dispute.is_uncompared()) {
+        let reason =
+            format!("the replicas of source={} differ; see TervolProofFailed in docs/runbook.md", goal.source_name);
+        return Err(ApiError::PlacementImpossible { name: name.into(), reason });
+    }
     let view = cluster.build_view(source);
     let image = Image::new(cluster.state, origin.volume_id, origin.snapshot_id);
     let (servers, member_count) = match choose_clone_servers(&view, image) {

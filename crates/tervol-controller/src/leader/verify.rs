@@ -122,7 +122,9 @@ impl VerificationTable {
                 verify_id: report.verify_id,
                 completed_bytes: report.completed_bytes,
                 total_bytes: report.total_bytes,
-                outcome: report.outcome.map(|outcome| describe_outcome(state, record, outcome)),
+                outcome: report
+                    .outcome
+                    .map(|outcome| describe_outcome(state, record, add_disputed_regions(record, outcome))),
             };
         }
     }
@@ -150,6 +152,21 @@ impl VerificationTable {
         });
         poll_times.min()
     }
+}
+
+/// A verification compares only the members. Their agreement does not end a dispute with a former member.
+fn add_disputed_regions(record: &VolumeRecord, outcome: VerifyOutcome) -> VerifyOutcome {
+    let VerifyOutcome::Identical { replicas, lsn, .. } = &outcome else { return outcome };
+    let mut differences = Vec::new();
+    for dispute in
+        record.config.disputes.iter().filter(|dispute| replicas.iter().all(|id| dispute.excludes_replica(*id)))
+    {
+        let omitted_ids =
+            dispute.iter_replica_ids().filter(|id| !replicas.contains(id) && record.find_server(*id).is_some());
+        differences
+            .extend(omitted_ids.map(|replica_id| ReplicaDifference { replica_id, regions: dispute.regions.clone() }));
+    }
+    if differences.is_empty() { outcome } else { VerifyOutcome::Different { differences, lsn: *lsn } }
 }
 
 fn describe_outcome(state: &ClusterState, record: &VolumeRecord, outcome: VerifyOutcome) -> VerifyResult {
