@@ -42,3 +42,18 @@ fn refuse_writer_on_destination_until_controllers_have_recorded_it() -> Result<(
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn refuse_new_writer_on_source_that_is_partitioned_from_controllers() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    let volume = cluster.create_volume("db", MIB)?;
+    let _reader = connect_reader(&volume.uri)?;
+    cluster.partition_nodes(&["gateway-1"], &cluster.list_node_names("controller")?)?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let _destination = NbdClient::connect(&run_line(&cluster, "volume uri db --gateway gateway-2")?)?;
+    // It returns only after the primary has a later config than that of the destination's writer.
+    run_line(&cluster, "snapshot create db first")?;
+    assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    cluster.close();
+    Ok(())
+}
