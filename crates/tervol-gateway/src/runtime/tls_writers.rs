@@ -71,8 +71,8 @@ impl TlsWriters {
     }
 }
 
-/// Returns the time since the last acknowledgment, or `None` unless the connection is established and has no queued data.
-/// A closed socket acknowledges probes until it has sent all its data, or has received any.
+/// Returns the time since the client's socket was last shown to be open, or `None` if that is unknown. A closed socket answers
+/// data with a reset, but acknowledges probes until it has sent all its own data.
 fn get_acknowledgment_age(socket: &OwnedFd) -> io::Result<Option<Duration>> {
     const TCP_ESTABLISHED: u8 = 1;
     // SAFETY: `tcp_info` consists of integers.
@@ -85,29 +85,40 @@ fn get_acknowledgment_age(socket: &OwnedFd) -> io::Result<Option<Duration>> {
     {
         return Err(io::Error::last_os_error());
     }
-    let has_queued_data = info.tcpi_unacked > 0 || rustix::io::ioctl_fionread(socket)? > 0;
-    Ok((info.tcpi_state == TCP_ESTABLISHED && !has_queued_data)
-        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())))
+    let has_input_ended = rustix::io::ioctl_fionread(socket)? == 0
+        && u128::from(info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv))
+            >= KEEPALIVE_IDLE_DURATION.as_millis() / 2;
+    let age_milliseconds = if has_input_ended { info.tcpi_last_ack_recv } else { info.tcpi_last_data_sent };
+    Ok((info.tcpi_state == TCP_ESTABLISHED && info.tcpi_unacked == 0)
+        .then(|| Duration::from_millis(age_milliseconds.into())))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
 
-    #[test]
-    fn ignore_acknowledgments_of_closed_socket_with_unsent_data() {
+    #[tokio::test]
+    async fn ignore_acknowledgments_of_closed_socket_with_unsent_data() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (stream, _) = listener.accept().unwrap();
-        let socket = OwnedFd::from(stream.try_clone().unwrap());
-        assert!(get_acknowledgment_age(&socket).unwrap().is_some());
+        let (mut stream, _) = listener.accept().unwrap();
+        let writers = TlsWriters::default();
+        let _socket = writers.register_socket(ClientId(1), stream.try_clone().unwrap().into());
+        let start_time = Instant::now();
+        let is_alive = || writers.probe_socket(ClientId(1), start_time);
+        tokio::time::sleep(3 * CLOCK_MARGIN).await;
+        // On a slow link, the gateway reads the remaining data as it arrives.
+        client.write_all(&[0]).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        assert!(!is_alive());
         client.set_nonblocking(true).unwrap();
         while client.write(&[0; 1 << 16]).is_ok() {}
-        drop(client);
         stream.peek(&mut [0]).unwrap();
-        assert_eq!(get_acknowledgment_age(&socket).unwrap(), None);
+        assert!(!is_alive());
+        stream.write_all(&[0]).unwrap();
+        assert!(wait_until(Instant::now() + CONFLICT_TIMEOUT, is_alive).await);
     }
 }
