@@ -258,14 +258,19 @@ impl Restarter {
     }
 }
 
-/// I/O limits can delay a request beyond [`PAUSE_DURATION`], so they do not apply during a pause.
+/// I/O limits can delay a request beyond [`PAUSE_DURATION`], so they do not apply during the pauses 1, 2, 4, 8 and so on. The
+/// others keep a reload that fails for another cause from disabling the limits.
 async fn drain_connections(servers: &mut Servers, shards: &Shards) -> Result<(), RestartError> {
     let set_limits_suspended = |is_suspended| {
         for shard in shards.get_all() {
             shard.update_state(|state| state.core.set_limits_suspended(is_suspended));
         }
     };
-    let watcher = servers.nbd.watch_draining(set_limits_suspended);
+    let mut pause_count = 0_u32;
+    let watcher = servers.nbd.watch_draining(|is_draining| {
+        pause_count += u32::from(is_draining);
+        set_limits_suspended(is_draining && pause_count.is_power_of_two());
+    });
     let result = tokio::select! {
         never = watcher => match never {},
         result = timeout(DRAIN_TIMEOUT, servers.nbd.suspend_connections(PAUSE_DURATION)) => result,

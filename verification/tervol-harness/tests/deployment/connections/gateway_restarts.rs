@@ -439,3 +439,28 @@ fn reload_gateway_while_io_limit_delays_a_request() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn keep_io_limit_in_most_pauses_of_blocked_reload() -> Result<()> {
+    let cluster = start_cluster()?;
+    let volume = cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "volume limits db --max-iops 1")?;
+    let (mut sender, mut receiver) = volume.connect()?.split();
+    // The reload waits for a connection that is in its handshake.
+    let mut socket = UnixStream::connect(find_socket_path(&volume.uri)?)?;
+    socket.read_exact(&mut [0])?;
+    let start_time = std::time::Instant::now();
+    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+    let mut batch_count = 0;
+    while start_time.elapsed() < Duration::from_secs(10) {
+        for cookie in 0..20 {
+            sender.send_request(cookie, tervol_nbd::client::Command::Read { offset: 0, length: 1 })?;
+        }
+        (0..20).try_for_each(|_| receiver.receive_reply().map(drop))?;
+        batch_count += 1;
+    }
+    // Only the pauses 1, 2, 4 and 8 can end a batch within that time.
+    assert!(batch_count <= 5, "batch_count={batch_count}");
+    cluster.close();
+    Ok(())
+}
