@@ -242,6 +242,27 @@ fn read_snapshot_while_stopped_readers_fill_reader_reserve() -> Result<()> {
 }
 
 #[test]
+fn write_while_stopped_writers_of_other_volumes_hold_memory() -> Result<()> {
+    let cluster = start_cluster()?;
+    minimize_gateway_memory(&cluster)?;
+    let uri = cluster.create_volume("db", 32 * MIB)?.uri;
+    let mut stopped_clients = Vec::new();
+    for index in 0..3 {
+        let (mut sender, receiver) = cluster.create_volume(&format!("other-{index}"), 32 * MIB)?.connect()?.split();
+        sender.send_request(1, NbdCommand::Read { offset: 0, length: 32 << 20 })?;
+        stopped_clients.push((sender, receiver));
+    }
+    wait_until(TIMEOUT, || {
+        (cluster.get_counter("gateway-1", "memory_waits")? > 0).then_some(()).context("no read waits for memory")
+    })?;
+    tervol_harness::known_issue::expect_known_failure("qemu-io is still running", || {
+        run_qemu_io(&["-c", "write 0 16M", &uri], Duration::from_secs(10))
+    })?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn write_while_stopped_readers_of_other_volumes_hold_memory() -> Result<()> {
     let cluster = start_cluster()?;
     minimize_gateway_memory(&cluster)?;
