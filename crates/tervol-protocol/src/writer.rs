@@ -44,6 +44,13 @@ pub enum NbdPeer {
 impl NbdPeer {
     /// `PROC_PID_INIT_INO` in the kernel. That PID namespace contains every process.
     pub const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+    /// Exceeds every uptime, so a greater difference between a `start_id` and the kernel's boot ID shows another boot.
+    pub const MAX_UPTIME_TICKS: u64 = 1 << 36;
+
+    /// Returns the `kernel_boot_id` of a gateway whose container hides or replaces the kernel's.
+    pub fn compute_unknown_boot_id() -> u64 {
+        crate::GatewayId::from_name("").0
+    }
 
     /// Whether no other process equals it.
     pub fn is_identified(self) -> bool {
@@ -53,6 +60,16 @@ impl NbdPeer {
     /// Whether this connecting peer equals `recorded`, or is the peer that an earlier gateway process has recorded so.
     pub fn matches_record(self, recorded: Self) -> bool {
         match (self, recorded) {
+            // The recorded start time includes a container's boot ID or time offset, so only the PID is comparable.
+            (
+                Self::LocalProcess { kernel_boot_id, namespace_inode, pid, start_id },
+                Self::Process { pid: recorded_pid, start_id: recorded_id @ 1.. },
+            ) if start_id == 0 && namespace_inode == Self::INITIAL_NAMESPACE_INODE
+                || kernel_boot_id == Self::compute_unknown_boot_id()
+                    && recorded_id.wrapping_sub(kernel_boot_id) > Self::MAX_UPTIME_TICKS =>
+            {
+                pid == recorded_pid
+            }
             // A record without a start time is taken for one of the initial namespace.
             (Self::LocalProcess { pid, start_id, namespace_inode, .. }, Self::Process { .. })
                 if start_id != 0 || namespace_inode == Self::INITIAL_NAMESPACE_INODE =>

@@ -347,6 +347,22 @@ mod tests {
     }
 
     #[test]
+    fn readmit_process_by_pid_if_earlier_version_recorded_start_time_of_container() {
+        let (kernel_boot_id, namespace_inode) = (NbdPeer::compute_unknown_boot_id(), NbdPeer::INITIAL_NAMESPACE_INODE);
+        let absent = Writer { peer: NbdPeer::Process { pid: 7, start_id: 1 }, lock_token: None };
+        for pid in [7, 8] {
+            for peer in [
+                NbdPeer::LocalProcess { kernel_boot_id, namespace_inode: 1, pid, start_id: kernel_boot_id },
+                NbdPeer::LocalProcess { kernel_boot_id: 1, namespace_inode, pid, start_id: 0 },
+            ] {
+                let (writer, mut access) = (Writer { peer, lock_token: None }, WriteAccess::new([absent]));
+                access.upgrade_record(writer);
+                assert_eq!(access.find_conflicting_writer(writer, None, false), (pid != 7).then_some(absent));
+            }
+        }
+    }
+
+    #[test]
     fn keep_absent_writer_after_overlapping_unidentified_probes() {
         let mut access = connect_two_clients_beside_absent_writer();
         CLIENT_IDS.into_iter().for_each(|client_id| access.remove_client(client_id));

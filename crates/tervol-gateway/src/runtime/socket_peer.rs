@@ -30,7 +30,7 @@ pub fn get_kernel_boot_id() -> u64 {
 }
 
 /// Equals [`get_kernel_boot_id`] where `/proc` hides the ID.
-static UNKNOWN_BOOT_ID: LazyLock<u64> = LazyLock::new(|| GatewayId::from_name("").0);
+static UNKNOWN_BOOT_ID: LazyLock<u64> = LazyLock::new(NbdPeer::compute_unknown_boot_id);
 
 /// Returns [`UNKNOWN_BOOT_ID`] if a container runtime has mounted its own ID over the kernel's, because that one changes
 /// without a reboot.
@@ -53,8 +53,6 @@ pub(super) fn is_other_boot(recorded_boot_id: u64) -> bool {
 
 /// The file system of pidfds since Linux 6.9. Before it, all pidfds have one inode.
 const PIDFS_MAGIC: FsWord = 0x5049_4446;
-/// Exceeds every uptime, so a greater difference between a `start_id` and the kernel's boot ID shows another boot.
-const MAX_UPTIME_TICKS: u64 = 1 << 36;
 
 /// The kernel reuses the inode of a PID namespace only after all its processes have exited.
 fn read_namespace_inode() -> io::Result<u64> {
@@ -151,7 +149,7 @@ fn is_from_other_boot(peer: NbdPeer) -> bool {
 }
 
 fn is_start_id_of_boot(start_id: u64, kernel_boot_id: u64) -> bool {
-    start_id != 0 && start_id.wrapping_sub(kernel_boot_id) <= MAX_UPTIME_TICKS
+    start_id != 0 && start_id.wrapping_sub(kernel_boot_id) <= NbdPeer::MAX_UPTIME_TICKS
 }
 
 /// Returns false only if the connecting `peer` is shown to differ from `recorded`. One process has several identities if the
