@@ -1,10 +1,30 @@
 //! Whether a committed config has reached the replicas that enforce it.
 
-use tervol_protocol::{NodeId, ServerId, Timestamp};
+use tervol_protocol::{NodeId, ServerId, Timestamp, VolumeId};
 
 use super::StatusReader;
 
 impl StatusReader<'_> {
+    /// Returns whether no primary can confirm a snapshot of the volume, which was deleted before `time`. `server_ids` include
+    /// those of its replicas.
+    pub(crate) fn is_deletion_delivered(
+        &self,
+        volume_id: Option<VolumeId>,
+        server_ids: &[ServerId],
+        time: Timestamp,
+    ) -> bool {
+        let is_stale = |server_id: &ServerId| {
+            self.state.get_servers().contains_key(server_id)
+                && self.leader.servers.get_observation(*server_id).synchronized_at <= time
+        };
+        let record = volume_id.and_then(|volume_id| self.state.get_volumes().get(&volume_id));
+        match record.and_then(|record| record.find_primary_server()) {
+            Some(primary_id) => !is_stale(&primary_id),
+            // The previous primary needs a second replica that knows neither of the purge nor of an election.
+            None => server_ids.iter().filter(|server_id| is_stale(server_id)).count() < 2,
+        }
+    }
+
     /// Returns whether the volume no longer exists, or no primary can serve it without the change that `stale_ids` lack.
     pub(crate) fn is_config_delivered(&self, name: &str, stale_ids: &[ServerId]) -> bool {
         match self.state.find_volume(name).and_then(|record| record.find_primary_server()) {

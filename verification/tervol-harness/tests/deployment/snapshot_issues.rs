@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tervol_controller::api::ClusterStatus;
 use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::ChildGuard;
@@ -134,22 +134,36 @@ fn read_snapshot_without_controllers_after_change_of_primary() -> Result<()> {
     Ok(())
 }
 
+/// To the gateway and the servers, the partition is an outage of the controllers, in which they must serve the snapshot.
 #[test]
-fn fail_snapshot_read_of_deleted_volume_while_partitioned_from_controllers() -> Result<()> {
+fn acknowledge_volume_deletion_only_once_partitioned_gateway_cannot_read_snapshot() -> Result<()> {
+    ["--with-snapshots", "--with-snapshots --purge"].into_iter().try_for_each(delete_volumes_under_partitioned_reader)
+}
+
+fn delete_volumes_under_partitioned_reader(options: &str) -> Result<()> {
     let cluster = start_cluster()?;
-    cluster.create_volume("db", MIB)?;
-    run_line(&cluster, "snapshot create db first")?;
-    let mut reader = cluster.connect_export("db@first")?;
-    reader.read_at(0, 1)?;
-    let mut nodes = cluster.list_node_names("server")?;
-    nodes.push("gateway-1".into());
-    cluster.partition_nodes(&nodes, &cluster.list_node_names("controller")?)?;
-    run_line(&cluster, "volume delete db --with-snapshots")?;
-    reader.get_socket().set_timeout(Some(Duration::from_secs(15)))?;
-    expect_known_failure("is readable", || {
-        ensure!(reader.read_at(0, 1).is_err(), "the deleted snapshot is readable");
-        Ok(())
-    })?;
+    let mut readers = Vec::new();
+    for name in ["reachable", "unreachable"] {
+        cluster.create_volume(name, MIB)?;
+        run_line(&cluster, &format!("snapshot create {name} first"))?;
+        let mut reader = cluster.connect_export(&format!("{name}@first"))?;
+        reader.read_at(0, 1)?;
+        readers.push(reader);
+    }
+    let controllers = cluster.list_node_names("controller")?;
+    cluster.partition_nodes(&["gateway-1"], &controllers)?;
+    run_line(&cluster, &format!("volume delete reachable {options}"))?;
+    cluster.partition_nodes(&cluster.list_node_names("server")?, &controllers)?;
+    readers[0].get_socket().set_timeout(Some(Duration::from_secs(2)))?;
+    ensure!(readers[0].read_at(0, 1).is_err(), "the deleted snapshot is readable");
+
+    let result = run_line(&cluster, &format!("volume delete unreachable {options}"));
+    assert_error(result, "to enforce the deletion, which is stored");
+    assert_error(show_volume(&cluster, "unreachable"), "does not exist");
+    cluster.get_network().heal_partitions()?;
+    readers[1].get_socket().set_timeout(Some(TIMEOUT))?;
+    let error = wait_until(TIMEOUT, || readers[1].read_at(0, 1).err().context("the deleted snapshot is readable"))?;
+    assert!(matches!(error, ClientError::RequestFailed { error_code: 5 }), "error={error}");
     cluster.close();
     Ok(())
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tervol_protocol::{GatewayId, NodeId};
+use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId};
 
 use super::{Context, read_state};
 use crate::api::ApiError;
 use crate::runtime::driver::commit_commands;
+use crate::state::parse_deleted_name;
 use crate::{ClusterState, Command, VolumeRecord};
 
 /// The volumes, by name, whose servers must confirm a committed change.
@@ -16,6 +17,8 @@ pub(super) struct AffectedVolumes {
     pub attached: Vec<String>,
     /// Every replica serves snapshots.
     pub with_snapshot_reader: Vec<String>,
+    /// Its primary confirms its snapshots to a gateway that is cut off from the controllers.
+    pub deleted: Option<DeletedVolume>,
     /// Their members must have the config that makes them refuse restored controllers which still have the grant.
     pub ungranted: Vec<String>,
     /// The servers and gateways that enforce a revocation, whatever their volumes.
@@ -26,6 +29,37 @@ pub(super) struct AffectedVolumes {
     pub revocation_version: u64,
     /// Whether the request has changed nothing, and waits only because an earlier one may have.
     pub is_change_unknown: bool,
+}
+
+pub(super) struct DeletedVolume {
+    name: String,
+    volume_id: Option<VolumeId>,
+    server_ids: Vec<ServerId>,
+}
+
+impl DeletedVolume {
+    /// `state` precedes this attempt of the deletion. Returns `None` if the volume has no snapshot.
+    pub fn describe_volume(state: &ClusterState, name: &str, volume_id: Option<VolumeId>) -> Option<Self> {
+        let record = state.find_volume(name).filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id));
+        let find_retained_record = || {
+            let records = state.iter_retained_items(0).map(|item| item.record);
+            records
+                .filter(|record| volume_id.is_none_or(|id| id == record.config.volume_id))
+                .filter(|record| parse_deleted_name(&record.config.name) == Some(name))
+                .last()
+        };
+        let Some(record) = record.or_else(find_retained_record) else {
+            // An earlier attempt has purged the volume, so its servers are unknown.
+            return Some(Self {
+                name: name.into(),
+                volume_id,
+                server_ids: state.get_servers().keys().copied().collect(),
+            });
+        };
+        let server_ids = record.config.iter_locations().map(|location| location.server_id).collect();
+        let volume = Self { name: name.into(), volume_id: Some(record.config.volume_id), server_ids };
+        (!record.registry.snapshots.is_empty()).then_some(volume)
+    }
 }
 
 impl AffectedVolumes {
@@ -41,6 +75,9 @@ impl AffectedVolumes {
                 if let Ok(reader) = locked.core.read_status(now) {
                     let list_stale_ids = |name: &str| reader.list_stale_servers(name, commit_time, lacks_revocation);
                     self.attached.retain(|name| !reader.is_config_delivered(name, &list_stale_ids(name)));
+                    self.deleted.take_if(|volume| {
+                        reader.is_deletion_delivered(volume.volume_id, &volume.server_ids, commit_time)
+                    });
                     self.with_snapshot_reader.retain(|name| !list_stale_ids(name).is_empty());
                     self.ungranted.retain(|name| !reader.is_config_in_every_quorum(name, &list_stale_ids(name)));
                 }
@@ -81,6 +118,7 @@ impl AffectedVolumes {
             _ => format!("node_id={node_id:?}"),
         };
         (self.attached.first().map(|name| format!("the primary of volume={name}")))
+            .or_else(|| self.deleted.as_ref().map(|volume| format!("the replicas of volume={}", volume.name)))
             .or_else(|| self.with_snapshot_reader.first().map(|name| format!("all replicas of volume={name}")))
             .or_else(|| self.ungranted.first().map(|name| format!("the in-sync replicas of volume={name}")))
             .or_else(|| self.node_ids.first().map(describe_node))

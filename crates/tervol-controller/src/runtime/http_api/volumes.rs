@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use utoipa_axum::routes;
 
+use super::enforcement::{AffectedVolumes, DeletedVolume};
 use super::idempotency::bind_token;
 use super::{ApiResult, Routes, SharedContext, check_volume_id, execute_checked_request, execute_request, read_status};
 use crate::AdminRequest;
@@ -50,7 +51,18 @@ async fn delete_volume(
     Query(query): Query<DeleteVolumeQuery>,
 ) -> ApiResult {
     let token = bind_token(query.idempotency_token, ("delete", &name, query));
-    execute_request(&context, AdminRequest::DeleteVolume { name, query }.with_token(token)).await
+    let request = AdminRequest::DeleteVolume { name: name.clone(), query }.with_token(token);
+    let mut volumes = AffectedVolumes::default();
+    let describe_volume = |state: &crate::ClusterState| {
+        if query.with_snapshots {
+            volumes.deleted =
+                DeletedVolume::describe_volume(state, &name, query.volume_id.map(tervol_protocol::VolumeId));
+        }
+        Ok(())
+    };
+    let response = execute_checked_request(&context, request, describe_volume).await?;
+    volumes.wait_for_enforcement(&context, "deletion").await?;
+    Ok(response)
 }
 
 /// Hands over to the replica on a server, and returns once it is the primary.
