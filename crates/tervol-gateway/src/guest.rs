@@ -136,6 +136,10 @@ pub enum ControlError {
         "another connection of the {peer} has the right to write, but may not be the writer's: retry, or open VOLUME+read-only"
     )]
     AmbiguousWriter { peer: tervol_protocol::NbdPeer },
+    #[error(
+        "{peer} may be a second guest: the destination of the handoff has a writer; if the guest has not migrated, run `volume handoff --cancel`"
+    )]
+    StandbyWriter { peer: tervol_protocol::NbdPeer },
     #[error("the gateway cannot record the client for its next process: {reason}")]
     StateNotSaved { reason: String },
 }

@@ -54,11 +54,15 @@ impl GatewayCore {
         }
         // The guest may have migrated and only read since.
         let standby_writer = volume.config.standby_writer.iter().flat_map(WriterRecord::iter_peers).next();
-        if let Some(standby_writer) = standby_writer.filter(|_| volume.is_holder() && !volume.config.is_multi_writer)
-            && !volume.write_access.may_be_listed_writer(writer, worker)
-        {
-            tracing::warn!(volume = volume.config.name, %peer, %standby_writer, "the connection is read-only: the destination of the handoff has a writer");
-            return Ok(false);
+        if let Some(standby_writer) = standby_writer.filter(|_| volume.is_holder() && !volume.config.is_multi_writer) {
+            if !volume.write_access.may_be_listed_writer(writer, worker) {
+                tracing::warn!(volume = volume.config.name, %peer, %standby_writer, "the connection is read-only: the destination of the handoff has a writer");
+                return Ok(false);
+            }
+            // Any process with the absent writer's name and address equals it.
+            if is_remote {
+                return Err(ControlError::StandbyWriter { peer });
+            }
         }
         self.add_writer(client_id, client);
         Ok(true)

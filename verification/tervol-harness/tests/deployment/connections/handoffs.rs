@@ -1,6 +1,7 @@
 //! Who may write on the source of a handoff whose destination has only read.
 
 use anyhow::{Result, ensure};
+use tervol_harness::process::run_command;
 use tervol_harness::wait_until;
 use tervol_nbd::client::NbdClient;
 
@@ -54,6 +55,29 @@ fn refuse_new_writer_on_source_that_is_partitioned_from_controllers() -> Result<
     // It returns only after the primary has a later config than that of the destination's writer.
     run_line(&cluster, "snapshot create db first")?;
     assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn refuse_successor_of_killed_tls_source_until_cancellation() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    cluster.create_volume("db", MIB)?;
+    let source = start_qemu_writer(&cluster, "--tls --qemu")?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let _destination = NbdClient::connect(&run_line(&cluster, "volume uri db --gateway gateway-2")?)?;
+    // It returns only after the primary has a later config than that of the destination's writer.
+    run_line(&cluster, "snapshot create db first")?;
+    drop(source);
+    let write_block = || {
+        run_command(
+            cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]),
+        )
+    };
+    assert_error(write_block(), "may be a second guest");
+    run_line(&cluster, "volume handoff db --cancel")?;
+    wait_until(TIMEOUT, write_block)?;
     cluster.close();
     Ok(())
 }
