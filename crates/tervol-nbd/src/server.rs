@@ -63,9 +63,16 @@ impl<B: Backend> Server<B> {
     ///
     /// Each attempt suspends connections for at most `pause_duration`, and then lets them run for four times as long.
     pub async fn suspend_connections(&mut self, pause_duration: Duration) {
+        self.suspend_with_callback(pause_duration, |_| {}).await
+    }
+
+    /// Like [`Self::suspend_connections`]. Passes true to `set_draining` after an attempt has started, and false before the
+    /// connections resume.
+    pub async fn suspend_with_callback(&mut self, pause_duration: Duration, mut set_draining: impl FnMut(bool)) {
         let overlap_deadline = Instant::now() + HANDSHAKE_OVERLAP_PAUSE_COUNT * pause_duration;
         loop {
             self.phase.send_replace(Phase::Draining);
+            set_draining(true);
             let collect_connections = async {
                 while let Some(result) = self.tasks.join_next().await {
                     self.idle_connections.extend(result.ok().flatten());
@@ -74,21 +81,10 @@ impl<B: Backend> Server<B> {
             if tokio::time::timeout(pause_duration, collect_connections).await.is_ok() {
                 return;
             }
+            set_draining(false);
             // Slow handshakes that overlap would prevent a suspension indefinitely.
             let may_accept = Instant::now() < overlap_deadline || Arc::strong_count(&self.handshake_counter) == 1;
             let _ = tokio::time::timeout(4 * pause_duration, self.run_phase(Phase::Retrying, may_accept)).await;
-        }
-    }
-
-    /// Passes true to `set_draining` when an attempt of [`Self::suspend_connections`] starts, and false when it has failed.
-    pub fn watch_draining<F: FnMut(bool)>(&self, mut set_draining: F) -> impl Future<Output = Infallible> + use<B, F> {
-        let mut phase = self.phase.subscribe();
-        async move {
-            while phase.changed().await.is_ok() {
-                let is_draining = *phase.borrow_and_update() == Phase::Draining;
-                set_draining(is_draining);
-            }
-            std::future::pending().await
         }
     }
 

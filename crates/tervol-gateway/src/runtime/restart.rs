@@ -267,14 +267,11 @@ async fn drain_connections(servers: &mut Servers, shards: &Shards) -> Result<(),
         }
     };
     let mut pause_count = 0_u32;
-    let watcher = servers.nbd.watch_draining(|is_draining| {
+    let suspension = servers.nbd.suspend_with_callback(PAUSE_DURATION, |is_draining| {
         pause_count += u32::from(is_draining);
         set_limits_suspended(is_draining && pause_count.is_power_of_two());
     });
-    let result = tokio::select! {
-        never = watcher => match never {},
-        result = timeout(DRAIN_TIMEOUT, servers.nbd.suspend_connections(PAUSE_DURATION)) => result,
-    };
+    let result = timeout(DRAIN_TIMEOUT, suspension).await;
     set_limits_suspended(false);
     result.map_err(|_| RestartError::DrainTimeout)
 }
