@@ -201,7 +201,7 @@ All are new, and on the page controller-recovery.
 | S3 | Its content is immutable | guarantees |
 | S4† | The commands tolerate a rebuild or one absent replica, up to 250 snapshots. **Weaker:** a rollback now needs a free slot or `--purge`, and a clone two active servers of its source | snapshots, CHANGELOG |
 | S5 | Reading one takes a grant and one member, but no attachment. **Weaker:** a snapshot created just before that member's crash needs a second one, and so does every read without the controllers | snapshots |
-| S6† | Open exports get EIO after the deletion of their snapshot. **Weaker:** the manual now excepts a gateway that is partitioned together with two replicas of a deleted volume. **Unstated:** the error after the removal of their grant | snapshots |
+| S6 | Open exports get EIO after the deletion of their snapshot. **Unstated:** the error after the removal of their grant | snapshots |
 | S7 | A rollback restores the content, and keeps the size and every snapshot | snapshots |
 | S8 | It is refused beside a client, and fences all earlier attachments; new clients wait for it. **Weaker:** all of them waited; beyond 16 per gateway, the oldest now fail after 10 s | snapshots, architecture |
 | S9 | A clone has only the snapshot's size and content, and no operation on the source changes it | snapshots |

@@ -12,6 +12,9 @@
 
 A returning process matches its record by pidfd inode, or by namespace and PID, if the start times are not comparable. A false match means that the recorded process has exited.
 
+**Regression.** After an upgrade from node protocol 3 by a restart in such a container, the guest was locked out, as a model tester's script showed. Its old record now matches by PID
+(`readmit_process_by_pid_if_earlier_version_recorded_start_time_of_container`).
+
 **Rejected.** Reporting the unknown ID to the controllers too would make two clones of a container one instance.
 
 **Cost.** A gateway without the kernel's boot ID makes two flushes when a connection opens, and two when it closes. It proves no reboot, so after a crash of its container or machine,

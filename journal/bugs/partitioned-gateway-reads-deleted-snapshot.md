@@ -13,8 +13,6 @@ It then does so at once until the primary answers again: with that delay for eve
 **Cost.** Each batch of reads sends a small request to every member, and causes a probe. Without a primary, it requests a listing. While both the controllers and the volume's quorum are unavailable,
 an open connection waits. That is unavoidable: the gateway cannot tell this outage from the partition. The effect on throughput was not measured.
 
-**Limits.** A deposed leader needed [another fix](deposed-leader-confirmed-deleted-snapshot.md). `volume delete` needs no replica, so a primary and a backup that are partitioned with the gateway still confirm
-its snapshots (`fail_snapshot_read_of_deleted_volume_while_partitioned_from_controllers`, an expected failure). To them, that is an outage of the controllers, and to the controllers one of the servers.
-A fix must therefore stop all snapshot reads in the first case, or the deletion of a lost volume in the second.
+**Limits.** A deposed leader needed [another fix](deposed-leader-confirmed-deleted-snapshot.md). So did [`volume delete`](volume-deletion-acknowledged-before-enforcement.md).
 
 **Tests.** `fail_read_of_deleted_snapshot_on_partitioned_gateway_and_replica`, `read_snapshot_without_controllers_after_change_of_primary`, `request_listing_with_first_confirmation_until_primary_answers_again` and `hold_result_until_a_confirmation_that_follows_its_start`.

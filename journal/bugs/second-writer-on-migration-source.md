@@ -11,7 +11,12 @@
 **Rejected.** Ordering the attach after the detach does not help beside a read-only client.
 
 **Cost.** A writable connection to the destination waits for one commit, and is refused without controllers. A new guest on the source needs `volume handoff --cancel` first.
+A writer over TLS that loses its connection to the source during a migration waits for that command too.
 
-**Limit.** A source that keeps a read-only client, and is cut off from the controllers throughout the migration, does not learn of that writer.
+**Remainders.** A second model tester showed two more cases. A source that was cut off from the controllers never learned of that writer, so the primary now sends its config before it confirms a new connection's size
+(`refuse_new_writer_on_source_that_is_partitioned_from_controllers`). Any process with the name and address of a killed TLS writer counted as that writer, and is now refused
+(`refuse_successor_of_killed_tls_source_until_cancellation`).
+
+**Limit.** The source admits a writer while neither it nor the primary has received that config.
 
 **Tests.** `refuse_new_writer_on_source_while_destination_has_a_writer` and `refuse_writer_on_destination_until_controllers_have_recorded_it`.

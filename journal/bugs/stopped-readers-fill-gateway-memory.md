@@ -17,7 +17,8 @@ inherits also bypassed the share. They now count against it.
 **Cost.** Readers have 32 MiB less, so fewer stopped ones exhaust their memory. A split read has one chunk in flight.
 
 **Limits.** Stopped readers can still block the read-only clients of live volumes (`read_while_stopped_readers_fill_reader_reserve`). A simple reply cannot be split, so they also block such clients, which include
-Tervol's exports (`read_with_simple_reply_while_stopped_readers_fill_reader_reserve`). Both tests are expected failures. Stopped writable clients of several volumes can still fill the pool.
+Tervol's exports (`read_with_simple_reply_while_stopped_readers_fill_reader_reserve`). Both tests are expected failures. Stopped writable clients of several volumes can still fill the pool, as a model tester showed with nine
+(`write_while_stopped_writers_of_other_volumes_hold_memory`, also an expected failure). No fix was attempted for these three: a share for all reads would still block a guest's reads, and any bounded reserve can be filled.
 
 **Tests.** `write_while_stopped_readers_of_other_volumes_hold_memory`, `read_snapshot_while_stopped_readers_fill_reader_reserve`, `answer_split_reads_with_their_data_or_first_error`,
 `split_no_read_of_mutable_export`, `admit_largest_write_beside_restored_replies_of_readers` and `admit_largest_write_beside_throttled_and_unthrottled_readers`.

@@ -6,10 +6,13 @@
 
 **Cause.** All connections must finish their requests within one pause of 150 ms, and the limits delayed each request for longer.
 
-**Fix.** The limits do not apply during such a pause, in which the connections on the socket start no request.
+**Fix.** The limits do not apply during the pauses 1, 2, 4, 8 and so on, in which the connections on the socket start no request.
 
 **Rejected.** A longer pause delays every other guest.
 
-**Cost.** The queued requests exceed the limits once per attempt. While an unavailable volume delays the reload, that is every 750 ms for up to 60 s.
+**Regression.** The first version suspended them in every pause, and a model tester measured 836 IOPS under a limit of 100 during a blocked reload. It also restored them only after the
+connections had resumed, which made `keep_io_limit_in_most_pauses_of_blocked_reload` fail intermittently.
+
+**Cost.** The queued requests exceed the limits up to seven times per reload.
 
 **Test.** `reload_gateway_while_io_limit_delays_a_request`.

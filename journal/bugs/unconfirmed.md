@@ -19,6 +19,8 @@ Model testers and model fixers noted these. None has a test.
 
 ## By reading
 
+- A migration's source with a read-only client admits a second writer while both it and the primary lack the config with the destination's writer.
+- After an upgrade from 0.1.0 by a restart, an earlier client without a known start time is not fenced by another earlier client's write.
 - A backup that misses both the promotion and the next eviction of a learner keeps the epochs of the earlier eviction. That matters only after 128 elections of a degraded volume.
 - A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and the origin's replicas that show this are gone.
 
