@@ -81,6 +81,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 
 - [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
+- [Attachments fill the WAL of an exhausted disk](bugs/attachments-fill-the-wal.md)
 - [Dropping the old authority failed the I/O of NBD clients over TLS](bugs/authority-rotation-closes-nbd-connections.md)
 - [A base chunk hid the versions in a learner's unreadable table page](bugs/base-chunk-hid-unreadable-versions.md)
 - [A file system that buffers `O_DIRECT` writes could hide a writeback error](bugs/buffered-direct-writes.md)

@@ -38,8 +38,8 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D6 | An empty or outdated disk, or a damaged WAL, costs a replica its vote | architecture |
 | D7† | One replica's corruption reaches no guest or learner, and a peer repairs it | guarantees |
 | D8 | Without an intact reachable copy, a read fails with EIO after 30 s | guarantees |
-| D9 | ENOSPC needs two full servers; reads, trims and deletions go on. **Weaker:** all trims worked; partial-block ones now count as writes after 1,024 of a volume or about 4,096 on a server, and all can stop if another program takes the reserve | space |
-| D10 | Starting, reading and deleting need no free space | disk-format |
+| D9† | ENOSPC needs two full servers; reads, trims and deletions go on. **Weaker:** all trims worked; partial-block ones now count as writes after 1,024 of a volume or about 4,096 on a server, and all can stop if another program takes the reserve | space |
+| D10† | Starting, reading and deleting need no free space | disk-format |
 | D11 | A server exits on a flush error, and on any write error but ENOSPC | disk-format |
 | D12 | A start needs the WAL and one of the two manifests | disk-format |
 | D13 | A volume that may lack saved writes serves nothing until a forced recovery | volumes |

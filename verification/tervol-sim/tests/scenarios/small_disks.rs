@@ -6,6 +6,7 @@ use std::time::Duration;
 use tervol_controller::SnapshotCommandKind;
 use tervol_controller::api::{Health, ServerMode};
 use tervol_gateway::IoError;
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_protocol::BLOCK_BYTES;
 use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig, Violation};
 
@@ -26,6 +27,7 @@ define_tests!(
     reserve_space_for_later_cloned_snapshots,
     deliver_trims_behind_a_missed_write,
     read_after_trims_and_restarts_on_exhausted_disks,
+    read_after_many_attachments_on_exhausted_disks,
     wait_for_purge_instead_of_failing_a_write,
     report_no_health_while_full_servers_restart,
     leave_filling_server
@@ -138,11 +140,14 @@ fn keep_reserve_despite_partial_trims(seed: u64) -> Outcome {
     simulation.finish().map(drop)
 }
 
-/// The trims free nothing, and no checkpoint can release their space in the WAL.
-fn read_after_trims_and_restarts_on_exhausted_disks(seed: u64) -> Outcome {
+/// The trims free nothing, and no checkpoint can release their space in the WAL. `prepare_reader` runs once they wait.
+fn check_read_on_exhausted_disks(
+    seed: u64,
+    prepare_reader: fn(&mut Simulation, &mut Client, [usize; 3]) -> Outcome,
+) -> Outcome {
     let mut config = SimulationConfig { server_count: 3, audit_probability: 0.0, ..SimulationConfig::new(seed) };
     config.store.wal_bytes = 2 << 20;
-    let (mut simulation, client, members) = start_cluster(config)?;
+    let (mut simulation, mut client, members) = start_cluster(config)?;
     write_range(&mut simulation, client, 0..DATA_BYTES)?;
     simulation.change_snapshots(0, SnapshotCommandKind::Create, "old")?;
     let expected = simulation.write_block(client, INITIAL_BLOCKS[3])?;
@@ -152,10 +157,36 @@ fn read_after_trims_and_restarts_on_exhausted_disks(seed: u64) -> Outcome {
         simulation.wait_for_success(OBSERVATION_DURATION, trim)
     });
     assert!(result.is_err_and(|violation| violation.to_string().starts_with("timeout")));
-    members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
-    members.into_iter().for_each(|server| simulation.start_server(server));
+    prepare_reader(&mut simulation, &mut client, members)?;
     assert_eq!(simulation.read_block(client, INITIAL_BLOCKS[3])?, [expected]);
     simulation.finish().map(drop)
+}
+
+fn read_after_trims_and_restarts_on_exhausted_disks(seed: u64) -> Outcome {
+    check_read_on_exhausted_disks(seed, |simulation, _, members| {
+        members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+        members.into_iter().for_each(|server| simulation.start_server(server));
+        Ok(())
+    })
+}
+
+/// Each attachment takes some of the WAL's remaining space.
+fn read_after_many_attachments_on_exhausted_disks(seed: u64) -> Outcome {
+    let outcome = check_read_on_exhausted_disks(seed, |simulation, client, members| {
+        for index in 1..=80 {
+            *client = simulation.attach_volume(index % 2, 0, true)?;
+            let read = simulation.submit_read(*client, get_block_bytes(INITIAL_BLOCKS[3]));
+            if let Err(violation) = simulation.wait_for_success(TIMEOUT, read) {
+                members.into_iter().for_each(|server| simulation.set_free_space(server, None));
+                simulation.wait_for_success(TIMEOUT, read).expect("the read completes once the disks have free space");
+                return Err(violation);
+            }
+        }
+        Ok(())
+    });
+    let outcome = outcome.map_err(|violation| anyhow::anyhow!("{violation}"));
+    expect_known_failure("timeout: operation=", || outcome).unwrap();
+    Ok(())
 }
 
 /// The disks become full before the controllers have seen them filling.
