@@ -23,7 +23,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | B2 | Merging the base lane and the log lane never replaces a write with older base data | The brief |
 | B3 | Rejoining requires proof of the target position | The brief |
 | B4 | A rebuild at 25 MB/s ends despite 20 MB/s of writes, with a bounded log | The brief |
-| B5 | Write latency stays below seconds while some 50 replicas are rebuilt | The brief |
+| B5† | Write latency stays below seconds while some 50 replicas are rebuilt | The brief |
 | B6 | Late acknowledgments of a session from before a failover promote nothing | The brief |
 
 ## Durability and faults

@@ -10,6 +10,8 @@ for the learner. Pacing slows only the base lane, and no primary moves because o
 **Cost.** One handover's pause for that volume. Latency rises until the next round, which is up to 2 s away.
 
 **Remains.** A link stays saturated if the rebuilt volume alone exceeds it, or if the other busy volumes are degraded too or have no much less busy backup.
+No fix for that was attempted. `keep_write_latency_below_one_second_during_two_rebuilds_from_one_primary` is an expected failure: in eight seeds the p99
+was 27 ms while both volumes were degraded, and 2.1 to 2.2 s during their rebuilds.
 
 **Test.** `keep_write_latency_below_one_second_during_rebuild` in `tests/write_latency.rs` of `tervol-sim`. The p99 during the rebuild was 2.1 to 2.4 s in eight seeds.
 It is now 0.28 to 0.42 s in 15 of 16 seeds, and 0.999 s in the other.

@@ -37,6 +37,14 @@ fn create_config(seed: u64) -> SimulationConfig {
     }
 }
 
+fn fill_volume(simulation: &mut Simulation, client: Client) -> Result<()> {
+    for offset in (0..VOLUME_BYTES).step_by(WRITE_BYTES as usize) {
+        simulation.write_bytes(client, offset..offset + WRITE_BYTES)?;
+        simulation.run_for(WRITE_INTERVAL)?;
+    }
+    Ok(())
+}
+
 /// Writes to the first MiB of each volume at a fixed rate, for `max_duration` or until `is_finished`.
 fn measure_write_p99(
     simulation: &mut Simulation,
@@ -73,9 +81,8 @@ fn check_rebuild_latency(seed: u64) -> Result<()> {
         let volume = (0..VOLUME_COUNT).find(|volume| simulation.find_primary(*volume) == Some(*server));
         let volume = volume.with_context(|| format!("server={server} is the primary of no volume"))?;
         let client = simulation.attach_volume(0, volume, false)?;
-        for offset in (0..VOLUME_BYTES).step_by(WRITE_BYTES as usize).take_while(|_| volume == 0) {
-            simulation.write_bytes(client, offset..offset + WRITE_BYTES)?;
-            simulation.run_for(WRITE_INTERVAL)?;
+        if volume == 0 {
+            fill_volume(&mut simulation, client)?;
         }
         clients.push(client);
     }
@@ -99,6 +106,47 @@ fn check_rebuild_latency(seed: u64) -> Result<()> {
 #[test]
 fn keep_write_latency_below_one_second_during_rebuild() -> Result<()> {
     check_rebuild_latency(1)
+}
+
+/// Two busy volumes have the same primary and lose the same backup, so neither can hand over. The primary's link carries one
+/// copy of each while they are degraded, but not the learners' copies too.
+fn check_latency_of_two_rebuilds(seed: u64) -> Result<()> {
+    let mut simulation = Simulation::start(SimulationConfig { server_count: 4, ..create_config(seed) })?;
+    let members = simulation.list_members(0);
+    let (primary, failed_server) = (members[0], members[1]);
+    let has_both_servers = |volume: &usize| {
+        [primary, failed_server].iter().all(|server| simulation.list_members(*volume).contains(server))
+    };
+    let volumes = [0, (1..VOLUME_COUNT).find(has_both_servers).context("no volume shares two servers with volume=0")?];
+    let mut clients = Vec::new();
+    for volume in volumes {
+        let client = simulation.attach_volume(0, volume, false)?;
+        fill_volume(&mut simulation, client)?;
+        clients.push(client);
+    }
+    for volume in volumes {
+        simulation.request_handover(volume, primary);
+        simulation
+            .wait_until(TIMEOUT, "the handover ends", |simulation| simulation.find_primary(volume) == Some(primary))?;
+    }
+
+    simulation.crash_server(failed_server, CrashKind::Process);
+    simulation.run_for(5 * SECOND)?;
+    let is_rebuilding = |simulation: &Simulation| {
+        volumes.iter().flat_map(|volume| simulation.list_learners(*volume)).any(|server| server != failed_server)
+    };
+    let degraded_p99 = measure_write_p99(&mut simulation, &clients, TIMEOUT, is_rebuilding)?;
+    ensure!(is_rebuilding(&simulation), "no rebuild started within timeout={TIMEOUT:?}");
+    ensure!(degraded_p99 < SECOND / 2, "the link is saturated without a rebuild: degraded_p99={degraded_p99:?}");
+    let p99 = measure_write_p99(&mut simulation, &clients, 20 * SECOND, |simulation| !is_rebuilding(simulation))?;
+    simulation.check_history()?;
+    ensure!(p99 < SECOND, "write p99 exceeds 1 s during two rebuilds: p99={p99:?} degraded_p99={degraded_p99:?}");
+    Ok(())
+}
+
+#[test]
+fn keep_write_latency_below_one_second_during_two_rebuilds_from_one_primary() -> Result<()> {
+    expect_known_failure("write p99 exceeds 1 s during two rebuilds", || check_latency_of_two_rebuilds(1))
 }
 
 /// Without a spare server, the primary paces the guest to the slow backup once the retained log reaches its limit.
