@@ -17,7 +17,8 @@ They follow the last step of the proved ones in the same list, where earlier ver
 **Rejected, without being built.** Shrinking the set at the start of the rebuild would make a returning backup wait for a catch-up. Marking the learner as suspect would also force a
 full proof, but would keep it from repairing the primary.
 
-**Cost.** The backups hash the data of a resumed session. Its time was not measured.
+**Cost.** The backups hash the data of a resumed session. Its time was not measured. If the learner's table is damaged between two sessions, the resumed lane may
+restore only the latest version of a block. The proof then fails, and the next session repeats the unproved copy.
 
 **Remains.** Without commits the copy does not wait for checkpoints, because the guest waits for the copy. `resume_rebuild_while_guest_io_waits_for_it` passes, but allows
 a checkpoint only about 0.25 s. It therefore stays an expected failure.

@@ -1,11 +1,22 @@
 //! An interrupted session keeps what it has copied ahead of its proof, and the next one proves that.
 
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tervol_controller::SnapshotCommandKind as Kind;
 use tervol_protocol::{BLOCK_BYTES, BLOCKS_PER_REGION, REGION_BYTES};
-use tervol_sim::{Client, CrashKind, Simulation, SimulationConfig};
+use tervol_sim::{Client, CrashKind, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
-define_tests!(resume_copy_without_commits, resend_little_after_repeated_elections, prove_resumed_copy);
+define_tests!(
+    resume_copy_without_commits,
+    resend_little_after_repeated_elections,
+    prove_resumed_copy,
+    resume_copy_after_missed_changes,
+    resume_copy_with_damaged_metadata
+);
 
 const REGION_COUNT: u64 = 200;
 
@@ -60,7 +71,7 @@ fn resend_little_after_repeated_elections(seed: u64) -> Outcome {
     let d = simulation.replace_backup(c)?;
     for (index, successor) in (1..).zip([b, a, b, a]) {
         wait_for_blocks(&mut simulation, d, index * 40)?;
-        let rule = simulation.intercept_kind(tervol_sim::RuleAction::Drop, tervol_sim::MessageKind::Digest);
+        let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
         simulation.run_for(SETTLE_DURATION)?;
         simulation.move_primary(successor)?;
         simulation.disable_rule(rule);
@@ -79,5 +90,86 @@ fn prove_resumed_copy(seed: u64) -> Outcome {
     simulation.start_server(d);
     simulation.wait_for_promotion(d)?;
     assert_eq!(simulation.get_count("server.digest_mismatches"), 1);
+    simulation.finish().map(drop)
+}
+
+/// Writes and trims blocks in all parts of the volume.
+fn change_random_blocks(simulation: &mut Simulation, client: Client, random: &mut SmallRng) -> Outcome {
+    for _ in 0..20 {
+        let bytes =
+            get_block_bytes(random.random_range(0..REGION_COUNT) * BLOCKS_PER_REGION + random.random_range(0..2) * 255);
+        let operation = match random.random_bool(0.3) {
+            true => simulation.submit_trim(client, bytes),
+            false => simulation.submit_write(client, bytes),
+        };
+        simulation.wait_for_success(TIMEOUT, operation)?;
+    }
+    Ok(())
+}
+
+/// No digest matches before the last session. D misses writes, snapshots, deletions and rollbacks, and receives records that
+/// an election discards.
+fn resume_copy_after_missed_changes(seed: u64) -> Outcome {
+    let (mut simulation, mut client, [a, b, c]) = start_filled_cluster(seed)?;
+    let random = &mut SmallRng::seed_from_u64(seed);
+    simulation.change_snapshots(0, Kind::Create, "snapshot-0")?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    let d = simulation.replace_backup(c)?;
+    for round in 0..4 {
+        change_random_blocks(&mut simulation, client, random)?;
+        simulation.run_for(Duration::from_millis(random.random_range(500..1500)))?;
+        let (primary, backup) = if simulation.find_primary(0) == Some(a) { (a, b) } else { (b, a) };
+        let append_rule = simulation.drop_appends_to(backup);
+        simulation.submit_write(client, get_block_bytes(round * BLOCKS_PER_REGION));
+        simulation.run_for(SETTLE_DURATION)?;
+        simulation.restart_gateway();
+        simulation.crash_server(primary, CrashKind::PowerLoss);
+        assert_eq!(simulation.wait_for_election()?, backup);
+        simulation.disable_rule(append_rule);
+        simulation.start_server(primary);
+        client = simulation.attach_volume(0, 0, true)?;
+        change_random_blocks(&mut simulation, client, random)?;
+
+        simulation.crash_server(d, CrashKind::PowerLoss);
+        change_random_blocks(&mut simulation, client, random)?;
+        simulation.change_snapshots(0, Kind::Create, &format!("snapshot-{}", round + 1))?;
+        simulation.release_client(client);
+        for kind in [Kind::Rollback, Kind::Delete].into_iter().filter(|_| random.random_bool(0.5)) {
+            simulation.change_snapshots(0, kind, &format!("snapshot-{round}"))?;
+        }
+        client = simulation.attach_volume(0, 0, true)?;
+        simulation.start_server(d);
+    }
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    let watermarks = simulation.get_replica(d).coverage.watermarks;
+    assert!(watermarks[0].lsn.0 == 0 && watermarks.iter().any(|step| step.lsn.0 > 0), "watermarks={watermarks:?}");
+    simulation.disable_rule(rule);
+    simulation.wait_for_promotion(d)?;
+    assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
+    simulation.finish().map(drop)
+}
+
+/// The resumed lane sends only the latest version of blocks whose earlier version was in a damaged page of D.
+fn resume_copy_with_damaged_metadata(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_filled_cluster(seed)?;
+    simulation.change_snapshots(0, Kind::Create, "first")?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    let d = simulation.replace_backup(c)?;
+    simulation.crash_server(b, CrashKind::Process);
+    wait_for_blocks(&mut simulation, d, 80)?;
+    simulation.crash_server(d, CrashKind::Process);
+    match seed % 3 {
+        0 => simulation.corrupt_indexes(d),
+        _ => assert!(simulation.corrupt_table(d, 0)),
+    }
+    simulation.disable_rule(rule);
+    simulation.start_server(b);
+    simulation.write_blocks(client, (0..80).map(|region| region * BLOCKS_PER_REGION))?;
+    simulation.start_server(d);
+    simulation.wait_until(TIMEOUT, "D is promoted", |simulation| {
+        let config = simulation.get_volume_config(0);
+        assert!(config.disputes.is_empty() && config.members.iter().all(|member| member.has_vote), "{config:?}");
+        [a, b, d].iter().all(|server| simulation.list_members(0).contains(server))
+    })?;
     simulation.finish().map(drop)
 }
