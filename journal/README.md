@@ -196,11 +196,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reader whose identity had changed reconnected to a later snapshot](bugs/reader-with-changed-identity.md)
 - [A probe with another lock token released an absent writer](bugs/reattachment-forgets-absent-writer.md)
 - [An interrupted rebuild sent its unproved copy again](bugs/rebuild-resent-more-under-overload.md)
-- [A rebuild saturated the link of a busy primary](bugs/rebuild-saturates-primary-link.md)
+- [A rebuild saturated the link of a busy primary (partly open)](bugs/rebuild-saturates-primary-link.md)
 - [A guest over TLS got a read-only disk at its reconnection](bugs/reconnecting-tls-guest-is-read-only.md)
 - [A guest whose volume had been released reconnected and overwrote newer data](bugs/reconnection-of-released-guest.md)
 - [A snapshot's client reconnected to a later snapshot of that name](bugs/reconnection-to-replaced-snapshot.md)
 - [A correctly recopied region of a clone failed its proof](bugs/recopied-clone-region-fails-proof.md)
+- [A recovered clone failed the proofs of its next rebuilds](bugs/recovered-clone-failed-proofs.md)
 - [A controller recovery counted a server without its disk as a present member](bugs/recovery-counted-server-without-its-disk.md)
 - [A forced recovery discarded data that a former member still had](bugs/recovery-discarded-former-member.md)
 - [A controller recovery failed the reader of a surviving snapshot](bugs/recovery-failed-open-snapshot-reader.md)

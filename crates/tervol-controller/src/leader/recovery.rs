@@ -187,6 +187,15 @@ impl RecoveryPlanner {
         poll_times.min()
     }
 
+    /// Such a clone must be flattened before its recovery, or a learner that inherits the origin would differ from the survivor.
+    pub fn may_lack_origin_blocks(&self, record: &VolumeRecord, plan_id: u64, order: &RecoveryOrder) -> bool {
+        let report = self.recoveries.get(&plan_id).and_then(|recovery| recovery.reports.get(&order.survivor_id));
+        let has_image = record.config.sharing.keeps_image()
+            && order.position.lsn.0 > 0
+            && !order.damage.snapshot_ids.iter().any(|snapshot_id| snapshot_id.is_image());
+        !has_image && report.is_some_and(|report| !report.is_complete)
+    }
+
     /// Fails if a lost server has returned, since its replica may make the loss unnecessary.
     pub fn find_recovery_order(
         &self,
@@ -251,6 +260,10 @@ impl PlannedRecovery {
             usable.into_iter().max_by_key(|(_, report)| (report.position, !report.is_suspect))
         else {
             return Err(match self.required_server {
+                Some(server_id) if view.iter_online_locations().any(|location| location.server_id == server_id) => {
+                    "the chosen server has no usable replica while an in-sync replica with every saved write is online"
+                        .into()
+                }
                 Some(_) => "the chosen server is offline or has no usable replica".into(),
                 None if incomplete.is_empty() => "every replica is offline".into(),
                 None if let Some(server) = view.find_server_without_disk() => format!(
@@ -277,17 +290,6 @@ impl PlannedRecovery {
         };
         let config = view.config;
         let server = view.state.get_server_name(survivor.server_id).to_owned();
-        let find_index =
-            |location: &ReplicaLocation| config.learners.iter().position(|learner| learner.location == *location);
-        if let Some(location) = catch_up
-            && find_index(survivor).is_some_and(|index| Some(index) < find_index(location))
-        {
-            return Err(format!(
-                "the complete replica on {server} was not the last to leave the in-sync set. {}, with only a part of later \
-                 writes. `--from {server}` keeps a consistent but older state",
-                describe_catch_up(location)
-            ));
-        }
         let damage = report.damage.clone().unwrap_or_default();
         let write_loss = if !report.is_complete {
             WriteLoss::Arbitrary
@@ -307,17 +309,31 @@ impl PlannedRecovery {
             let remedy = "I/O resumes once it is copied to a second server";
             return Err(format!("the replica on {server} is intact and holds every saved write; {remedy}"));
         }
-        // A replica that has lost its stamps cannot tell whether a former member's blocks are current, so no repair uses them.
-        if damage != Default::default()
-            && config.members.iter().all(|member| member.location == *survivor)
-            && self.required_server.is_none()
-            && let Some(location) = view.iter_former_members().next_back()
-            && view.get_server(location).is_online()
+        // No default plan deletes an online former member that may have saved data which the survivor lacks.
+        let find_index = |location| view.iter_former_members().position(|other| other == location);
+        let may_have_more_data = |other| {
+            let has_left_later = match write_loss {
+                WriteLoss::SinceDeparture { unix_milliseconds } => {
+                    unix_milliseconds.is_none() || find_index(other) > find_index(survivor)
+                }
+                _ => false,
+            };
+            let is_ahead = incomplete.iter().any(|(location, other_report)| {
+                *location == other && other_report.position > report.position && other_report.total_bytes > 0
+            });
+            damage != Default::default() || has_left_later && is_ahead
+        };
+        let mut alternatives =
+            view.iter_former_members().filter(|other| *other != survivor && view.get_server(other).is_online());
+        if self.required_server.is_none()
+            && let Some(location) = alternatives.rfind(|other| may_have_more_data(*other))
         {
             let former_server = view.state.get_server_name(location.server_id);
+            let condition =
+                if view.has_current_replica() { format!(" after stopping {server}") } else { String::new() };
             return Err(format!(
-                "the replica on {server} is damaged, and {former_server} may have the affected data. Compare the plan of \
-                 `--from {server}` with that of `--from {former_server}` after stopping {server}"
+                "the replica on {server} is damaged or behind, and {former_server} may have the affected data, even during an \
+                 unfinished catch-up. Compare the plan of `--from {server}` with that of `--from {former_server}`{condition}"
             ));
         }
         let describe_dropped = |location: &ReplicaLocation| DroppedReplica {

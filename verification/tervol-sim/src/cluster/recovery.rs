@@ -209,6 +209,7 @@ impl Simulation {
         );
         let blocks = audit.expect("the survivor's store is open").read_head(location.replica_id, last.lsn);
         let mut snapshots = self.get_ledger(config.volume_id).compute_model(last, &[]).unwrap_or_default().snapshots;
+        snapshots.retain(|_, snapshot| snapshot.lsn <= last.lsn);
         snapshots.retain(|id, _| config.recovery.iter().all(|recovery| !recovery.damage.snapshot_ids.contains(id)));
         self.get_ledger(config.volume_id).kept_snapshots = snapshots;
         self.get_ledger(config.volume_id).image_id = None;

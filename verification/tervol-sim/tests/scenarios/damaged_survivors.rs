@@ -158,7 +158,7 @@ fn name_unreadable_block_under_repair_in_recovery_plan(seed: u64) -> Outcome {
     assert!(simulation.get_server_counters(a).repairs > 0);
     simulation.stall_disk(a, |operation| matches!(operation, DiskOperation::Write { file: FileName::Data { .. }, .. }));
     simulation.run_for(Duration::from_millis(250))?;
-    assert!(simulation.request_recovery_plan(&name, None));
+    assert!(simulation.request_recovery_plan(&name, Some(a)));
     simulation.run_for(Duration::from_millis(100))?;
     simulation.resume_disk(a);
     let (_, plan) = simulation.wait_for_recovery_plan()?.expect("A is damaged");

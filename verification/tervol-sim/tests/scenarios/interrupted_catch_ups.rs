@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tervol_controller::SnapshotCommandKind as Kind;
+use tervol_controller::api::WriteLoss;
 use tervol_sim::{CrashKind, MessageKind, RuleAction, SimulationConfig};
 
 use crate::support::*;
@@ -10,6 +11,10 @@ use crate::support::*;
 define_tests!(
     keep_snapshots_that_precede_the_catch_up,
     choose_no_older_replica_by_default,
+    discard_no_block_of_former_member_by_default,
+    heal_clone_that_lacks_blocks_of_its_origin,
+    heal_origin_that_lacks_blocks_of_its_clone,
+    choose_no_member_with_shortened_log_by_default,
     keep_saved_data_despite_damage_to_the_sole_member
 );
 
@@ -116,4 +121,97 @@ fn keep_saved_data_despite_damage_to_the_sole_member(seed: u64) -> Outcome {
     }
     assert_eq!(simulation.list_snapshots(0).len(), 2, "seed={seed}");
     Ok(())
+}
+
+/// A write is saved on A and B. During B's catch-up, the sole member A returns with a disk from before that write.
+fn choose_no_member_with_shortened_log_by_default(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::Digest);
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    let old_disk = simulation.snapshot_disk(a);
+    let expected = simulation.write_block(client, 1)?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "A is the only member", |simulation| simulation.list_members(0) == [a])?;
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B starts its catch-up", |simulation| {
+        simulation.inspect_replica(b, 0).is_some_and(|replica| !replica.coverage.is_complete)
+    })?;
+    simulation.crash_server(a, CrashKind::Process);
+    simulation.restore_disk(a, &old_disk);
+    if seed % 4 < 2 {
+        simulation.corrupt_wals(a);
+    }
+    simulation.start_server(a);
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.disable_rule(rule);
+
+    assert_eq!(simulation.recover_volume("volume-0")?, None);
+    simulation.recover_volume_from("volume-0", Some(b))?.expect("the only member has no vote");
+    simulation.start_server(c);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let client = simulation.attach_volume(0, 0, true)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+/// A is lost during C's catch-up, and B has a damaged block that no read has found.
+fn discard_no_block_of_former_member_by_default(seed: u64) -> Outcome {
+    let (mut simulation, client, [a, b, c]) = start_cluster(SimulationConfig::new(seed))?;
+    let expected = simulation.write_block(client, 1)?;
+    simulation.run_for(TIMEOUT)?;
+    let rules =
+        [MessageKind::Digest, MessageKind::Repair].map(|kind| simulation.intercept_kind(RuleAction::Drop, kind));
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
+    simulation.start_server(c);
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    simulation.destroy_server(a);
+    assert_eq!(simulation.wait_for_election()?, b);
+    assert!(simulation.corrupt_block(b, 0, 1));
+    simulation.tolerate_corruption(b);
+
+    assert_eq!(simulation.recover_volume("volume-0")?, None);
+    rules.into_iter().for_each(|rule| simulation.disable_rule(rule));
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    simulation.finish().map(drop)
+}
+
+fn heal_clone_that_lacks_blocks_of_its_origin(seed: u64) -> Outcome {
+    recover_incomplete_copy_of_shared_blocks(seed, 1)
+}
+
+fn heal_origin_that_lacks_blocks_of_its_clone(seed: u64) -> Outcome {
+    recover_incomplete_copy_of_shared_blocks(seed, 0)
+}
+
+/// Volume 1 is a clone of volume 0. `volume` is recovered from C, which lacks shared blocks that the next learners' servers have.
+fn recover_incomplete_copy_of_shared_blocks(seed: u64, volume: usize) -> Outcome {
+    let (mut simulation, client, [a, b, c]) =
+        start_cluster(SimulationConfig { server_count: 3, ..SimulationConfig::new(seed) })?;
+    simulation.release_client(client);
+    simulation.change_snapshots(0, Kind::Create, "origin")?;
+    simulation.clone_volume(0, "origin")?;
+    simulation.wait_until_healthy(TIMEOUT)?;
+    let rule = simulation.add_rule(RuleAction::Drop, is_base_chunk_after_first_region);
+    simulation.crash_server(c, CrashKind::Process);
+    simulation.wipe_disk(c);
+    simulation.start_server(c);
+    simulation.wait_for_kind(MessageKind::RebuildStarted)?;
+    simulation.run_for(SETTLE_DURATION)?;
+    [a, b].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
+    simulation.run_for(TIMEOUT / 10)?;
+    simulation.disable_rule(rule);
+    let plan = simulation.recover_volume_from(&format!("volume-{volume}"), Some(c))?.expect("both members are offline");
+    assert_eq!(plan.write_loss, WriteLoss::Arbitrary);
+    simulation.start_server(a);
+    simulation.wait_until(TIMEOUT, "A is promoted", |simulation| simulation.list_members(volume).contains(&a))?;
+    let client = simulation.attach_volume(0, volume, true)?;
+    simulation.write_blocks(client, 1..20)?;
+    let expected = simulation.write_block(client, 1)?;
+    simulation.start_server(b);
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert_eq!(simulation.read_block(client, 1)?, [expected]);
+    assert_eq!(simulation.get_count("server.digest_mismatches"), 0);
+    simulation.finish().map(drop)
 }

@@ -21,7 +21,7 @@ pub(super) enum Goal {
     Purge { retention_id: u64 },
     SetRetention(RetentionSettings),
     Handover { volume_id: VolumeId, server_id: ServerId, server_name: String },
-    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate, is_applied: bool },
+    Update { volume_id: VolumeId, token: u64, update: VolumeUpdate, is_applied: bool, requires_flattening: bool },
     SetLimits(RebuildLimits),
     SetSpaceLimits(SpaceLimits),
     SetMode { server_id: ServerId, mode: ServerMode },
@@ -161,7 +161,7 @@ impl Goal {
             Goal::Update { volume_id, token, update: VolumeUpdate::Import(ref command), .. } => {
                 super::import::choose_import_step(cluster, name, volume_id, token, command)?
             }
-            Goal::Update { volume_id, token, ref update, is_applied } => {
+            Goal::Update { volume_id, token, ref update, is_applied, requires_flattening } => {
                 let record = cluster
                     .state
                     .find_live_volume(volume_id)
@@ -178,7 +178,11 @@ impl Goal {
                             validate_flattening(cluster, record)?;
                         }
                         let previous_token = record.update_token;
-                        let update = update.clone();
+                        let can_inherit = record.config.origin.is_some() && !record.config.is_flattening();
+                        let (token, update) = match requires_flattening && can_inherit {
+                            true => (!token, VolumeUpdate::Flatten),
+                            false => (token, update.clone()),
+                        };
                         let command =
                             Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant: true };
                         Step::Propose(command, reservations)

@@ -101,11 +101,14 @@ impl Leader {
             |name: &str| state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.into() });
         let build_update_goal = |name: &str, update, token| {
             let volume_id = find_volume(name)?.config.volume_id;
-            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false })
+            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening: false })
         };
         let build_recovery_goal = |name: &str, plan_id, token| {
-            let order = self.recoveries.find_recovery_order(cluster, find_volume(name)?, plan_id)?;
-            build_update_goal(name, VolumeUpdate::Recover(order), token)
+            let record = find_volume(name)?;
+            let order = self.recoveries.find_recovery_order(cluster, record, plan_id)?;
+            let requires_flattening = self.recoveries.may_lack_origin_blocks(record, plan_id, &order);
+            let (volume_id, update) = (record.config.volume_id, VolumeUpdate::Recover(order));
+            Ok::<_, ApiError>(Goal::Update { volume_id, token, update, is_applied: false, requires_flattening })
         };
         let (goal, name) = match request {
             AdminRequest::ExecuteOnce { idempotency_token, request } => {

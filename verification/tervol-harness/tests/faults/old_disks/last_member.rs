@@ -32,7 +32,7 @@ fn name_every_block_of_an_unreadable_disk_in_the_recovery_plan() -> Result<()> {
 
     // The guest's read and the scrub keep starting repairs.
     (0..3).try_for_each(|_| {
-        let output = scenario.run_tervol(&["volume", "recover", VOLUME, "--json"])?;
+        let output = scenario.run_tervol(&["volume", "recover", VOLUME, "--from", &scenario.primary, "--json"])?;
         let status: Value = serde_json::from_str(&output)?;
         let ranges: Vec<std::ops::Range<u64>> =
             serde_json::from_value(status["outcome"]["damaged_byte_ranges"].clone())?;

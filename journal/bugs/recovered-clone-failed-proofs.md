@@ -1,0 +1,16 @@
+# A recovered clone failed the proofs of its next rebuilds
+
+**Found by** a model tester, on real processes.
+
+**Symptom.** After `volume recover --from` a clone's half-built replica, the survivor lost its vote, and the volume needed a second recovery.
+
+**Cause.** The survivor lacked blocks of the origin. The next learner inherited them from its own server, so the proof found the primary behind.
+
+**Fix.** The leader flattens such a clone before it proposes the recovery. No learner of a flattened volume inherits anything.
+
+**Rejected, without being built.** Setting `has_failed_proof` protects only the first learner, because its promotion clears that flag. Changing the effect of the
+recovery's command would make controllers of different versions diverge.
+
+**Cost.** The clone's new replicas share no space with its origin. It also stays flattened if the plan becomes outdated between the two commands.
+
+**Test.** The scenario `heal_clone_that_lacks_blocks_of_its_origin`, which counted three digest mismatches without the fix.
