@@ -16,4 +16,4 @@
 **Cost.** Deleting a volume with snapshots waits for a heartbeat. If its servers are unreachable, the command fails after 10 s, although the volume is deleted.
 The retry of a purge no longer knows the servers, so it fails in that way if any two are unreachable.
 
-**Test.** `acknowledge_volume_deletion_only_once_partitioned_gateway_cannot_read_snapshot`.
+**Tests.** `acknowledge_volume_deletion_only_once_partitioned_gateway_cannot_read_snapshot` and `acknowledge_volume_purge_only_once_partitioned_gateway_cannot_read_snapshot`.

@@ -137,7 +137,12 @@ fn read_snapshot_without_controllers_after_change_of_primary() -> Result<()> {
 /// To the gateway and the servers, the partition is an outage of the controllers, in which they must serve the snapshot.
 #[test]
 fn acknowledge_volume_deletion_only_once_partitioned_gateway_cannot_read_snapshot() -> Result<()> {
-    ["--with-snapshots", "--with-snapshots --purge"].into_iter().try_for_each(delete_volumes_under_partitioned_reader)
+    delete_volumes_under_partitioned_reader("--with-snapshots")
+}
+
+#[test]
+fn acknowledge_volume_purge_only_once_partitioned_gateway_cannot_read_snapshot() -> Result<()> {
+    delete_volumes_under_partitioned_reader("--with-snapshots --purge")
 }
 
 fn delete_volumes_under_partitioned_reader(options: &str) -> Result<()> {
@@ -154,7 +159,7 @@ fn delete_volumes_under_partitioned_reader(options: &str) -> Result<()> {
     cluster.partition_nodes(&["gateway-1"], &controllers)?;
     run_line(&cluster, &format!("volume delete reachable {options}"))?;
     cluster.partition_nodes(&cluster.list_node_names("server")?, &controllers)?;
-    readers[0].get_socket().set_timeout(Some(Duration::from_secs(2)))?;
+    readers[0].get_socket().set_timeout(Some(Duration::from_secs(15)))?;
     ensure!(readers[0].read_at(0, 1).is_err(), "the deleted snapshot is readable");
 
     let result = run_line(&cluster, &format!("volume delete unreachable {options}"));
