@@ -138,7 +138,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | V3 | Imports and exports copy exactly, skip holes and exclude guests | volumes |
 | V4 | A failed or interrupted copy removes its result | volumes |
 | V5 | An import refuses pipes, changing files and, without `--raw`, other formats; an export of an attached volume needs `--allow-attached` | volumes |
-| V6 | I/O limits apply at once and only delay | volumes |
+| V6† | I/O limits apply at once and only delay | volumes |
 | V7 | Fair sharing holds a busy volume's backlog in the gateway. **Unstated:** a floor of 8,192 requests or 64 MiB per second, and no effect without a neighbor | volumes |
 | V8 | An attachment or reservation prevents deletion, and snapshots require `--with-snapshots` | volumes |
 | V9 | `replica export` reads a stopped server without a cluster | volumes |

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
+use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -440,8 +441,8 @@ fn reload_gateway_while_io_limit_delays_a_request() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn keep_io_limit_in_most_pauses_of_blocked_reload() -> Result<()> {
+/// Returns how many consecutive batches of 20 reads start within 10 s at `--max-iops 1`.
+fn count_batches_during_blocked_reload() -> Result<u32> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
     run_line(&cluster, "volume limits db --max-iops 1")?;
@@ -459,8 +460,23 @@ fn keep_io_limit_in_most_pauses_of_blocked_reload() -> Result<()> {
         (0..20).try_for_each(|_| receiver.receive_reply().map(drop))?;
         batch_count += 1;
     }
-    // Only the pauses 1, 2, 4 and 8 can end a batch within that time.
-    assert!(batch_count <= 5, "batch_count={batch_count}");
     cluster.close();
+    Ok(batch_count)
+}
+
+#[test]
+fn keep_io_limit_in_most_pauses_of_blocked_reload() -> Result<()> {
+    let batch_count = count_batches_during_blocked_reload()?;
+    // Only the pauses 1, 2, 4 and 8 can end a batch within 10 s.
+    assert!(batch_count <= 5, "batch_count={batch_count}");
     Ok(())
+}
+
+#[test]
+fn keep_io_limit_in_all_pauses_of_blocked_reload() -> Result<()> {
+    expect_known_failure("the reads exceeded max_iops", || {
+        let batch_count = count_batches_during_blocked_reload()?;
+        assert!(batch_count <= 1, "the reads exceeded max_iops: batch_count={batch_count}");
+        Ok(())
+    })
 }
