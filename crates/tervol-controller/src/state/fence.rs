@@ -21,9 +21,20 @@ pub(super) struct NameFences(VecDeque<(String, BTreeSet<GatewayId>)>);
 
 impl NameFences {
     pub fn save_fences(&mut self, record: &VolumeRecord) {
-        if !record.fences.fenced_gateways.is_empty() {
-            self.0.push_front((record.config.name.clone(), record.fences.fenced_gateways.clone()));
+        self.insert_entry(&record.config.name, &record.fences.fenced_gateways);
+    }
+
+    fn insert_entry(&mut self, name: &str, gateway_ids: &BTreeSet<GatewayId>) {
+        if !gateway_ids.is_empty() {
+            self.0.push_front((name.to_owned(), gateway_ids.clone()));
             self.0.truncate(RELEASED_NAME_CAPACITY);
+        }
+    }
+
+    pub fn add_fences(&mut self, name: &str, gateway_ids: &BTreeSet<GatewayId>) {
+        match self.0.iter_mut().find(|(other, _)| other == name) {
+            Some((_, fenced_ids)) => fenced_ids.extend(gateway_ids),
+            None => self.insert_entry(name, gateway_ids),
         }
     }
 

@@ -18,6 +18,7 @@ use tervol_protocol::{
     VolumeId,
 };
 
+use self::divergence::VolumeHistory;
 pub use self::survivor::SurvivingSettings;
 use super::{ClusterState, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind, ServerMode, UnclaimedState, UnclaimedVolume};
@@ -42,11 +43,14 @@ pub enum RecoveryCommand {
         server_id: ServerId,
         inventory: Inventory,
     },
-    /// Reconstructs a volume from its best replica, although that may lack saved writes.
-    AcceptVolume {
+    /// Only in entries of earlier builds.
+    #[serde(rename = "AcceptVolume")]
+    AcceptVolumeWithoutFences {
         volume_id: VolumeId,
     },
-    DiscardReplicas {
+    /// Only in entries of earlier builds.
+    #[serde(rename = "DiscardReplicas")]
+    DiscardReplicasWithoutFences {
         volume_id: VolumeId,
         replica_ids: Vec<ReplicaId>,
     },
@@ -60,6 +64,18 @@ pub enum RecoveryCommand {
         cluster_id: ClusterId,
         generation: u64,
         server_count: usize,
+    },
+    /// No field of `ImportSettings`, because a follower of an earlier build stores that command without unknown fields.
+    ImportTimelineEnds(Vec<(tervol_protocol::TimelineId, Revision)>),
+    /// Reconstructs a volume from its best replica, although that may lack saved writes.
+    #[serde(rename = "AcceptVolumeWithFences")]
+    AcceptVolume {
+        volume_id: VolumeId,
+    },
+    #[serde(rename = "DiscardReplicasWithFences")]
+    DiscardReplicas {
+        volume_id: VolumeId,
+        replica_ids: Vec<ReplicaId>,
     },
 }
 
@@ -101,6 +117,8 @@ pub(crate) struct TimelineChecks {
     ambiguous_volume_ids: BTreeSet<VolumeId>,
     /// The last revision that a surviving controller has of each timeline. A copy of running controllers lacks the rest.
     surviving_timeline_ends: BTreeMap<tervol_protocol::TimelineId, Revision>,
+    /// The history from which each reconstructed volume has continued.
+    resolved_histories: BTreeMap<VolumeId, VolumeHistory>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +192,11 @@ impl ClusterState {
             && (unclaimed_replicas.contains_key(&volume_id) || surviving_volumes.contains_key(&volume_id))
     }
 
+    /// Returns a surviving controller's records of the volumes that are not reconstructed yet.
+    pub(super) fn iter_surviving_volumes(&self) -> impl Iterator<Item = &VolumeRecord> {
+        self.reconstruction.surviving_volumes.values()
+    }
+
     pub(crate) fn is_gateway_admitted(&self, gateway_id: GatewayId) -> bool {
         self.reconstruction.admitted_gateways.contains(&gateway_id)
     }
@@ -202,10 +225,15 @@ impl ClusterState {
         let evidence = self.collect_evidence(volume_id);
         let name = evidence.find_name().filter(|_| !self.is_collecting_inventories());
         let name = name.ok_or(ApiError::UnknownUnclaimedVolume { volume_id })?;
+        let history = self.get_timeline_checks().and_then(|checks| checks.resolved_histories.get(&volume_id));
+        let may_have_other_writes = |replica: &&ReportedReplica| {
+            history.is_some_and(|history| self.reconstruction.may_have_writes_outside(history, &replica.entry))
+        };
         let state = match self.reconstruction.resolved_positions.get(&volume_id) {
             Some(position) if evidence.replicas.iter().any(|replica| replica.entry.last_position > *position) => {
                 UnclaimedState::Diverged
             }
+            Some(_) if evidence.replicas.iter().any(may_have_other_writes) => UnclaimedState::Diverged,
             Some(_) => UnclaimedState::Obsolete,
             None if evidence.replicas.is_empty() => UnclaimedState::Missing,
             None => UnclaimedState::Unconfirmed,
@@ -250,12 +278,20 @@ impl Transaction<'_> {
             }
             RecoveryCommand::RaiseGeneration { generation } => self.raise_generation(*generation),
             RecoveryCommand::RecordInventory { server_id, inventory } => self.record_inventory(*server_id, inventory),
+            RecoveryCommand::ImportTimelineEnds(ends) => self.import_timeline_ends(ends),
+            RecoveryCommand::AcceptVolumeWithoutFences { volume_id } => self.accept_volume(*volume_id),
             RecoveryCommand::AcceptVolume { volume_id } => {
-                let volume = self.state.describe_unclaimed_volume(*volume_id).ok()?;
-                (volume.state == UnclaimedState::Unconfirmed).then_some(())?;
-                self.reconstruct_volume(*volume_id, &self.state.collect_name_owners())
+                self.accept_volume(*volume_id)?;
+                // An earlier admission does not cover the guest that loses its attachment now.
+                let fences = &mut self.state.volumes.get_mut(volume_id)?.fences;
+                self.state.reconstruction.admitted_gateways.iter().for_each(|id| fences.add_fence(*id));
+                Some(())
+            }
+            RecoveryCommand::DiscardReplicasWithoutFences { volume_id, replica_ids } => {
+                self.discard_replicas(*volume_id, replica_ids)
             }
             RecoveryCommand::DiscardReplicas { volume_id, replica_ids } => {
+                self.fence_unresolved_name(*volume_id);
                 self.discard_replicas(*volume_id, replica_ids)
             }
             RecoveryCommand::AdmitGateway { gateway } => {
@@ -264,6 +300,12 @@ impl Transaction<'_> {
                 Some(())
             }
         }
+    }
+
+    fn accept_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+        let volume = self.state.describe_unclaimed_volume(volume_id).ok()?;
+        (volume.state == UnclaimedState::Unconfirmed).then_some(())?;
+        self.reconstruct_volume(volume_id, &self.state.collect_name_owners())
     }
 
     fn start_reconstruction(&mut self, cluster_id: ClusterId, generation: u64, server_count: usize) -> Option<()> {
@@ -362,6 +404,10 @@ impl Transaction<'_> {
 }
 
 impl Reconstruction {
+    pub(super) fn find_surviving_volume_mut(&mut self, volume_id: VolumeId) -> Option<&mut VolumeRecord> {
+        self.surviving_volumes.get_mut(&volume_id)
+    }
+
     /// Makes the server report again, because its disk is no longer the one that it has described.
     pub(super) fn forget_inventory(&mut self, server_id: ServerId) {
         let unclaimed_ids = self.reported_servers.remove(&server_id).unwrap_or_default();

@@ -153,7 +153,8 @@ impl ClusterState {
             record.deletion.as_ref().is_some_and(|deletion| deletion.gateways.iter().any(|other| other == gateway))
                 && parse_deleted_name(&record.config.name) == Some(name)
         };
-        self.volumes.values().filter(has_grant).map(|record| record.config.volume_id).collect()
+        let records = self.volumes.values().chain(self.iter_surviving_volumes());
+        records.filter(has_grant).map(|record| record.config.volume_id).collect()
     }
 
     pub(crate) fn validate_restoration(&self, retention_id: u64, name: &str) -> Result<&VolumeRecord, ApiError> {
@@ -239,7 +240,13 @@ impl Transaction<'_> {
 
     pub(super) fn remove_retained_grants(&mut self, gateway: &str, name: &str) -> Option<()> {
         for volume_id in self.state.list_retained_grants(gateway, name) {
-            self.state.volumes.get_mut(&volume_id)?.deletion.as_mut()?.gateways.retain(|other| other != gateway);
+            let surviving_record = self.state.reconstruction.find_surviving_volume_mut(volume_id);
+            let record = self.state.volumes.get_mut(&volume_id).or(surviving_record)?;
+            record.deletion.as_mut()?.gateways.retain(|other| other != gateway);
+            // Its servers then refuse restored controllers that still have the grant.
+            if let Some(record) = self.copy_volume(volume_id) {
+                self.publish_volume(record);
+            }
             let detail = format!("gateway={gateway} deleted volume_id={volume_id}");
             self.log_event(EventKind::GrantRemoved, Some(name), None, detail);
         }

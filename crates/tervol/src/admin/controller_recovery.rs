@@ -29,7 +29,7 @@ pub enum ControllerRecoveryCommand {
     },
     /// Show the servers that have reported, and the replicas that belong to no volume yet
     Status(Format),
-    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or that used an accepted one
+    /// Let gateways attach volumes again. First stop each of their clients that had lost a volume before the recovery, or that used an accepted or discarded one
     Admit {
         #[arg(required = true, value_name = "GATEWAY")]
         gateways: Vec<String>,

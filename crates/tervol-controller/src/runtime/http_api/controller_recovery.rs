@@ -77,6 +77,7 @@ async fn accept_volume(State(context): SharedContext, Path(volume_id): Path<u64>
         let reason = format!("volume_id={volume_id} has state={state}, and only an unconfirmed volume can be accepted");
         return Err(ApiError::ControllerRecoveryRefused { reason });
     }
+    context.peers.validate_upgraded_quorum(&context.name).await?;
     commit_in_order(&context, [RecoveryCommand::AcceptVolume { volume_id }]).await
 }
 
@@ -89,6 +90,7 @@ async fn discard_replicas(
 ) -> ApiResult {
     let volume_id = VolumeId(volume_id);
     read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??;
+    context.peers.validate_upgraded_quorum(&context.name).await?;
     commit_in_order(&context, [RecoveryCommand::DiscardReplicas { volume_id, replica_ids: request.replica_ids }]).await
 }
 

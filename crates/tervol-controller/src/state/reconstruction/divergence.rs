@@ -1,10 +1,12 @@
 //! Whether a volume's replicas have continued under both restored controllers and those that the restore has lost.
 //!
 //! Neither the revisions nor the log positions of two such histories are comparable. No header names the ancestors of its
-//! timeline, so only configs that a single history cannot contain show the divergence.
+//! timeline, so only configs that a single history cannot contain prove the divergence. Without a proof for or against it,
+//! the volume is reconstructed, and the replicas that may have other writes are kept.
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use tervol_protocol::{InventoryEntry, ReplicaId, Revision, TimelineId};
 
 use super::{Reconstruction, ReportedReplica};
@@ -13,7 +15,68 @@ fn iter_replica_ids(entry: &InventoryEntry) -> impl Iterator<Item = ReplicaId> {
     entry.membership.iter().flat_map(|stored| stored.member_ids.iter().chain(&stored.learner_ids)).copied()
 }
 
+/// Replica IDs are revisions, and a removed replica never returns to a config.
+fn is_removed_from_config(entry: &InventoryEntry, replica_id: ReplicaId) -> bool {
+    replica_id.0 <= entry.config_revision.0 && iter_replica_ids(entry).all(|id| id != replica_id)
+}
+
+/// The config of a volume's best replica, and the replicas that have not continued apart from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct VolumeHistory {
+    timeline_id: TimelineId,
+    config_revision: Revision,
+    replica_ids: Vec<ReplicaId>,
+}
+
+impl VolumeHistory {
+    /// The best of `replicas` is the first.
+    pub fn from_replicas(replicas: &[&ReportedReplica]) -> Option<Self> {
+        let best = &replicas.first()?.entry;
+        let find_primary = |entry: &InventoryEntry| {
+            entry.membership.as_ref().and_then(|stored| Some((stored.epoch, stored.primary_id?)))
+        };
+        let entries = replicas.iter().map(|replica| &replica.entry).filter(|entry| {
+            entry.timeline_id == best.timeline_id
+                || entry.last_position == best.last_position
+                || find_primary(entry).is_some_and(|primary| Some(primary) == find_primary(best))
+        });
+        let replica_ids = entries.map(|entry| entry.replica_id).collect();
+        Some(Self { timeline_id: best.timeline_id, config_revision: best.config_revision, replica_ids })
+    }
+}
+
 impl Reconstruction {
+    /// Returns false if `entry` cannot have saved a write under controllers that a restore separates from `history`.
+    /// Such a write needs the primary and a second replica.
+    pub(super) fn may_have_writes_outside(&self, history: &VolumeHistory, entry: &InventoryEntry) -> bool {
+        let is_outside = |id: ReplicaId| !history.replica_ids.contains(&id);
+        let has_one_history = self.is_known_to_survivor(entry.timeline_id, entry.config_revision)
+            && self.is_known_to_survivor(history.timeline_id, history.config_revision);
+        entry.timeline_id != history.timeline_id
+            && !has_one_history
+            && entry.last_position.lsn.0 > 0
+            && is_outside(entry.replica_id)
+            && entry.membership.as_ref().is_some_and(|stored| stored.primary_id.is_none_or(is_outside))
+            && iter_replica_ids(entry).any(|id| id != entry.replica_id && is_outside(id))
+    }
+
+    /// Returns those of `replicas` that a catch-up must not overwrite, and that the confirmation of the first does not need.
+    pub(super) fn collect_preserved_ids(&self, replicas: &[&ReportedReplica]) -> Vec<ReplicaId> {
+        let history = VolumeHistory::from_replicas(replicas).filter(|_| self.timeline_checks.is_some());
+        let Some(history) = history else { return Vec::new() };
+        let best = &replicas[0].entry;
+        let entries = replicas.iter().map(|replica| &replica.entry);
+        let voter_count =
+            entries.clone().filter(|entry| entry.can_vote && history.replica_ids.contains(&entry.replica_id)).count();
+        let is_preserved = |entry: &&InventoryEntry| {
+            voter_count >= 2
+                && best.membership.is_some()
+                && (is_removed_from_config(best, entry.replica_id) || is_removed_from_config(entry, best.replica_id))
+                && self.may_have_writes_outside(&history, entry)
+        };
+        entries.filter(is_preserved).map(|entry| entry.replica_id).collect()
+    }
+
     pub(super) fn is_known_to_survivor(&self, timeline_id: TimelineId, revision: Revision) -> bool {
         let end = self.timeline_checks.as_ref().and_then(|checks| checks.surviving_timeline_ends.get(&timeline_id));
         self.surviving_timeline_ids.contains(&timeline_id) && end.is_none_or(|end| revision <= *end)
@@ -54,13 +117,10 @@ impl Reconstruction {
         {
             return false;
         }
-        // Replica IDs are revisions, and a removed replica never returns to a config.
-        let has_returned =
-            |id: ReplicaId| id.0 <= lower.config_revision.0 && iter_replica_ids(lower).all(|lower_id| lower_id != id);
         lower_set.epoch > higher_set.epoch
             || lower_set.epoch == higher_set.epoch
                 && lower_set.primary_id.is_some_and(|id| Some(id) != higher_set.primary_id)
-            || iter_replica_ids(higher).any(has_returned)
+            || iter_replica_ids(higher).any(|id| is_removed_from_config(lower, id))
             || self.is_unknown_to_survivor(lower.timeline_id, lower.config_revision)
                 && self.is_known_to_survivor(higher.timeline_id, higher.config_revision)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{Revision, TimelineId, VolumeId};
 
-use crate::api::{ApiError, EventKind};
+use crate::api::{ApiError, EventKind, UnclaimedVolume};
 use crate::state::{ClusterState, Transaction, VolumeRecord, parse_deleted_name};
 
 pub(super) type NameOwners = BTreeMap<String, NameOwner>;
@@ -81,7 +81,9 @@ impl ClusterState {
         // A volume whose name was reused has usually left at most one replica.
         let is_lower_deleted = (reconstruction.surviving_volumes.get(&lower.volume_id))
             .is_some_and(|record| record.deletion.is_some())
-            || higher.volume_id.get_revision() > lower.revision && evidence.replicas.len() < 2;
+            || evidence.replicas.len() < 2
+                && (higher.volume_id.get_revision() > lower.revision
+                    || self.servers.keys().all(|server_id| !self.is_inventory_required(*server_id)));
         reconstruction.timeline_checks.is_some() && is_ranked_by_revision && !has_one_history && !is_lower_deleted
     }
 
@@ -111,6 +113,19 @@ impl Transaction<'_> {
         );
         self.log_event(EventKind::ControllerRecovery, Some(name), None, detail);
         true
+    }
+
+    /// Keeps the guest of a volume that is about to be discarded from reconnecting to the next volume with its name.
+    pub(super) fn fence_unresolved_name(&mut self, volume_id: VolumeId) {
+        let state = &mut *self.state;
+        if let Ok(UnclaimedVolume { name, .. }) = state.describe_unclaimed_volume(volume_id)
+            && state.is_volume_unresolved(volume_id)
+            && !state.reconstruction.purged_volume_ids.contains(&volume_id)
+            && !state.volume_ids_by_name.contains_key(&name)
+        {
+            state.retention.name_fences.add_fences(&name, &state.reconstruction.admitted_gateways);
+            state.reconstruction.fenced_names.insert(name);
+        }
     }
 
     /// A volume takes the lost fences of an earlier one with its name, but not its grants.

@@ -12,6 +12,7 @@ use tervol_protocol::{
     VolumeId,
 };
 
+use super::divergence::VolumeHistory;
 use super::names::NameOwners;
 use super::{Reconstruction, ReportedReplica};
 use crate::api::EventKind;
@@ -136,11 +137,13 @@ impl<'a> Evidence<'a> {
     /// recovery has dropped holds other records at the same LSNs, but it has sealed no later epoch.
     fn list_related_replicas(&self) -> Vec<&'a ReportedReplica> {
         let Some(position) = self.replicas.first().map(|best| best.entry.last_position) else { return Vec::new() };
+        let preserved_ids = self.reconstruction.collect_preserved_ids(&self.replicas);
         let mut related = Vec::<&ReportedReplica>::new();
         for &replica in &self.replicas {
             let is_related = replica.entry.sealed_epoch.get_election_count() >= position.epoch.get_election_count()
                 && replica.entry.applied <= position
                 && !self.diverged_ids.contains(&replica.entry.replica_id)
+                && !preserved_ids.contains(&replica.entry.replica_id)
                 && related.iter().all(|other| other.server_id != replica.server_id);
             related.extend((is_related || related.is_empty()).then_some(replica));
         }
@@ -272,6 +275,7 @@ impl Transaction<'_> {
             true => evidence.replicas.first()?.entry.last_position,
             false => Default::default(),
         };
+        let history = VolumeHistory::from_replicas(&evidence.replicas)?;
         let was_attached = evidence.replicas.iter().any(|replica| replica.entry.attachment_generation.0 > 0);
         let is_confirmed = evidence.is_confirmed(self.state);
         let config = evidence.build_config(self.state)?;
@@ -285,6 +289,9 @@ impl Transaction<'_> {
         let reconstruction = &mut self.state.reconstruction;
         reconstruction.remove_replicas(volume_id, &replica_ids);
         reconstruction.resolved_positions.insert(volume_id, position);
+        if let Some(checks) = &mut reconstruction.timeline_checks {
+            checks.resolved_histories.insert(volume_id, history);
+        }
         if let Some(surviving) = reconstruction.surviving_volumes.remove(&volume_id) {
             record.creation_token = surviving.creation_token;
             record.deletion = surviving.deletion;
@@ -297,10 +304,6 @@ impl Transaction<'_> {
         // A volume that was never attached may have inherited the fences of its name.
         if was_attached || self.state.has_timeline() {
             record.fences.fence_all_gateways(record.config.attachment.map(|holder| holder.gateway_id));
-        }
-        // An earlier admission does not cover the guest that loses its attachment now.
-        if !is_confirmed && self.state.reconstruction.timeline_checks.is_some() {
-            self.state.reconstruction.admitted_gateways.iter().for_each(|id| record.fences.add_fence(*id));
         }
         self.start_synchronization(&mut record);
         let name = self.assign_recovered_name(&mut record, name_owners);

@@ -25,8 +25,6 @@ pub struct SurvivingSettings {
     fenced_names: BTreeSet<String>,
     #[serde(default)]
     timeline_ids: BTreeSet<TimelineId>,
-    #[serde(default)]
-    timeline_ends: Vec<(TimelineId, Revision)>,
 }
 
 impl ClusterState {
@@ -44,7 +42,6 @@ impl ClusterState {
             server_modes: self.servers.values().map(|server| (server.registration.name.clone(), server.mode)).collect(),
             fenced_names: fenced_names.cloned().collect(),
             timeline_ids: self.iter_timeline_ids().collect(),
-            timeline_ends: self.iter_timeline_ends().collect(),
         };
         // The volumes that an earlier recovery left unresolved still own their names and grants.
         let records: Vec<_> =
@@ -52,7 +49,8 @@ impl ClusterState {
         let imports = records.chunks(VOLUMES_PER_COMMAND).map(|chunk| RecoveryCommand::ImportVolumes(chunk.to_vec()));
         let purged_ids = Vec::from_iter(self.collect_purged_volume_ids());
         let purges = purged_ids.chunks(VOLUME_IDS_PER_COMMAND).map(Vec::from).map(RecoveryCommand::ImportPurgedVolumes);
-        imports.chain(purges).chain([RecoveryCommand::ImportSettings(Box::new(settings))]).collect()
+        let timeline_ends = RecoveryCommand::ImportTimelineEnds(self.iter_timeline_ends().collect());
+        imports.chain(purges).chain([timeline_ends, RecoveryCommand::ImportSettings(Box::new(settings))]).collect()
     }
 
     /// The absence of a lower ID proves no purge, because this state may have been restored from a copy.
@@ -73,11 +71,14 @@ impl Transaction<'_> {
         self.state.limits_version += 1;
         self.state.reconstruction.surviving_modes = settings.server_modes.clone();
         self.state.reconstruction.surviving_timeline_ids.clone_from(&settings.timeline_ids);
-        let checks = &mut self.state.reconstruction.timeline_checks;
-        if checks.is_some() || !settings.timeline_ends.is_empty() {
-            checks.get_or_insert_default().surviving_timeline_ends = settings.timeline_ends.iter().copied().collect();
-        }
         self.state.reconstruction.fenced_names.extend(settings.fenced_names.iter().cloned());
+        Some(())
+    }
+
+    pub(super) fn import_timeline_ends(&mut self, ends: &[(TimelineId, Revision)]) -> Option<()> {
+        self.state.validate_recovery_start().ok()?;
+        let checks = self.state.reconstruction.timeline_checks.get_or_insert_default();
+        checks.surviving_timeline_ends = ends.iter().copied().collect();
         Some(())
     }
 

@@ -114,12 +114,37 @@ fn take_settings_from_running_servers_despite_later_revision_of_restored_survivo
 /// A guest has written to the original pair under restored controllers. A pair that was only replaced reports the same.
 #[test]
 fn report_writes_under_restored_controllers_with_lower_epoch() {
-    let states = list_states(&recover_state(None, build_pairs((30, 2), (50, 3))));
-    let check_states = || {
-        assert!(states != [(UnclaimedState::Obsolete, 2)], "replicas with saved writes are obsolete");
-        Ok(())
-    };
-    tervol_harness::known_issue::expect_known_failure("replicas with saved writes are obsolete", check_states).unwrap();
+    let mut entries = build_pairs((30, 2), (50, 3));
+    entries.reverse();
+    // With `server_count=2`, the original pair reports after the reconstruction.
+    for (server_count, entry_count) in [(4, 4), (2, 4), (3, 3)] {
+        let start = RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count };
+        let state = apply_recovery(vec![start], entries[..entry_count].to_vec());
+        assert_eq!(list_states(&state), [(UnclaimedState::Diverged, entry_count - 2)], "server_count={server_count}");
+        assert!(state.find_volume("db").is_some());
+    }
+}
+
+/// The restored controllers were stopped during an election, so the original pair has sealed the epoch of the other.
+#[test]
+fn overwrite_no_writes_under_restored_controllers_with_pending_election() {
+    let mut entries = build_pairs((30, 3), (50, 3));
+    for entry in &mut entries[..2] {
+        entry.membership.as_mut().unwrap().primary_id = None;
+        (entry.applied.epoch, entry.last_position.epoch) = (Epoch(2), Epoch(2));
+    }
+    assert_eq!(list_states(&recover_state(None, entries)), [(UnclaimedState::Diverged, 2)]);
+}
+
+/// Either the primary or every peer of the replaced replica has continued with the volume.
+#[test]
+fn list_replaced_replica_as_obsolete_after_leader_change() {
+    for (revision, member_ids) in [(45, [10, 40, 41]), (40, [40, 10, 11])] {
+        let mut entries = build_pairs((45, 2), (50, 3));
+        entries.splice(..2, [build_replica(10, revision, 2, &member_ids)]);
+        let states = list_states(&recover_state(None, entries));
+        assert_eq!(states, [(UnclaimedState::Obsolete, 1)], "member_ids={member_ids:?}");
+    }
 }
 
 /// Replica 10 was offline from the middle of an import, and restored controllers have sent it that config again.
@@ -137,4 +162,24 @@ fn ignore_import_mark_of_stale_replica_in_another_timeline() {
         let state = recover_state(None, entries.into());
         assert_eq!(state.find_volume("db").unwrap().config.has_unfinished_import, generation == 60);
     }
+}
+
+/// A follower of the previous release stores `ImportSettings` with only these fields, and replays it after its upgrade.
+#[test]
+fn reach_same_state_from_import_that_previous_release_has_stored() {
+    let field_names = ["access", "limits", "space_limits", "retention", "server_modes", "fenced_names", "timeline_ids"];
+    let mut survivor = Fixture::new(3);
+    survivor.commit(Command::StartTimeline { timeline_id: TimelineId(101) });
+    let mut commands = survivor.core.get_state().list_import_commands();
+    commands.push(RecoveryCommand::Start { cluster_id: ClusterId(7), generation: GENERATION, server_count: 4 });
+    let remove_unknown_fields = |command: &RecoveryCommand| {
+        let mut value = serde_json::to_value(command).unwrap();
+        if let Some(settings) = value.get_mut("ImportSettings") {
+            settings.as_object_mut().unwrap().retain(|name, _| field_names.contains(&name.as_str()));
+        }
+        serde_json::from_value(value).unwrap()
+    };
+    let stored_commands = commands.iter().map(remove_unknown_fields).collect();
+    let entries = build_pairs((30, 1), (50, 2));
+    assert!(apply_recovery(stored_commands, entries.clone()) == apply_recovery(commands, entries));
 }

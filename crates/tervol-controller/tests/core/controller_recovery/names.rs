@@ -311,3 +311,59 @@ fn fence_admitted_gateway_from_volume_that_is_accepted_later() {
     state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id: VolumeId(1) }));
     assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }));
 }
+
+/// One server has missed the purge of volume 1. A later leader has renamed volume 2 to its name.
+#[test]
+fn give_name_to_renamed_volume_despite_one_replica_from_an_earlier_timeline() {
+    let entries = [(2, 105, 101), (1, 5, 100)].map(build_name_claim);
+    let mut state = start_recovery(None, 3);
+    report_entries(&mut state, 0..1, &entries);
+    report_entries(&mut state, 1..3, &entries[..1]);
+    assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(2)));
+}
+
+fn build_state_with_retained_grant() -> (ClusterState, VolumeConfig) {
+    let (mut state, volume_id) = build_survivor();
+    add_grant(&mut state, "db");
+    let config_revision = state.get_volumes()[&volume_id].config.revision;
+    state.apply(&Command::RetainVolume { volume_id, config_revision, with_snapshots: false });
+    let config = state.get_volumes()[&volume_id].config.clone();
+    (state, config)
+}
+
+#[test]
+fn remove_grant_of_deleted_volume_before_its_reconstruction() {
+    let (survivor, VolumeConfig { volume_id, name, .. }) = build_state_with_retained_grant();
+    for is_removed in [false, true] {
+        let mut state = start_recovery(Some(&survivor), 1);
+        let entry = InventoryEntry { volume_id, volume_name: name.clone(), ..build_entry(1, 5) };
+        report_entries(&mut state, 0..1, &[entry]);
+        if is_removed {
+            state.apply(&Command::RemoveRetainedGrants { gateway: TENANT.into(), name: "db".into() });
+        }
+        state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
+        let retention_id = state.get_volumes()[&volume_id].config.name.strip_prefix("db~").unwrap().parse().unwrap();
+        state.apply(&Command::RestoreVolume { retention_id, name: "db".into() });
+        assert_eq!(state.is_granted(GatewayId::from_name(TENANT), "db"), !is_removed);
+    }
+}
+
+/// Servers refuse restored controllers that lack the revision of a stored config.
+#[test]
+fn publish_config_of_deleted_volume_after_grant_removal() {
+    let (mut state, config) = build_state_with_retained_grant();
+    state.apply(&Command::RemoveRetainedGrants { gateway: TENANT.into(), name: "db".into() });
+    assert!(state.get_volumes()[&config.volume_id].config.revision > config.revision);
+}
+
+#[test]
+fn fence_later_volume_with_name_of_discarded_volume() {
+    let mut state = start_recovery(None, 1);
+    report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
+    let replica_ids = vec![ReplicaId(100)];
+    state.apply(&Command::Recover(RecoveryCommand::DiscardReplicas { volume_id: VolumeId(1), replica_ids }));
+    create_volume(&mut state);
+    assert_eq!(attach_volume(&mut state.clone()), Err(AttachError::Fenced { name: "db".into() }));
+    state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
+    attach_volume(&mut state).unwrap();
+}
