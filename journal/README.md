@@ -211,6 +211,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A controller recovery lost a rename that most replicas had missed](bugs/recovery-lost-a-rename.md)
 - [A controller recovery misassigned names, and lost fences, grants and import marks](bugs/recovery-lost-names-and-fences.md)
 - [A controller recovery compared revisions across timelines](bugs/recovery-merged-two-histories.md)
+- [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
+- [A renamed volume lost its name to one stale replica](bugs/renamed-volume-lost-name-in-recovery.md)
+- [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [A forced recovery lost more than its plan stated](bugs/recovery-plan-misstates-loss.md)
 - [A recovery plan omitted a block whose repair was being written](bugs/recovery-plan-omitted-block-under-repair.md)
 - [A recovery plan omitted most blocks of an unreadable disk](bugs/recovery-plan-omitted-unreadable-blocks.md)

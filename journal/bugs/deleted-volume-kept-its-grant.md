@@ -8,4 +8,7 @@
 
 **Cost.** A new command in the Raft log, which earlier builds cannot decode. The request fails until a majority of the controllers is upgraded.
 
-**Test.** `remove_grant_of_deleted_volume`.
+**Second fix.** A model tester showed that the grant still returned if a recovery had yet to reconstruct the volume, or if the controllers were restored. The removal now
+covers the kept directory's records, and publishes the volume's config. It does not wait for the replicas of a deleted volume.
+
+**Tests.** `remove_grant_of_deleted_volume`, `remove_grant_of_deleted_volume_before_its_reconstruction` and `publish_config_of_deleted_volume_after_grant_removal`.

@@ -6,6 +6,9 @@
 
 **Fix.** An acceptance fences all admitted gateways from the volume. The manual now accepts first, and stops those guests before the admission.
 
-**Cost.** Such a volume needs `volume attach`. A recovery that an earlier build has started keeps the old rule.
+**Cost.** Such a volume needs `volume attach`. The command is new in the Raft log, so it needs a majority of upgraded controllers.
+
+**Failed attempt.** The rule first depended on the build that had started the recovery. A model tester showed the bug again after an upgrade
+(`fence_admitted_gateway_in_recovery_of_earlier_build`).
 
 **Tests.** `fence_admitted_gateway_from_volume_that_is_accepted_later` and `refuse_guest_of_volume_that_is_accepted_after_admission`.

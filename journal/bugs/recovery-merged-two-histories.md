@@ -15,7 +15,13 @@ could rank first, and the first fix then left an intact volume `unconfirmed`.
 
 **Cost.** Such a volume needs `recovery accept` even if no guest wrote under the restored controllers. A recovered state has snapshot version 6.
 
-**Not fixed.** If the two configs fit one history, the inventories are those of two replicas that were merely replaced. Telling them apart needs each timeline's
-ancestors in the headers, and so new formats; that was not attempted. Replicas that report after the reconstruction are not checked, and the highest revision still decides among one volume's names.
+**Second fix.** If the two configs fit one history, the inventories are those of two replicas that were merely replaced. Such a replica is now `diverged`, also if it
+reports late, unless its timeline is the volume's, the directory has both configs, or its primary or all its peers have continued with the volume. If it is not in the
+volume's config, it does not become a learner either, which had overwritten it after an interrupted election. That costs `recovery discard ID` instead of `--obsolete` for some
+replicas that were only replaced.
 
-**Tests.** `controller_recovery::divergence`, where `report_writes_under_restored_controllers_with_lower_epoch` is an expected failure.
+**Not fixed.** Such a volume still continues with one history, without an acceptance. Requiring one would end the guests of volumes that never saw a restore. Telling the
+cases apart needs each timeline's ancestors in the headers, and so new formats; that was not attempted. The highest revision still decides among one volume's names.
+
+**Tests.** `controller_recovery::divergence`, where `require_acceptance_after_writes_under_restored_controllers_with_lower_epoch` is an expected failure.
+The second fix was tested only there, not on real processes.

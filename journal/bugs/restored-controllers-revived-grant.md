@@ -12,6 +12,7 @@
 (`fail_removal_of_unused_grant_that_two_members_have_not_received`). That takes a heartbeat, and fails after 10 s while such a volume is unavailable.
 
 **Limit.** A heartbeat shows that the config is applied, and its WAL entry may still be in flight. A purge of the volume removes the evidence.
-A lost purge, added grant or server mode stays undetected, as the manual says: no replica stores them. No fix was attempted.
+A lost purge, added grant or server mode stays undetected, as the manual says: no replica stores them. No fix was attempted. No promise is broken: the first release excluded
+all changes that two restored controllers lose (X6), and detection was promised only for those that a replica stores (X40).
 
 **Test.** `refuse_controllers_that_lack_the_removal_of_an_unused_grant`.

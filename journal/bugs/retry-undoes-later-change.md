@@ -17,3 +17,6 @@ and `keep_later_cluster_settings_after_retries`. In `core`: `repeat_interrupted_
 
 **Limit.** A retry after 8,192 other tokens executes again, as the API's manual says (`suppress_retry_within_8192_tokens` checks the bound). Clients choose arbitrary tokens,
 so a bounded state cannot tell a forgotten one from a new one.
+A revision in the token was considered and not built. The state would have to store the revision of the last forgotten token, which changes the format of every snapshot, and
+the random tokens of existing clients would be misread. A separate parameter is refused by released controllers. No promise is broken: the first release promised no token for these
+requests, and the manual has stated the bound since they have one. The command line starts its last round of attempts after 10 s.

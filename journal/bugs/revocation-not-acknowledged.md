@@ -16,6 +16,7 @@ The first version of this fix let a node skip a pushed entry and acknowledge it,
 **Second fix.** The revocation of a server or a controller did not wait. It now waits for all servers that are not removed, and all gateways with a grant that
 have connected. That of a controller also asks the other controllers for their version. Revoked nodes are skipped. One dead node therefore fails each such command, until
 it is removed, revoked or without grants (`refuse_revoked_server_on_partitioned_server`, `fail_revocation_of_controller_that_a_follower_has_not_received`).
+A model tester showed that this omitted a gateway that holds a volume without a grant after a recovery (`fail_revocation_of_server_that_an_ungranted_holder_has_not_received`).
 The partitioned node itself still accepts the credentials, because nothing can reach it.
 
 **Tests.** `fail_revocation_of_older_credentials_that_a_replica_accepts` and `fail_revocation_of_nbd_client_that_its_gateway_has_not_received`;

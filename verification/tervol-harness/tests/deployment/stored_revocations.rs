@@ -197,3 +197,19 @@ fn revoke_credentials_of_leader() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn fail_revocation_of_server_that_an_ungranted_holder_has_not_received() -> Result<()> {
+    let cluster = start_cluster()?;
+    let mut guest = cluster.create_volume("db", MIB)?.connect()?;
+    guest.write_at(0, &[1; 4096])?;
+    let controllers = cluster.list_node_names("controller")?;
+    controllers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    controllers.iter().try_for_each(|name| cluster.wipe_node(name))?;
+    cluster.kill_node("gateway-1")?;
+    controllers.iter().try_for_each(|name| cluster.start_node(name))?;
+    run_line(&cluster, "recovery start --server-count 3")?;
+    assert_error(run_line(&cluster, "credentials revoke leaked --role server --force"), "gateway_id=");
+    cluster.close();
+    Ok(())
+}

@@ -147,6 +147,12 @@ fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &I
                     volumes.node_ids.insert(NodeId::Gateway(GatewayId::from_name(name)));
                 }
             }
+            // A controller recovery can keep an attachment without its grant.
+            let attachments = state.iter_volumes_after("").flat_map(|record| record.config.iter_attachments());
+            let holder_ids = attachments.map(|attachment| attachment.gateway_id);
+            volumes
+                .node_ids
+                .extend(holder_ids.filter(|id| state.find_gateway_name(*id).is_none()).map(NodeId::Gateway));
             // A follower acts on no server's message, and has the revocation before it can lead.
             for (member_id, (name, _)) in &context.peers.members {
                 if identity.role == Role::Controller && *name != context.name && !is_revoked(name, Role::Controller) {

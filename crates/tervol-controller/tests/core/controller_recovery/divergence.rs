@@ -125,6 +125,17 @@ fn report_writes_under_restored_controllers_with_lower_epoch() {
     }
 }
 
+/// The volume lacks the writes of the original pair, although nobody has accepted that.
+#[test]
+fn require_acceptance_after_writes_under_restored_controllers_with_lower_epoch() {
+    let state = recover_state(None, build_pairs((30, 2), (50, 3)));
+    let check_state = || {
+        assert!(state.find_volume("db").is_none(), "the volume continues with one history");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("the volume continues with one history", check_state).unwrap();
+}
+
 /// The restored controllers were stopped during an election, so the original pair has sealed the epoch of the other.
 #[test]
 fn overwrite_no_writes_under_restored_controllers_with_pending_election() {

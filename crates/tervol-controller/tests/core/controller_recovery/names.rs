@@ -367,3 +367,21 @@ fn fence_later_volume_with_name_of_discarded_volume() {
     state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
     attach_volume(&mut state).unwrap();
 }
+
+#[test]
+fn fence_admitted_gateway_in_recovery_of_earlier_build() {
+    let volume_id = VolumeId(1);
+    let discard = RecoveryCommand::DiscardReplicas { volume_id, replica_ids: vec![ReplicaId(100)] };
+    for command in [RecoveryCommand::AcceptVolume { volume_id }, discard] {
+        let mut state = Fixture::new(3).core.get_state().clone();
+        let start = serde_json::from_str(r#"{"Start":{"cluster_id":7,"generation":2,"server_count":1}}"#).unwrap();
+        state.apply(&Command::Recover(start));
+        report_entries(&mut state, 0..1, &[build_entry(1, 5)]);
+        state.apply(&Command::Recover(RecoveryCommand::AdmitGateway { gateway: TENANT.into() }));
+        state.apply(&Command::Recover(command.clone()));
+        if state.find_volume("db").is_none() {
+            create_volume(&mut state);
+        }
+        assert_eq!(attach_volume(&mut state), Err(AttachError::Fenced { name: "db".into() }), "command={command:?}");
+    }
+}
