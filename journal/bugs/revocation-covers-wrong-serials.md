@@ -8,6 +8,10 @@
   that of `authority.pem` in the working directory if the client trusts it. Without that log no fix exists: such a certificate is identical to one
   that is issued after the revocation, which must work.
 
+**Failed attempt.** The command was made to fail without the log. Ordinary revocations then failed too, such as that in `revoke_credentials_of_leader`: the authority of
+`tervol local` has no log, and one in a read-only directory never gets one. A log that exists proves nothing either, because the next issuance recreates a lost one.
+`revoke_future_credentials_without_serial_log` stays an expected failure.
+
 **Cost.** One more request per revocation.
 
 **Tests.** `keep_later_credentials_after_retried_revocation` in `raft_cluster`, and `revoke_unused_credentials_from_a_fast_clock`.

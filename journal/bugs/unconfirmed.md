@@ -23,5 +23,7 @@ Model testers and model fixers noted these. None has a test.
 - After an upgrade from 0.1.0 by a restart, an earlier client without a known start time is not fenced by another earlier client's write.
 - A backup that misses both the promotion and the next eviction of a learner keeps the epochs of the earlier eviction. That matters only after 128 elections of a degraded volume.
 - A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and the origin's replicas that show this are gone.
+- `status` may show a follower of the previous release as caught up after a command that it cannot decode.
+- After a controller recovery without a directory, the name of a volume without any reported replica has no fence.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
