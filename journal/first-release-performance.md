@@ -427,7 +427,7 @@ cargo run --release -p tervol-harness -- command-times     # about 3 minutes; --
 
 It starts 16 real servers on one machine, so 10,000 volumes are 1,875 replicas per server. The volumes are idle and empty, except one
 of 16 MiB. Times include the start of the process, and are the medians of 5 rounds in one run on a 32-core AMD EPYC. To time another
-command, add a line to `crates/tervol-harness/src/command_times.rs`.
+command, add a line to `verification/tervol-harness/src/command_times.rs`.
 
 | Command | 10 volumes | 10,000 volumes |
 |---|---|---|

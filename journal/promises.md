@@ -1,6 +1,6 @@
 # Promises
 
-A model compiled this list from the brief and the manual at commit 5727f81. Pages are named without `docs/`, `development/` and `.md`.
+A model compiled this list from the brief and the manual at commit 5727f81, and has updated it since. Pages are named without `docs/`, `development/` and `.md`.
 A member is an in-sync replica, and a learner is one that is being rebuilt. Durations are those of the default settings.
 
 | Mark | Compared with release 0.1.0 |
@@ -156,7 +156,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | M2 | A forced change gives the previous gateway EIO, even if it is unreachable; the command fails after 10 s if the servers have not confirmed the stored change | guests, CHANGELOG |
 | M3 | A reservation needs no client, and only force overrides a holder | guests |
 | M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway or a killed TLS writer now keeps the volume. **Unstated:** listings do not attach | guests, security |
-| M5 | A handoff's destination reads while its source writes | guests |
+| M5 | A handoff's destination reads while its source writes. **Weaker:** its writable connection now needs the controllers, and while that is open, a TLS writer cannot reconnect to the source | guests |
 | M6 | The destination takes the volume and its reservation at its first write, or when the source has no client | guests |
 | M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
 | M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |
@@ -171,7 +171,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 |---|---|---|
 | F1 | A plan has no effect, selects the most current replica and states every loss | volumes |
 | F2 | Only that plan runs, within an hour, and not after a newer plan, a new leader, changed replicas or a lost server's return | volumes |
-| F3 | A volume that heals unaided is refused, and a half-built replica needs `--from` | volumes |
+| F3 | A volume that heals unaided is refused, and a half-built replica needs `--from`, as does any choice that could discard data of an online former member | volumes |
 | F4 | The outcome equals a power loss at the stated position, with the listed ranges zeroed | volumes |
 | F5 | The guest is fenced, and I/O waits for a second replica | volumes |
 | F6 | A dropped replica is deleted when its server returns | volumes |
@@ -270,7 +270,7 @@ All are new, and on the page controller-recovery.
 | G1 | Everything on the network but metrics is mutual TLS 1.3 | security |
 | G2 | A port admits only its roles, and `read-only` only GET | security |
 | G3 | Controllers and servers confine a gateway to its grants | security |
-| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. An NBD client's revocation waits for the gateways. One failed pattern does not prevent the removal of the others | security |
+| G4 | `grant remove` and a gateway's revocation return once the primary enforces them, or fail after 10 s; they wait for all replicas if the gateway has read a snapshot. An NBD client's revocation waits for the gateways, and a server's or controller's for the nodes that accept its credentials. One failed pattern does not prevent the removal of the others | security |
 | G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
 | G6† | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
 | G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
@@ -289,9 +289,9 @@ All are new, and on the page controller-recovery.
 
 | ID | Promise | Page |
 |---|---|---|
-| H1† | `healthy` is three members on three hosts, `degraded` two or a shared host, and `unavailable` fewer or no serving primary | api |
+| H1 | `healthy` is three members on three hosts, `degraded` two or a shared host, and `unavailable` fewer or no serving primary | api |
 | H2 | Plain `Safe` means three reachable members everywhere, and `AT RISK` fewer than two somewhere | monitoring |
-| H3 | `volume verify` compares the disks online, lists damage and differences, and then fails | volumes |
+| H3 | `volume verify` compares the disks online, lists damage and differences, and then fails, as it does during an undecided dispute | volumes |
 | H4 | The controllers keep 10,000 events, and 10,000 older ones of admins, with their actors | monitoring |
 | H5 | The number of metric series is bounded. **Weaker:** it was fixed. **Unstated:** every stale message is counted | monitoring |
 | H6 | `USED` covers one replica and its snapshots. **Unstated:** it lags at most 1 s | volumes |
@@ -316,7 +316,7 @@ All are new, and on the page controller-recovery.
 | X10 | Authenticated nodes are trusted | P4, G3 | guarantees |
 | X11 | A clock past the credentials' expiry stops a node's connections | D2 | security |
 | X12 | I/O needs two members; failover, rebuild and attachment need a controller majority | B1, D14 | guarantees |
-| X13 | Snapshots reserve no space, and oversized block maps refuse writes | D19 | snapshots, sizing |
+| X13 | Snapshots reserve no space, and oversized block maps refuse writes. **Weaker:** so can an unreadable table page that a sole member may need | D19 | snapshots, sizing |
 | X15 | After a crash, damage to the last four WAL batches looks like a torn write | D6 | disk-format |
 | X16 | Damaged table pages and free-slot frames leak space | L6 | disk-format |
 | X17 | The kernel does not enforce `memory_limit` | L3 | sizing |
@@ -327,7 +327,7 @@ All are new, and on the page controller-recovery.
 | X24 | A change may apply after `timeout` or 503 | A4 | api |
 | X25 | A rollback discards saved writes once it is purged | P2 | volumes |
 | X26 | A half-built survivor mixes block ages, and a plan covers 4,096 damaged ranges | F1, F4 | volumes |
-| X27 | Some 4,000 rollbacks in its history end a volume's snapshots | S4 | guarantees |
+| X27 | Some 3,800 to 4,100 rollbacks in its history end a volume's snapshots | S4 | guarantees |
 | X28 | A node or client that has not reached the leader since a revocation still trusts a revoked controller, and an `nbd-client` is revoked manually | G6, G7 | security |
 | X29 | A partitioned replica enforces a grant's removal only when it reconnects | G4 | security |
 | X30 | Disks and streams are unencrypted, and metrics unauthenticated | G1 | security, snapshots |
@@ -346,5 +346,6 @@ All are new, and on the page controller-recovery.
 | X43 | *New.* Release 0.1.0 recorded no writers, so a new process can take a volume that it left attached after 17 s | M9, U5 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
 | X45 | *New.* Stored revocations also apply in a new cluster with the same authority, which does not list them | G16 | security |
+| X46 | *New.* After `volume delete` has failed with a timeout, a gateway that is partitioned together with the replicas can still read the snapshots | S6 | snapshots |
 
 The manual has dropped X4 (a restored disk after 64 boots), X14 (a catch-up skipped unchanged regions), X18 (unexplained dead space) and X19 (a deferred third copy).

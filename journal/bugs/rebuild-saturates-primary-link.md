@@ -1,4 +1,4 @@
-# A rebuild saturated the link of a busy primary
+# A rebuild saturated the link of a busy primary (partly open)
 
 **Found by** a model, with the flow-control matrix: `link-priority-aged-heavy-1500` had a write p99 above 6 s in two of three runs.
 

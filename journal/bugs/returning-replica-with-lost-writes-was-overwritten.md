@@ -10,6 +10,6 @@ the votes of all members, with an event that names the holder, so that the opera
 
 **Cost.** The volume is unavailable until then.
 
-**Remains.** A primary knows the epochs only back to its last restart or rebuild, and at most 64. An older divergence is left to the proof.
+**Remains.** A divergence in an epoch that [the primary's history](many-elections-lost-epoch-history.md) omits is left to the proof.
 
 **Test.** The fault test `keep_and_report_returning_replica_that_proves_a_loss`.

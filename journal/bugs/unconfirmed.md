@@ -16,14 +16,56 @@ Model testers and model fixers noted these. None has a test.
 - Once, `status` said `healthy` just after three full servers had restarted. The scenario `report_no_health_while_full_servers_restart` does not reproduce it.
 - In two recorded histories with many creations and deletions, rebalancing had not ended after 110 s.
 - With 1,024 descriptors and 238 retained volumes, about every fifth cycle of a clone and its deletion took 3.5 to 6 s.
+- Once, a second controller recovery, from a directory older than the first, hid visible `recovered-ID` snapshots and scheduled their purge.
+- After an upgrade from node protocol 3 in a container with a time offset, a guest's write hung. That run was not repeated after [the fix for boot IDs](container-restart-counted-as-reboot.md).
+
+## Reproduced, without a test
+
+- `server activate` before a replacement with the same name has registered [makes that server exit](name-reuse-procedure.md).
+- Beside a live, throttled TLS writer with 32 MiB writes, a second client [is refused instead of read-only](closed-tls-socket-counted-as-alive.md).
 
 ## By reading
 
-- A migration's source with a read-only client admits a second writer while both it and the primary lack the config with the destination's writer.
-- After an upgrade from 0.1.0 by a restart, an earlier client without a known start time is not fenced by another earlier client's write.
-- A backup that misses both the promotion and the next eviction of a learner keeps the epochs of the earlier eviction. That matters only after 128 elections of a degraded volume.
-- A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and the origin's replicas that show this are gone.
-- `status` may show a follower of the previous release as caught up after a command that it cannot decode.
+These are the cases that fixes have left open, beyond the [known issues](../../README.md#known-issues) and [what is not guaranteed](../../docs/guarantees.md#what-is-not-guaranteed).
+
+### Lost data
+
+- A returning backup [drops its unapplied copy of a saved write](restart-lost-epoch-history.md) if the primary lost that epoch in a restart before server format 4. That matters if the other copy is damaged.
+- A backup that misses both the promotion and the next eviction of a learner [keeps the epochs](eviction-in-history-gap.md) of the earlier eviction. That matters only after 128 elections of a degraded volume.
+- A returning replica with lost writes [is not reported as such](returning-replica-with-lost-writes-was-overwritten.md) if the primary's history omits their epoch.
+- A forced recovery's default plan [drops an offline former member](recovery-discarded-former-member.md) that may have the lost data. The plan lists it.
+- Unreadable metadata [is discarded after 10 minutes](long-read-errors-discarded-metadata.md) if its volume has three members. A table page also is [after 4,096 dead deltas](writes-discarded-unreadable-metadata.md), unless a sole member may need it.
+- A refused import [purges a retained rollback](refused-import-purged-rollback.md) if another client takes the last snapshot slot meanwhile.
+- A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since server format 3.
+
+### Wrong blocks with a valid CRC32C
+
+- A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and [the origin's replicas that show this are gone](clone-counted-inherited-copy-as-source.md).
+- A primary of an earlier build [removes a clone's disputes](clone-served-disputed-block.md) without a comparison.
+- A former member that is replaced before it returns [is never compared](copy-outvoted-intact-replica.md) with a wrong primary and its copy.
+- A copy can count as a second source after a catch-up that [followed the former member's last return](copy-outvoted-intact-replica.md), or that [had neither a witness nor a promotion](catch-up-counted-as-unconfirmed-copy.md).
+
+### Second writers
+
+- A migration's source with a read-only client [admits a second writer](second-writer-on-migration-source.md) while both it and the primary lack the config with the destination's writer.
+- After an upgrade from 0.1.0 by a restart, [the first of two earlier clients to connect](writer-lost-in-gateway-crash.md) becomes the writer. The other [is not fenced](second-client-of-first-release.md) if its start time is unknown.
+- A running writer [counts as exited](container-restart-counted-as-reboot.md) if an emulated `procfs` changes the boot ID, or if an earlier version recorded it under the boot ID of a container that the gateway has left.
+- A host process with the PID of an old record without a start time [is taken for that writer](container-restart-counted-as-reboot.md).
+- [Any new connection of a process counts as a returning one](writer-released-with-second-connection-lost.md), so its volume can be released while a lost connection may still resend writes.
+
+### Restored or recovered controllers
+
+- A volume that neither the kept directory nor a reporting server knows [does not reserve its name](recovery-left-name-of-unconfirmed-volume-free.md).
 - After a controller recovery without a directory, the name of a volume without any reported replica has no fence.
+- `status` may show a follower of the previous release as caught up after a command that it cannot decode.
+- [The highest revision decides](recovery-merged-two-histories.md) among one volume's names, also across a restore.
+- Restored controllers that lack a grant's removal [are accepted](restored-controllers-revived-grant.md) if the volume was purged, or if its replicas crashed before they had flushed that config.
+
+### Stalls
+
+- Snapshot reads [wait for the controllers](reader-missed-new-members.md) if those fail just after a new member has joined, and it becomes the primary.
+- A catch-up on a full server [waits for space](catch-up-used-whole-reserve.md) although its result would fit.
+- A guest over TLS [reconnects read-only](reconnecting-tls-guest-is-read-only.md) if a proxy keeps its old connection open.
+- [One replica file that cannot be opened](unopenable-replica-file.md) stops its server's start.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).
