@@ -36,7 +36,7 @@ memory, so a start meets only recent damage.
 | Recovery of a damaged redirected write | Before: the same. Now: that record and the later ones | Changed. They cannot be applied in order |
 | WAL replay that ends at damage | The later batches | The same. A read error alone caused it before: changed |
 | `start_boot`: `punch_unallocated_end`, other index generations, files of unknown replicas | What no checkpoint and no replayed record refers to | It now skips quarantined replicas. It was what emptied the data files |
-| Table merges, `punch_region`, `punch_available_units`, old index generations | Dead versions | A committed record made them dead. A region with a lost page is neither merged nor punched |
+| Table merges, `punch_region`, `punch_free_units`, old index generations | Dead versions | A committed record made them dead. A region with a lost page is neither merged nor punched |
 | `replace_frame` | The location of a group that is damaged and not in memory | Four reads failed their checksums. After read errors alone, only for a peer's copy, or when all writes wait for the rewrite. The data stays allocated |
 | `discard_quarantined_content` | The quarantined files, once no clone reads them | A rebuild session |
 | `delete_replica`, `retire_replica` | The files, or what no clone reads | The server's paths below |

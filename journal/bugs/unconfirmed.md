@@ -21,6 +21,7 @@ Model testers and model fixers noted these. None has a test.
 
 ## Reproduced, without a test
 
+- During a rolling upgrade, a primary of e34121e [removes a dispute that its volume shares with a clone](clone-served-disputed-block.md). It then served the wrong block for 1.4 to 1.7 s.
 - `server activate` before a replacement with the same name has registered [makes that server exit](name-reuse-procedure.md).
 - Beside a live, throttled TLS writer with 32 MiB writes, a second client [is refused instead of read-only](closed-tls-socket-counted-as-alive.md).
 
@@ -36,12 +37,11 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 - A forced recovery's default plan [drops an offline former member](recovery-discarded-former-member.md) that may have the lost data. The plan lists it.
 - Unreadable metadata [is discarded after 10 minutes](long-read-errors-discarded-metadata.md) if its volume has three members. A table page also is [after 4,096 dead deltas](writes-discarded-unreadable-metadata.md), unless a sole member may need it.
 - A refused import [purges a retained rollback](refused-import-purged-rollback.md) if another client takes the last snapshot slot meanwhile.
-- A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since server format 3.
+- A controller recovery without a directory [can confirm a stale volume](recovery-knew-no-members.md) whose replicas have applied no config since their conversion to server format 4 or later.
 
 ### Wrong blocks with a valid CRC32C
 
 - A clone serves a block that is disputed in its origin if the clone has only one member, or if its majority has one source and [the origin's replicas that show this are gone](clone-counted-inherited-copy-as-source.md).
-- A primary of an earlier build [removes a clone's disputes](clone-served-disputed-block.md) without a comparison.
 - A former member that is replaced before it returns [is never compared](copy-outvoted-intact-replica.md) with a wrong primary and its copy.
 - A copy can count as a second source after a catch-up that [followed the former member's last return](copy-outvoted-intact-replica.md), or that [had neither a witness nor a promotion](catch-up-counted-as-unconfirmed-copy.md).
 
