@@ -22,6 +22,7 @@ Model testers and model fixers noted these. None has a test.
 ## Reproduced, without a test
 
 - During a rolling upgrade, a primary of e34121e [removes a dispute that its volume shares with a clone](clone-served-disputed-block.md). It then served the wrong block for 1.4 to 1.7 s.
+- A guest over TLS gets EIO after its `reconnect-delay` if its gateway restarts during a migration, because it [cannot reconnect to the source](second-writer-on-migration-source.md) until `volume handoff --cancel`.
 - `server activate` before a replacement with the same name has registered [makes that server exit](name-reuse-procedure.md).
 - Beside a live, throttled TLS writer with 32 MiB writes, a second client [is refused instead of read-only](closed-tls-socket-counted-as-alive.md).
 
