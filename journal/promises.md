@@ -156,7 +156,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | M2 | A forced change gives the previous gateway EIO, even if it is unreachable; the command fails after 10 s if the servers have not confirmed the stored change | guests, CHANGELOG |
 | M3 | A reservation needs no client, and only force overrides a holder | guests |
 | M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway or a killed TLS writer now keeps the volume. **Unstated:** listings do not attach | guests, security |
-| M5 | A handoff's destination reads while its source writes. **Weaker:** its writable connection now needs the controllers, and while that is open, a TLS writer cannot reconnect to the source | guests |
+| M5† | A handoff's destination reads while its source writes. **Weaker:** its writable connection now needs the controllers, and while that is open, a TLS writer cannot reconnect to the source | guests |
 | M6 | The destination takes the volume and its reservation at its first write, or when the source has no client | guests |
 | M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
 | M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |

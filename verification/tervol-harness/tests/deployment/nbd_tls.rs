@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::prelude::*;
@@ -349,6 +350,25 @@ fn readmit_ipv4_writer_on_ipv6_socket() -> Result<()> {
     cluster.restart_node("gateway-1")?;
     qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
     assert!(wait_until(TIMEOUT, || qemu.try_wait()?.context("qemu-io is still running"))?.success());
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn admit_second_tls_client_beside_throttled_writer_with_queued_input() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", 32 * MIB)?;
+    run_line(&cluster, "volume limits db --max-rate 1MB")?;
+    let mut writer = start_qemu_writer(&cluster, "--tls --qemu")?;
+    writer.stdin.take().context("no stdin")?.write_all(&b"aio_write 0 32M\n".repeat(5))?;
+    // A reply to the first write during the second handshake would show that the writer is alive.
+    std::thread::sleep(Duration::from_secs(3));
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.args(arguments.split(' ')).args(["-r", "-c", "length"]);
+    tervol_harness::known_issue::expect_known_failure("may not be the writer's", || {
+        tervol_harness::process::run_command(&mut command).map(drop)
+    })?;
     cluster.close();
     Ok(())
 }

@@ -222,3 +222,18 @@ fn write_to_throttled_volume_beside_stopped_snapshot_reader() -> Result<()> {
     cluster.close();
     Ok(())
 }
+
+#[test]
+fn confirm_volume_deletion_on_retry_after_servers_return() -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.create_volume("db", MIB)?;
+    run_line(&cluster, "snapshot create db first")?;
+    let servers = cluster.list_node_names("server")?;
+    servers.iter().try_for_each(|name| cluster.kill_node(name))?;
+    let delete_volume = || run_line(&cluster, "volume delete db --with-snapshots").map(drop);
+    let first_result = delete_volume();
+    servers.iter().try_for_each(|name| cluster.start_node(name))?;
+    expect_known_failure("does not exist", || first_result.or_else(|_| delete_volume()))?;
+    cluster.close();
+    Ok(())
+}

@@ -1,7 +1,11 @@
 //! Who may write on the source of a handoff whose destination has only read.
 
-use anyhow::{Result, ensure};
-use tervol_harness::process::run_command;
+use std::io::{Read, Write};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::wait_until;
 use tervol_nbd::client::NbdClient;
 
@@ -78,6 +82,32 @@ fn refuse_successor_of_killed_tls_source_until_cancellation() -> Result<()> {
     assert_error(write_block(), "may be a second guest");
     run_line(&cluster, "volume handoff db --cancel")?;
     wait_until(TIMEOUT, write_block)?;
+    cluster.close();
+    Ok(())
+}
+
+/// A fix must still refuse a second process after this restart, if the guest has migrated.
+#[test]
+fn readmit_tls_writer_after_restart_of_source_gateway_during_handoff() -> Result<()> {
+    let cluster = start_with_gateways(2)?;
+    cluster.create_volume("db", MIB)?;
+    let arguments = run_line(&cluster, "volume uri db --tls --qemu")? + ",file.reconnect-delay=8";
+    let mut command = cluster.get_network().create_command("qemu-io");
+    let mut source =
+        ChildGuard::spawn(command.args(arguments.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    let mut stdout = source.stdout.take().context("no stdout")?;
+    // The first prompt follows the handshake.
+    stdout.read_exact(&mut [0])?;
+    run_line(&cluster, "volume handoff db --to gateway-2")?;
+    let _destination = NbdClient::connect(&run_line(&cluster, "volume uri db --gateway gateway-2")?)?;
+    cluster.restart_node("gateway-1")?;
+    source.stdin.take().context("no stdin")?.write_all(b"write 0 4k\n")?;
+    wait_until(TIMEOUT, || source.try_wait()?.context("the write is pending"))?;
+    let output = std::io::read_to_string(stdout)?;
+    expect_known_failure("Input/output error", || {
+        ensure!(output.contains("wrote 4096"), "output={output:?}");
+        Ok(())
+    })?;
     cluster.close();
     Ok(())
 }
