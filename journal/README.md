@@ -79,6 +79,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 
 One file per bug: who found it, how it showed, its cause, its fix and its test.
 
+- [A purged volume gets the name of one whose servers are absent (open)](bugs/absent-servers-gave-name-to-purged-volume.md)
 - [A guest continued on older data after `recovery accept`](bugs/accepted-volume-kept-its-holder.md)
 - [A reload leaked an attachment](bugs/attachment-leaked-by-reload.md)
 - [Attachments fill the WAL of an exhausted disk](bugs/attachments-fill-the-wal.md)
@@ -121,6 +122,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [The grant of a deleted volume could not be removed](bugs/deleted-volume-kept-its-grant.md)
 - [A deleted volume took its successor's name in a controller recovery](bugs/deleted-volume-took-name-after-restore.md)
 - [A deposed leader confirmed a deleted snapshot](bugs/deposed-leader-confirmed-deleted-snapshot.md)
+- [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [A dispute ended while a learner still had the wrong block](bugs/dispute-ended-before-learner-was-compared.md)
 - [`status` said "Safe" during a dispute, and the runbook's drain did not end it](bugs/dispute-reported-as-safe.md)
 - [A block was served although two replicas were known to differ in it](bugs/disputed-block-was-served.md)
@@ -211,9 +213,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A controller recovery lost a rename that most replicas had missed](bugs/recovery-lost-a-rename.md)
 - [A controller recovery misassigned names, and lost fences, grants and import marks](bugs/recovery-lost-names-and-fences.md)
 - [A controller recovery compared revisions across timelines](bugs/recovery-merged-two-histories.md)
-- [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
-- [A renamed volume lost its name to one stale replica](bugs/renamed-volume-lost-name-in-recovery.md)
-- [The guest of a discarded volume continued on its successor](bugs/discarded-volume-left-no-fence.md)
 - [A forced recovery lost more than its plan stated](bugs/recovery-plan-misstates-loss.md)
 - [A recovery plan omitted a block whose repair was being written](bugs/recovery-plan-omitted-block-under-repair.md)
 - [A recovery plan omitted most blocks of an unreadable disk](bugs/recovery-plan-omitted-unreadable-blocks.md)
@@ -227,6 +226,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A reload ran the old target of a symbolic link](bugs/reload-ran-old-link-target.md)
 - [A reload that removed the TLS listener closed its connections](bugs/reload-without-listener-closed-tls.md)
 - [`server remove` waited forever for a deleted volume](bugs/removal-waits-for-deleted-volume.md)
+- [A renamed volume lost its name to one stale replica](bugs/renamed-volume-lost-name-in-recovery.md)
 - [A block repair copied a disputed block from the excluded replica](bugs/repair-copied-disputed-block.md)
 - [A repair turned transient read errors into permanent damage](bugs/repair-discarded-unreadable-index-frame.md)
 - [A repair discarded unreadable metadata that it did not replace](bugs/repair-discarded-unreadable-metadata.md)
@@ -308,6 +308,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [Space that nothing reads stays allocated (open)](bugs/unread-space-stays-allocated.md)
 - [Two space leaks and the limit on rollbacks stay](bugs/unreclaimed-space-and-rollback-limit.md)
 - [`cluster down` left a node running](bugs/unrecorded-local-node.md)
+- [An upgraded follower reconstructed other volumes than its leader](bugs/upgraded-follower-lost-timeline-ends.md)
 - [`volume verify` succeeded during an undecided dispute](bugs/verification-passed-during-dispute.md)
 - [vhost-user-blk repeated and reordered writes](bugs/vhost-user-reordered-writes.md)
 - [A partitioned gateway read the snapshots of a deleted volume](bugs/volume-deletion-acknowledged-before-enforcement.md)

@@ -188,7 +188,7 @@ All are new, and on the page controller-recovery.
 | CR3† | A guest continues if its primary or two replicas kept running; otherwise it gets EIO. Until admitted, a gateway is fenced from the other recovered volumes, and from later volumes with their names. **Weaker:** the guest of a volume that needs `recovery accept` also gets EIO |
 | CR4 | A directory of any age supplies snapshot names, grants, revocations, modes, protection and limits |
 | CR5 | Only `retention purge` ends the retention of a volume that was deleted earlier |
-| CR6 | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID`, unless the other's servers report none of its data. **Weaker:** if nothing orders the two, neither gets the name |
+| CR6† | A volume gets the newest name that one of its replicas has stored; in a conflict, the one that had the name earlier becomes `recovered-ID`, unless the other's servers report none of its data. **Weaker:** if nothing orders the two, neither gets the name |
 | CR7 | A volume that the kept directory has purged stays `unconfirmed`; the name of any other `unconfirmed` or `missing` volume is reserved |
 | CR8 | An unfinished import stays incomplete |
 

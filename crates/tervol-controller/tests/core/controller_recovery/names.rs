@@ -322,6 +322,21 @@ fn give_name_to_renamed_volume_despite_one_replica_from_an_earlier_timeline() {
     assert_eq!(state.find_volume("db").map(|record| record.config.volume_id), Some(VolumeId(2)));
 }
 
+/// Restored controllers have run the purged volume 1. Two servers of volume 101 are down, so they have not registered.
+#[test]
+fn give_no_name_to_purged_volume_while_servers_of_its_successor_are_absent() {
+    let entries = [(1, 1004, 1000), (101, 105, 101)].map(build_name_claim);
+    let mut state = start_recovery(None, 3);
+    report_entries(&mut state, 0..1, &entries);
+    report_entries(&mut state, 1..3, &entries[..1]);
+    let check_owner = || {
+        let owner_id = state.find_volume("db").map(|record| record.config.volume_id);
+        assert_ne!(owner_id, Some(VolumeId(1)), "the purged volume has the name");
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure("the purged volume has the name", check_owner).unwrap();
+}
+
 fn build_state_with_retained_grant() -> (ClusterState, VolumeConfig) {
     let (mut state, volume_id) = build_survivor();
     add_grant(&mut state, "db");
