@@ -15,3 +15,4 @@ a replica that was independent before. A witness that may be a copy counts only 
 An unwitnessed catch-up is overlooked if it completes without a promotion and the next session has a witness.
 
 **Tests.** The simulator's `outvote_wrong_backup_after_rolling_restart`, and the controller's `decide_dispute_only_if_all_data_of_majority_was_witnessed`.
+`outvote_wrong_backup_after_unwitnessed_catch_up` is an expected failure. No fix of that case was attempted.

@@ -18,6 +18,7 @@ define_tests!(
     decide_dispute_despite_other_damage_on_wrong_member,
     repair_no_block_from_copy_and_its_source,
     outvote_wrong_backup_after_rolling_restart,
+    outvote_wrong_backup_after_unwitnessed_catch_up,
 );
 
 pub(super) fn wait_until_decided(simulation: &mut Simulation) -> Outcome {
@@ -159,6 +160,30 @@ fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {
     wait_until_resolved(&mut simulation)?;
     simulation.read_block(client, 0)?;
     simulation.finish().map(drop)
+}
+
+/// B catches up while C is paused. It does not copy block 0, so A and B have independent, intact versions of it.
+fn outvote_wrong_backup_after_unwitnessed_catch_up(seed: u64) -> Outcome {
+    let (mut simulation, client, [_, b, c]) = start_without_audits(seed, 3)?;
+    let expected = simulation.read_block(client, 0)?;
+    simulation.crash_server(b, CrashKind::Process);
+    simulation.wait_until(TIMEOUT, "B is evicted", |simulation| simulation.list_learners(0) == [b])?;
+    simulation.write_block(client, BLOCKS_PER_REGION)?;
+    simulation.pause_node(Address::Server(c));
+    simulation.start_server(b);
+    simulation.wait_until(TIMEOUT, "B is promoted", |simulation| simulation.list_members(0).contains(&b))?;
+    simulation.resume_node(Address::Server(c));
+    simulation.wait_until_healthy(TIMEOUT)?;
+    assert!(simulation.corrupt_block_undetectably(c, 0, 0));
+    simulation.tolerate_corruption(c);
+    verify_volume(&mut simulation)?;
+    simulation.run_for(TIMEOUT / 2)?;
+    let test = || {
+        assert_eq!(simulation.read_block(client, 0)?, expected);
+        Ok(())
+    };
+    tervol_harness::known_issue::expect_known_failure(&IoError::Unreadable.to_string(), test).unwrap();
+    Ok(())
 }
 
 fn report_disputed_volume_as_at_risk(seed: u64) -> Outcome {
