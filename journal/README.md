@@ -181,6 +181,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test.
 - [A connection got the old size from another client's attach](bugs/old-size-from-pending-attach.md)
 - [A volume without running members kept its rebuild slot](bugs/orphaned-session-held-slot.md)
 - [Two overlapping connections cleared an absent writer](bugs/overlapping-probes-clear-absent-writer.md)
+- [A repair left overwritten blocks with lost stamps](bugs/overwritten-blocks-left-unrepaired.md)
 - [An admin's revocation of its own credentials reported a failure](bugs/own-revocation-reports-failure.md)
 - [An interrupted `replica export` left a truncated image under its final name](bugs/partial-replica-export.md)
 - [Trims of 512 bytes used up the reserve of a full disk](bugs/partial-trims-fill-reserve.md)

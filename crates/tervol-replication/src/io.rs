@@ -153,9 +153,13 @@ pub enum JobTag {
         known_lsns: Option<RangeInclusive<Lsn>>,
     },
     RepairWrite {
-        complete_blocks: Option<Range<u64>>,
+        /// The blocks to read back, and the `is_complete` of that job.
+        read_back: Option<(Range<u64>, bool)>,
     },
-    RepairReadBack,
+    RepairReadBack {
+        /// False if the merge has omitted overwritten blocks. The result then says nothing about the disk.
+        is_complete: bool,
+    },
     Inspection {
         inspection_id: u64,
         read: InspectionRead,

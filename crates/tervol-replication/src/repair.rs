@@ -235,12 +235,13 @@ impl Repairer {
             let blocks = repair.blocks.start..end_block;
             let is_complete = blocks.clone().all(is_current);
             if !is_complete {
-                // A snapshot may still read the old versions of the overwritten blocks.
+                // A snapshot may still read the old versions of the overwritten blocks. If their stamps are lost, this job
+                // skips them, and the read-back starts another repair.
                 let job = build_restoration(&versions, applied_lsn, |block| !is_current(block));
                 start_write(context, &mut self.write_count, None, job);
             }
             let versions = versions::filter_blocks(&versions, |block, stamp| stamp <= applied_lsn && is_current(block));
-            start_write(context, &mut self.write_count, is_complete.then_some(blocks), Job::MergeVersions(versions));
+            start_write(context, &mut self.write_count, Some((blocks, is_complete)), Job::MergeVersions(versions));
             repair.blocks.start = end_block;
             repair.request_time = None;
             repair.backoff = Duration::ZERO;
@@ -402,24 +403,26 @@ impl Repairer {
                 // Acknowledgments and heartbeats must not queue behind the data.
                 context.io.send_message(NodeId::Server(requester), Lane::Log, Message::Repair(reply));
             }
-            (JobTag::RepairWrite { complete_blocks }, JobOutput::Done) => {
+            (JobTag::RepairWrite { read_back }, JobOutput::Done) => {
                 context.server.counters.repairs += 1;
                 // A repair bypasses the WAL. If a power loss undid it, only the next scrub would find the damage.
                 context.io.start_job(JobTag::RepairCheckpoint, Job::Checkpoint);
-                if let Some(blocks) = complete_blocks {
+                if let Some((blocks, is_complete)) = read_back {
                     let job = Job::ReadVersions { blocks, stamps: Lsn(0)..=Lsn(u64::MAX) };
-                    context.io.start_job(JobTag::RepairReadBack, job);
+                    context.io.start_job(JobTag::RepairReadBack { is_complete }, job);
                 }
             }
-            (JobTag::RepairReadBack, JobOutput::Damaged(blocks)) => {
+            (JobTag::RepairReadBack { is_complete }, JobOutput::Damaged(blocks)) => {
                 let now = context.server.now;
-                self.read_backs.record_failure(now, context.server.timeouts.failure);
+                if is_complete {
+                    self.read_backs.record_failure(now, context.server.timeouts.failure);
+                }
                 // The damage has started another repair, which waits one retry interval.
                 for repair in self.repairs.iter_mut().filter(|repair| repair.blocks == blocks) {
                     repair.request_time.get_or_insert(now);
                 }
             }
-            (JobTag::RepairReadBack, _) => {
+            (JobTag::RepairReadBack { is_complete: true }, _) => {
                 self.read_backs.record_success();
                 context.server.repair_budget.success_time = context.server.now;
             }
@@ -428,10 +431,10 @@ impl Repairer {
     }
 }
 
-fn start_write(context: &mut Context, write_count: &mut usize, complete_blocks: Option<Range<u64>>, job: Job) {
+fn start_write(context: &mut Context, write_count: &mut usize, read_back: Option<(Range<u64>, bool)>, job: Job) {
     *write_count += 1;
     context.server.repair_budget.write_count += 1;
-    context.io.start_job(JobTag::RepairWrite { complete_blocks }, job);
+    context.io.start_job(JobTag::RepairWrite { read_back }, job);
 }
 
 /// The job writes `versions`, which may be outdated, wherever the stored stamps show that they are live.

@@ -356,7 +356,7 @@ impl Replica {
         }
         match (&mut self.role, tag) {
             (_, tag @ JobTag::SnapshotRead { .. }) => self.snapshot_reads.handle_job_result(context, tag, output),
-            (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack)) => {
+            (_, tag @ (JobTag::RepairRead { .. } | JobTag::RepairWrite { .. } | JobTag::RepairReadBack { .. })) => {
                 self.repairer.handle_job_result(&self.local, context, tag, output);
                 let has_disk_failed = self.repairer.read_backs.take_disk_failure(context.server.timeouts.failure);
                 if has_disk_failed {

@@ -68,6 +68,12 @@ fn repair_snapshot_version_of_block_overwritten_meanwhile(seed: u64) -> Outcome 
     finish_after_scrub(simulation)
 }
 
+/// In this seed, writes outdate the replies to the repair of a lost table page. The replica later becomes the only member.
+#[test]
+fn repair_lost_stamps_of_blocks_overwritten_during_repair() {
+    tervol_sim::run_seed(SimulationConfig::generate(15_001_474)).unwrap();
+}
+
 /// A busy block always has a write that is logged but not applied.
 fn repair_lost_stamps_before_pending_write(seed: u64) -> Outcome {
     let mut config = configure_one_scrub(seed, TIMEOUT / 2);
