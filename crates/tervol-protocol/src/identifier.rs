@@ -2,6 +2,7 @@
 
 mod gateway_shard;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::gateway_shard::*;
@@ -10,7 +11,8 @@ macro_rules! define_identifiers {
     ($($(#[$attribute:meta])* $name:ident;)*) => {$(
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize, derive_more::Display, utoipa::ToSchema)]
+        #[derive(Serialize, Deserialize, Encode, Decode, derive_more::Display, utoipa::ToSchema)]
+        #[cbor(transparent)]
         pub struct $name(pub u64);
     )*};
 }
@@ -110,27 +112,35 @@ impl GatewayId {
 }
 
 /// Identifies a log record. Elections compare positions by epoch, then by LSN.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Position {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub lsn: Lsn,
 }
 
 /// The fence on every message between a primary and one follower. Later sessions compare greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Session {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub id: SessionId,
 }
 
 /// The authenticated sender or the destination of a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum NodeId {
     /// The controller leader; the transport finds it.
+    #[n(0)]
     Controller,
-    Server(ServerId),
+    #[n(1)]
+    Server(#[n(0)] ServerId),
     /// As the controller sees it.
-    Gateway(GatewayId),
+    #[n(2)]
+    Gateway(#[n(0)] GatewayId),
     /// A gateway as a server sees it.
-    GatewayShard(crate::GatewayShard),
+    #[n(3)]
+    GatewayShard(#[n(0)] crate::GatewayShard),
 }

@@ -8,6 +8,7 @@ mod catalog;
 mod causes;
 mod config;
 mod control;
+pub mod encoding;
 mod guest;
 mod identifier;
 mod inventory;

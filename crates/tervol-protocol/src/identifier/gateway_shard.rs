@@ -1,5 +1,6 @@
 //! How a server addresses one shard of a gateway.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{GatewayId, NodeId};
@@ -8,8 +9,22 @@ pub const MAX_GATEWAY_SHARD_COUNT: usize = 16;
 
 /// The gateway chooses a volume's shard at each attachment, so a server replies to the shard that sent the request.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+    Encode,
+    Decode,
 )]
+#[cbor(transparent)]
 pub struct ShardIndex(u8);
 
 impl ShardIndex {
@@ -26,9 +41,11 @@ impl ShardIndex {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct GatewayShard {
+    #[n(0)]
     pub gateway_id: GatewayId,
+    #[n(1)]
     pub shard_index: ShardIndex,
 }
 
