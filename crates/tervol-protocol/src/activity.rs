@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{AttachmentGeneration, BootId, GatewayInstance, NbdPeer, VolumeId};
@@ -16,9 +17,11 @@ pub enum LatencyKind {
     Write,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct DelayTotal {
+    #[n(0)]
     pub sample_count: u64,
+    #[n(1)]
     pub microseconds: u64,
 }
 
@@ -38,13 +41,16 @@ impl DelayTotal {
 }
 
 /// Of one replica, since the previous heartbeat.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaDelays {
     /// On the primary: from a request's arrival until it gets its LSN, or until its read starts.
+    #[n(0)]
     pub queueing: DelayTotal,
     /// From the submission of a log write until it is durable.
+    #[n(1)]
     pub disk_write: DelayTotal,
     /// Of the guest's reads, including those from memory.
+    #[n(2)]
     pub disk_read: DelayTotal,
 }
 
@@ -57,17 +63,24 @@ pub fn truncate_replica_delays(replicas: &mut Vec<(VolumeId, ReplicaDelays)>) {
 }
 
 /// The reads and writes of one volume that a gateway has completed since its previous report.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GuestActivity {
+    #[n(0)]
     pub read_count: u64,
+    #[n(1)]
     pub write_count: u64,
+    #[n(2)]
     pub read_bytes: u64,
+    #[n(3)]
     pub write_bytes: u64,
     /// From a request's arrival to its result.
+    #[n(4)]
     pub latency: DelayTotal,
     /// From sending an operation to the primary's reply.
+    #[n(5)]
     pub round_trips: DelayTotal,
     /// The unanswered requests at the time of the report.
+    #[n(6)]
     pub pending_request_count: u64,
 }
 
@@ -83,35 +96,50 @@ impl GuestActivity {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GatewayReport {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub boot_id: BootId,
+    #[n(2)]
     pub instance: GatewayInstance,
+    #[n(3)]
     pub client_count: u64,
     /// The time that `volumes` covers.
+    #[n(4)]
     pub duration: Duration,
     /// Omits idle volumes.
+    #[n(5)]
     pub volumes: Vec<(VolumeId, GuestActivity)>,
     /// Asks for an `AttachmentList`.
+    #[n(6)]
     pub needs_attachment_list: bool,
 }
 
 /// An attachment that the controllers record for a gateway, possibly for an earlier process of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RecordedAttachment {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub generation: AttachmentGeneration,
+    #[n(2)]
     pub writers: Vec<NbdPeer>,
+    #[n(3)]
     pub is_multi_writer: bool,
 }
 
 /// Ends an attachment that an earlier process of the gateway has left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Release {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub generation: AttachmentGeneration,
+    #[n(2)]
     pub instance: GatewayInstance,
     /// The only writer can never reconnect. Otherwise the release fences the gateway.
+    #[n(3)]
     pub has_writer_exited: bool,
 }

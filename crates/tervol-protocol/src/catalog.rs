@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Lsn;
@@ -19,8 +20,22 @@ pub const HEAD_LAYER: LayerId = LayerId(Lsn(u64::MAX));
 
 /// Chosen by the controller, and unique within a cluster.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+    Encode,
+    Decode,
 )]
+#[cbor(transparent)]
 pub struct SnapshotId(pub u64);
 
 impl SnapshotId {

@@ -3,6 +3,7 @@
 mod disputes;
 mod snapshots;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::disputes::*;
@@ -16,125 +17,176 @@ pub const REPLICA_COUNT: usize = 3;
 /// Precedes the retention ID in the config name of a deleted volume. No valid name contains it.
 pub const DELETED_NAME_SEPARATOR: char = '~';
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeConfig {
+    #[n(0)]
     pub cluster_id: ClusterId,
+    #[n(1)]
     pub volume_id: VolumeId,
+    #[n(2)]
     pub name: String,
     /// The size that gateways use. Every primary of this or a later epoch knows it.
+    #[n(3)]
     pub size_bytes: u64,
     /// A greater size that the primary has yet to save.
+    #[n(4)]
     pub pending_size_bytes: Option<u64>,
+    #[n(5)]
     pub limits: IoLimits,
     /// The revision of the last change to any field. Receivers ignore a config older than the one they hold.
+    #[n(6)]
     pub revision: Revision,
+    #[n(7)]
     pub epoch: Epoch,
+    #[n(8)]
     pub config_version: ConfigVersion,
     /// `None` during an election: each member then seals `epoch` and sends [`crate::SealReport`].
+    #[n(9)]
     pub primary: Option<Primary>,
     /// True until the first election ends. Only then may a member be created empty.
+    #[n(10)]
     pub is_new: bool,
     /// The in-sync set.
+    #[n(11)]
     pub members: Vec<Member>,
+    #[n(12)]
     pub learners: Vec<Learner>,
     /// The member that a planned move replaces. The set grows to four, and this member then leaves it.
+    #[n(13)]
     pub retiring_member: Option<ReplicaId>,
+    #[n(14)]
     pub attachment: Option<Attachment>,
     /// The destination gateway of a handoff. Its streams only read, and fence no one.
+    #[n(15)]
     pub standby: Option<Attachment>,
     /// The last one. It outlasts later handoffs, because its gateway may learn of it late.
+    #[n(16)]
     pub takeover: Option<Takeover>,
+    #[n(17)]
     pub recovery: Option<crate::ForcedRecovery>,
+    #[n(18)]
     pub snapshot_operation: Option<SnapshotOperation>,
     /// The gateways that may read snapshots: the last ones that asked while they had a grant.
+    #[n(19)]
     pub readers: Vec<GatewayId>,
     /// Where a new replica of a clone can start from. The origin may have been deleted since.
+    #[n(20)]
     pub origin: Option<CloneOrigin>,
     /// The snapshots from which the origin descends through cloning, oldest first.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(21)]
     pub ancestor_ids: Vec<crate::SnapshotId>,
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(22)]
     pub sharing: Sharing,
     /// From a digest mismatch until the next promotion. The shared copy may be the damaged part, so no learner inherits one.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(23)]
     pub has_failed_proof: bool,
     /// Whether several clients of the holding gateway may write at once.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(24)]
     pub is_multi_writer: bool,
     /// Whether the volume's rebuilds start first and do not yield to guests.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(25)]
     pub has_rebuild_priority: bool,
     /// The client that may write through the gateway of `attachment`. It keeps that right if the gateway restarts.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(26)]
     pub writer: Option<crate::WriterRecord>,
     /// Like `writer`, for the standby.
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(27)]
     pub standby_writer: Option<crate::WriterRecord>,
     /// The timeline that has allocated `revision`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(28)]
     pub timeline_id: crate::TimelineId,
     /// Replicas only store it, for a controller recovery.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(29)]
     pub has_unfinished_import: bool,
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    #[n(30)]
     pub disputes: Vec<Dispute>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Primary {
+    #[n(0)]
     pub replica_id: ReplicaId,
     /// The boot that sent the winning seal report. No other boot may act as primary in this epoch.
+    #[n(1)]
     pub boot_id: crate::BootId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaLocation {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub server_id: ServerId,
     /// `host:port` of the server.
+    #[n(2)]
     pub address: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Member {
+    #[n(0)]
     pub location: ReplicaLocation,
     /// A member without a vote counts in the size of the set, but none of its replies count.
+    #[n(1)]
     pub has_vote: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Learner {
+    #[n(0)]
     pub location: ReplicaLocation,
     /// Set while the rebuild is admitted. A new epoch or a restart of the learner clears it.
+    #[n(1)]
     pub session_id: Option<SessionId>,
     /// The backup that should send the base lane of the session, instead of the primary.
+    #[n(2)]
     pub source: Option<ReplicaId>,
     /// Regions that failed a proof. The next session copies them in full.
+    #[n(3)]
     pub recopy_regions: Option<std::ops::Range<u64>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Attachment {
+    #[n(0)]
     pub gateway_id: GatewayId,
+    #[n(1)]
     pub generation: AttachmentGeneration,
 }
 
 /// A standby has become the holder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Takeover {
+    #[n(0)]
     pub standby_generation: AttachmentGeneration,
+    #[n(1)]
     pub generation: AttachmentGeneration,
 }
 
 /// Limits on the guest's requests to one volume. `None`, or `null` in JSON, means unlimited.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema, Encode, Decode,
+)]
 #[serde(deny_unknown_fields)]
 pub struct IoLimits {
+    #[n(0)]
     pub max_iops: Option<u64>,
     /// The limit on reads and writes together.
+    #[n(1)]
     pub max_bytes_per_second: Option<u64>,
     /// Lets the volume saturate its servers at the cost of its neighbors' latency. See `journal/fair-sharing.md`.
     #[serde(default)]
+    #[n(2)]
     pub is_sharing_disabled: bool,
 }
 
@@ -259,17 +311,22 @@ pub fn matches_volume_pattern(pattern: &str, volume_name: &str) -> bool {
 }
 
 /// Rebuild limits that servers apply. Operators can change them while the cluster runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct RebuildSettings {
     /// Upper bound on the base-lane bytes that one server sends per second.
+    #[n(0)]
     pub max_bytes_per_second: Option<u64>,
     /// Whether base lanes slow down when guest latency rises.
+    #[n(1)]
     pub is_pacing_enabled: bool,
     /// Whether log lanes omit overwritten payloads.
+    #[n(2)]
     pub is_coalescing_enabled: bool,
     /// Whether a running base lane may move to another member.
+    #[n(3)]
     pub is_source_balancing_enabled: bool,
     /// Whether the server has retained items, which the controllers purge if its disk is full.
+    #[n(4)]
     pub has_retained_items: bool,
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,211 +12,341 @@ use crate::{
 
 pub const BYPASS_DURATION: std::time::Duration = std::time::Duration::from_secs(4);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum ControlRequest {
     /// From a server, twice per failure timeout. An unregistered `boot_id` gets `RegistrationRequired`.
-    Heartbeat(Heartbeat),
-    Register(Registration),
-    SealReport(SealReport),
+    #[n(0)]
+    Heartbeat(#[n(0)] Heartbeat),
+    #[n(1)]
+    Register(#[n(0)] Registration),
+    #[n(2)]
+    SealReport(#[n(0)] SealReport),
     /// From a backup or a gateway whose primary does not answer, or from a primary that resigns.
+    #[n(3)]
     SuspectPrimary {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         epoch: Epoch,
         /// The primary is only late or reset its connection. That counts only if the controller cannot reach it either.
+        #[n(2)]
         is_provisional: bool,
     },
     /// From a replica that is missing, damaged or rolled back, while its config of `revision` gives it a vote.
+    #[n(4)]
     SurrenderVote {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_id: ReplicaId,
+        #[n(2)]
         revision: Revision,
     },
-    ProposeMembers(MembershipProposal),
+    #[n(5)]
+    ProposeMembers(#[n(0)] MembershipProposal),
     /// From a primary, until the config no longer names `session`.
+    #[n(6)]
     SessionEnded {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_id: ReplicaId,
+        #[n(2)]
         session: Session,
+        #[n(3)]
         reason: SessionEndReason,
     },
     /// From a primary that has paused writes and whose whole log is durable on `target`.
+    #[n(7)]
     HandoverReady {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         epoch: Epoch,
+        #[n(2)]
         target: ReplicaId,
     },
-    VerifyReport(VerifyReport),
+    #[n(8)]
+    VerifyReport(#[n(0)] VerifyReport),
     /// From a primary, while its config has this `pending_size_bytes`.
+    #[n(9)]
     SizeSaved {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         size_bytes: u64,
     },
-    InspectionReport(crate::InspectionReport),
+    #[n(10)]
+    InspectionReport(#[n(0)] crate::InspectionReport),
     /// From the standby gateway with this `generation`, before its first write. Answered like `GetVolume`.
+    #[n(11)]
     TakeOver {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         generation: AttachmentGeneration,
     },
-    SnapshotReport(crate::SnapshotReport),
+    #[n(12)]
+    SnapshotReport(#[n(0)] crate::SnapshotReport),
+    #[n(13)]
     CloneReport {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         report: crate::CloneReport,
     },
     /// From a gateway. Answered by `SnapshotList`.
+    #[n(14)]
     ListSnapshots {
+        #[n(0)]
         request_id: u64,
+        #[n(1)]
         name: String,
     },
     /// From a gateway. Answered by `VolumeList`: the volume called `name`, or all volumes.
+    #[n(15)]
     ListVolumes {
+        #[n(0)]
         request_id: u64,
+        #[n(1)]
         name: Option<String>,
     },
     /// From a gateway. Idempotent per (`boot_id`, `request_id`); answered by `AttachResult`.
+    #[n(16)]
     Attach {
+        #[n(0)]
         boot_id: BootId,
+        #[n(1)]
         request_id: u64,
+        #[n(2)]
         name: String,
         /// Fences another holder, and lifts the sender's own fence.
+        #[n(3)]
         is_forced: bool,
+        #[n(4)]
         instance: crate::GatewayInstance,
+        #[n(5)]
         lock_token: Option<u64>,
     },
     /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
+    #[n(17)]
     RecordWriter {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         generation: AttachmentGeneration,
+        #[n(2)]
         writer: Option<crate::WriterRecord>,
     },
     /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
+    #[n(18)]
     Detach {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         generation: AttachmentGeneration,
     },
     /// From a gateway. Answered by `Volume` or `VolumeDeleted`.
+    #[n(19)]
     GetVolume {
+        #[n(0)]
         volume_id: VolumeId,
     },
     /// Between the transports of a node and the leader. Answered by `Revocations`.
+    #[n(20)]
     GetRevocations {
+        #[n(0)]
         after_version: u64,
     },
     /// Answers `TakeInventory`.
-    Inventory(crate::Inventory),
+    #[n(21)]
+    Inventory(#[n(0)] crate::Inventory),
     /// From a gateway, every [`crate::GATEWAY_REPORT_INTERVAL`].
-    GatewayReport(crate::GatewayReport),
+    #[n(22)]
+    GatewayReport(#[n(0)] crate::GatewayReport),
     /// From a gateway, until an `AttachmentList` omits the attachment.
-    Release(crate::Release),
+    #[n(23)]
+    Release(#[n(0)] crate::Release),
     /// From a primary, until its config has `disputes`. Ignored unless `revision` is that of the current config.
+    #[n(24)]
     SetDisputes {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         revision: Revision,
+        #[n(2)]
         disputes: Vec<crate::Dispute>,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum ControlCommand {
     /// `Register` must echo the latest `nonce`, so a delayed registration of an earlier boot is ignored.
+    #[n(0)]
     RegistrationRequired {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         boot_id: BootId,
+        #[n(2)]
         nonce: u64,
     },
     /// Every config that names the server. Sent after registration commits and on a fingerprint mismatch.
     /// The server refuses the list if a local replica [contradicts](crate::ReplicaEvidence::contradicts_state) it.
+    #[n(1)]
     Assignments {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         boot_id: BootId,
+        #[n(2)]
         revision: Revision,
+        #[n(3)]
         configs: Vec<VolumeConfig>,
+        #[n(4)]
         removed: crate::RemovedReplicas,
         /// Replicas from before a controller recovery, which the server must keep.
+        #[n(5)]
         unclaimed_ids: Vec<ReplicaId>,
     },
+    #[n(2)]
     HeartbeatReply {
+        #[n(0)]
         settings: RebuildSettings,
     },
     /// Sent on every change to the servers that the old or new config names, and to the old and new gateway.
-    Volume(VolumeConfig),
+    #[n(3)]
+    Volume(#[n(0)] VolumeConfig),
     /// `revision` exceeds that of every config of the volume.
+    #[n(4)]
     VolumeDeleted {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         volume_id: VolumeId,
+        #[n(2)]
         revision: Revision,
     },
     /// Asks the primary to pause writes, for at most one failure timeout, and to send `HandoverReady`.
+    #[n(5)]
     PrepareHandover {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         epoch: Epoch,
+        #[n(2)]
         target: ReplicaId,
     },
     /// For [`BYPASS_DURATION`], the primary lets this slow follower fall behind instead of delaying the guest.
+    #[n(6)]
     BypassFollower {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_id: ReplicaId,
     },
     /// Asks for one `Echo` of this size. The next `PerformanceReport` has its rate.
+    #[n(7)]
     TestLink {
+        #[n(0)]
         peer_id: crate::ServerId,
+        #[n(1)]
         byte_count: u64,
     },
     /// Starts a comparison of all members, or polls the one with this `verify_id`. Answered by `VerifyReport`.
+    #[n(8)]
     Verify {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         verify_id: u64,
     },
     /// Starts or polls the reading of a whole replica. Answered by `InspectionReport`.
+    #[n(9)]
     Inspect {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         inspection_id: u64,
     },
+    #[n(10)]
     VolumeList {
+        #[n(0)]
         request_id: u64,
+        #[n(1)]
         volumes: Vec<VolumeSummary>,
     },
     /// `listing` is `None` if the volume does not exist at `revision`.
+    #[n(11)]
     SnapshotList {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         request_id: u64,
+        #[n(2)]
         revision: Revision,
+        #[n(3)]
         listing: Option<crate::SnapshotListing>,
     },
+    #[n(12)]
     AttachResult {
+        #[n(0)]
         boot_id: BootId,
+        #[n(1)]
         request_id: u64,
+        #[n(2)]
         result: Result<VolumeConfig, AttachError>,
     },
     /// Replaces `Volume` for a gateway that has no grant for the volume at `revision`.
+    #[n(13)]
     NotGranted {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         volume_id: VolumeId,
+        #[n(2)]
         revision: Revision,
     },
     /// Between the transports of the leader and a node: the entries that changed after `after_version`.
+    #[n(14)]
     Revocations {
+        #[n(0)]
         after_version: u64,
+        #[n(1)]
         version: u64,
+        #[n(2)]
         revocations: Vec<Revocation>,
     },
     /// Refuses `Register`: another process, at `address` on `host`, has the server's name.
+    #[n(15)]
     NameInUse {
+        #[n(0)]
         boot_id: BootId,
         /// One of the two data directories is a copy of the other.
+        #[n(1)]
         is_same_disk: bool,
+        #[n(2)]
         address: String,
+        #[n(3)]
         host: String,
     },
     /// From recovered controllers, in place of `Assignments`. The server seals all its replicas, and from then on ignores
     /// the controllers of earlier generations.
+    #[n(16)]
     TakeInventory {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         boot_id: BootId,
+        #[n(2)]
         generation: u64,
     },
     /// The attachments that the gateway's process `boot_id` may release.
+    #[n(17)]
     AttachmentList {
+        #[n(0)]
         boot_id: BootId,
+        #[n(1)]
         attachments: Vec<crate::RecordedAttachment>,
     },
 }
@@ -247,125 +378,190 @@ impl ControlCommand {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Registration {
+    #[n(0)]
     pub nonce: u64,
+    #[n(1)]
     pub boot_id: BootId,
+    #[n(2)]
     pub name: String,
+    #[n(3)]
     pub address: String,
+    #[n(4)]
     pub host: String,
+    #[n(5)]
     pub rack: String,
+    #[n(6)]
     pub disk_id: DiskId,
     /// Incremented durably at every start.
+    #[n(7)]
     pub boot_generation: u64,
     /// The boots that opened this disk, one per generation, from this one backward. Older ones are omitted.
+    #[n(8)]
     pub recent_boot_ids: Vec<BootId>,
     /// As recovered at this start. They never decrease on an intact disk.
     #[serde(alias = "wal_position")]
+    #[n(9)]
     pub wal_positions: crate::WalPositions,
+    #[n(10)]
     pub capacity_bytes: u64,
+    #[n(11)]
     pub free_bytes: u64,
     #[serde(default, deserialize_with = "crate::decode_since_version_3")]
+    #[n(12)]
     pub shards: crate::ShardRegistration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Heartbeat {
+    #[n(0)]
     pub boot_id: BootId,
     /// False until this boot has received `Assignments`.
+    #[n(1)]
     pub has_assignments: bool,
     /// XOR of [`VolumeConfig::compute_fingerprint`] over the configs that name the server.
+    #[n(2)]
     pub config_fingerprint: u64,
+    #[n(3)]
     pub holdings: crate::Holdings,
     /// The durable end of each WAL.
+    #[n(4)]
     pub wal_positions: crate::WalPositions,
+    #[n(5)]
     pub space: crate::SpaceReport,
+    #[n(6)]
     pub is_disk_stalled: bool,
     /// Only the volumes that this server leads and that are not serving, are throttled, or have an unreachable member or a rebuild.
+    #[n(7)]
     pub volumes: Vec<VolumeReport>,
     /// The volumes whose member on this server would send a `SealReport` without `is_confirmed`.
+    #[n(8)]
     pub unconfirmed_volumes: Vec<VolumeId>,
+    #[n(9)]
     pub telemetry: Option<Box<crate::Telemetry>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeReport {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub epoch: Epoch,
+    #[n(2)]
     pub is_serving: bool,
+    #[n(3)]
     pub unreachable_members: Vec<ReplicaId>,
+    #[n(4)]
     pub rebuilds: Vec<RebuildReport>,
+    #[n(5)]
     pub throttle: Option<crate::Throttle>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema, Encode, Decode,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum RebuildPhase {
     #[default]
+    #[n(0)]
     Starting,
+    #[n(1)]
     Copying,
+    #[n(2)]
     Proving,
+    #[n(3)]
     Promoting,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RebuildReport {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub session: Session,
+    #[n(2)]
     pub state: RebuildState,
 }
 
 /// The phase and the counters of one session.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, Encode, Decode)]
 pub struct RebuildState {
+    #[n(0)]
     pub phase: RebuildPhase,
+    #[n(1)]
     pub base_lsn: Lsn,
     /// Bytes that the learner acknowledged on the base lane.
+    #[n(2)]
     pub transferred_bytes: u64,
     /// Bytes that the learner acknowledged on the log lane.
+    #[n(3)]
     pub log_lane_bytes: u64,
     /// Size of the allocated regions that the base lane has passed, and of all that it must pass.
+    #[n(4)]
     pub completed_bytes: u64,
+    #[n(5)]
     pub total_bytes: u64,
+    #[n(6)]
     pub retained_log_bytes: u64,
+    #[n(7)]
     pub peak_retained_log_bytes: u64,
+    #[n(8)]
     pub is_guest_paced: bool,
+    #[n(9)]
     pub bottleneck: crate::Bottleneck,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct SealReport {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub replica_id: ReplicaId,
+    #[n(2)]
     pub boot_id: BootId,
+    #[n(3)]
     pub epoch: Epoch,
     /// The last record, which is durable.
+    #[n(4)]
     pub position: Position,
     /// False if the replica restarted and no primary has since confirmed that it holds what it acknowledged.
+    #[n(5)]
     pub is_confirmed: bool,
 }
 
 /// Accepted only if `epoch` and `config_version` are current, the primary is in `members`, and each joining
 /// replica has a proof from its current session. A refusal at the current `config_version` increments it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct MembershipProposal {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub epoch: Epoch,
+    #[n(2)]
     pub config_version: ConfigVersion,
+    #[n(3)]
     pub members: Vec<ReplicaId>,
+    #[n(4)]
     pub proof: Option<Proof>,
     /// For the events. No decision depends on it.
     #[serde(default)]
+    #[n(5)]
     pub evictions: Vec<crate::Eviction>,
 }
 
 /// Evidence that a learner equals the primary at `target_lsn`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Proof {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub session: Session,
+    #[n(2)]
     pub base_lsn: Lsn,
+    #[n(3)]
     pub target_lsn: Lsn,
+    #[n(4)]
     pub digest: Digest,
 }
 
@@ -392,41 +588,59 @@ impl Proof {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum SessionEndReason {
     /// The learner disconnected or lost its session.
+    #[n(0)]
     Interrupted,
     /// The learner was silent, or made nothing of the log lane durable.
+    #[n(1)]
     LearnerStalled,
     /// A base chunk was lost, or the learner's disk made no progress.
+    #[n(2)]
     BaseLaneTimeout,
     /// A digest was not answered.
+    #[n(3)]
     ProofTimeout,
     /// The learner's lag reached the retention budget.
+    #[n(4)]
     RetentionExceeded,
+    #[n(5)]
     LearnerDiskFull,
     /// The primary found a bad block of its own and repairs it first.
+    #[n(6)]
     SourceDamaged,
     /// The learner differs in regions that it has just copied, or is shown to be wrong by two members that agree.
+    #[n(7)]
     DigestMismatch {
+        #[n(0)]
         regions: Range<u64>,
     },
     /// Neither the copy nor the proof advanced, although every replica answered.
+    #[n(8)]
     NoProgress,
     /// The learner cannot read a block, or has lost writes.
+    #[n(9)]
     LearnerDamaged {
+        #[n(0)]
         regions: Range<u64>,
     },
     /// Replicas differ, but nothing shows that the learner is wrong.
+    #[n(10)]
     UnconfirmedMismatch {
+        #[n(0)]
         regions: Range<u64>,
     },
     /// The learner has applied the record at `position`, and the primary's log lacks it. All members lose their votes.
+    #[n(11)]
     CommittedRecordLost {
+        #[n(0)]
         position: Position,
     },
     /// The learner's earlier data differs from the members', and may be the only right copy.
+    #[n(12)]
     DisputedMismatch {
+        #[n(0)]
         regions: Range<u64>,
     },
 }
@@ -443,70 +657,114 @@ impl SessionEndReason {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct VerifyReport {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub verify_id: u64,
+    #[n(2)]
     pub completed_bytes: u64,
+    #[n(3)]
     pub total_bytes: u64,
+    #[n(4)]
     pub outcome: Option<VerifyOutcome>,
 }
 
 /// `replica_id` has a bad block in `regions`, or differs there from the primary.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaDifference {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub regions: Range<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum VerifyOutcome {
+    #[n(0)]
     Identical {
+        #[n(0)]
         replicas: Vec<ReplicaId>,
+        #[n(1)]
         lsn: Lsn,
+        #[n(2)]
         digest: Digest,
     },
     /// `differences` is not empty, and the first one was found at `lsn`.
+    #[n(1)]
     Different {
+        #[n(0)]
         differences: Vec<ReplicaDifference>,
+        #[n(1)]
         lsn: Lsn,
     },
     /// A member failed or the in-sync set changed.
+    #[n(2)]
     Interrupted,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeSummary {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, Encode, Decode)]
 pub enum AttachError {
     #[error("volume {name:?} does not exist")]
-    UnknownVolume { name: String },
+    #[n(0)]
+    UnknownVolume {
+        #[n(0)]
+        name: String,
+    },
     #[error("volume {name:?} is attached to another gateway")]
-    AttachedElsewhere { name: String },
+    #[n(1)]
+    AttachedElsewhere {
+        #[n(0)]
+        name: String,
+    },
     #[error("volume {name:?} is not granted to this gateway: see `tervol grant add`")]
-    NotGranted { name: String },
+    #[n(2)]
+    NotGranted {
+        #[n(0)]
+        name: String,
+    },
     #[error("this gateway was fenced from volume {name:?}: stop its old clients, then run `tervol volume attach`")]
-    Fenced { name: String },
+    #[n(3)]
+    Fenced {
+        #[n(0)]
+        name: String,
+    },
     #[error(
         "volume {name:?} is attached to a gateway with the same credentials on another machine or socket_path: \
          if that one is gone, run `tervol volume detach --force`, then `tervol volume attach`"
     )]
-    OtherInstance { name: String },
+    #[n(4)]
+    OtherInstance {
+        #[n(0)]
+        name: String,
+    },
     #[error("volume {name:?} is incomplete and locked by an import: wait for it, or delete or roll back the volume")]
-    Incomplete { name: String },
+    #[n(5)]
+    Incomplete {
+        #[n(0)]
+        name: String,
+    },
 }
 
 /// The credentials of `holder` with a serial below `min_serial` are refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Revocation {
     /// `<name>.<role>`
+    #[n(0)]
     pub holder: String,
+    #[n(1)]
     pub min_serial: u64,
     /// The version of the list in which this entry last changed.
+    #[n(2)]
     pub version: u64,
 }
 

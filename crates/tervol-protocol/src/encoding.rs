@@ -35,6 +35,39 @@ pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+/// Encodes an `EnumMap` as a CBOR map. Decoding skips an unknown key, and gives an absent one the default value.
+pub(crate) mod enum_map_entries {
+    use enum_map::{EnumArray, EnumMap};
+    use minicbor::{Decode, Decoder, Encode, Encoder};
+
+    pub fn encode<C, K: EnumArray<V> + Encode<C>, V: Encode<C>, W: minicbor::encode::Write>(
+        map: &EnumMap<K, V>,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        encoder.map(map.len() as u64)?;
+        map.iter().try_for_each(|(key, value)| encoder.encode_with(key, context)?.encode_with(value, context)?.ok())
+    }
+
+    pub fn decode<'b, C, K: EnumArray<V> + Decode<'b, C>, V: Decode<'b, C> + Default>(
+        decoder: &mut Decoder<'b>,
+        context: &mut C,
+    ) -> Result<EnumMap<K, V>, minicbor::decode::Error> {
+        let mut map = EnumMap::default();
+        for _ in
+            0..decoder.map()?.ok_or_else(|| minicbor::decode::Error::message("the map has an indefinite length"))?
+        {
+            let key = decoder.probe().decode_with(context);
+            decoder.skip()?;
+            match key {
+                Err(error) if error.is_unknown_variant() => decoder.skip()?,
+                key => map[key?] = decoder.decode_with(context)?,
+            }
+        }
+        Ok(map)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

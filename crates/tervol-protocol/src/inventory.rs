@@ -4,6 +4,7 @@
 //! value recurs, whatever the lost controllers had allocated. A cluster runs in even generations. The odd one before
 //! each only seals the replicas while their inventory is taken.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -47,57 +48,81 @@ impl Epoch {
 }
 
 /// The part of a heartbeat that shows whether the controllers know all that the server does.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Holdings {
     /// `None` if the server has no replica.
+    #[n(0)]
     pub cluster_id: Option<ClusterId>,
     /// The highest one of which the server has evidence.
+    #[n(1)]
     pub revision: Revision,
+    #[n(2)]
     pub max_replica_id: ReplicaId,
     /// The length of `unclaimed_ids` in the last `Assignments`.
+    #[n(3)]
     pub unclaimed_replica_count: usize,
     /// The replica for which the server has refused the last `Assignments`.
+    #[n(4)]
     pub contradiction: Option<crate::ReplicaEvidence>,
     /// That of the newest config that the server has applied.
+    #[n(5)]
     pub config_position: crate::TimelinePosition,
 }
 
 /// All replicas of a server from before `generation`. They are durably sealed, so their logs no longer change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Inventory {
+    #[n(0)]
     pub boot_id: BootId,
+    #[n(1)]
     pub generation: u64,
+    #[n(2)]
     pub replicas: Vec<InventoryEntry>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct InventoryEntry {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub volume_id: VolumeId,
+    #[n(2)]
     pub volume_name: String,
+    #[n(3)]
     pub sealed_epoch: Epoch,
     /// The replica is complete and not suspect.
+    #[n(4)]
     pub can_vote: bool,
     /// This record is committed.
+    #[n(5)]
     pub applied: Position,
+    #[n(6)]
     pub last_position: Position,
     /// This and the next two fields are as of `last_position`.
+    #[n(7)]
     pub size_bytes: u64,
+    #[n(8)]
     pub attachment_generation: AttachmentGeneration,
+    #[n(9)]
     pub has_image: bool,
     /// A server keeps configs only in memory, so this is `None` after a restart.
+    #[n(10)]
     pub config: Option<Box<VolumeConfig>>,
     /// The volume had `volume_name` at this revision. Zero if the replica was last written in server format 2 or older.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(11)]
     pub config_revision: Revision,
     /// As of `config_revision`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(12)]
     pub has_unfinished_import: bool,
     /// As of `config_revision`. `None` if the replica has applied no config since server format 3.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    #[n(13)]
     pub membership: Option<Box<StoredMembership>>,
     /// The timeline of `config_revision`.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    #[n(14)]
     pub timeline_id: crate::TimelineId,
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockVersions, Digest, Lsn, Position, Record, ReplicaId, Session, VolumeId, VolumeState, Watermark};
@@ -205,20 +206,28 @@ pub struct ChunkReceipt {
     Deserialize,
     utoipa::ToSchema,
     derive_more::Display,
+    Encode,
+    Decode,
 )]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum Bottleneck {
     #[default]
+    #[n(0)]
     SourceDisk,
     /// The capacity that guests leave between the source and the target.
+    #[n(1)]
     Network,
+    #[n(2)]
     TargetDisk,
     /// The digests, which read the disks of the primary and the target.
+    #[n(3)]
     Proof,
     /// The guest's own writes to the target.
+    #[n(4)]
     LogLane,
     /// The operator's limit.
+    #[n(5)]
     RateLimit,
 }
 

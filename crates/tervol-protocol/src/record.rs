@@ -5,6 +5,7 @@ mod validation;
 use std::ops::Range;
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -141,11 +142,15 @@ pub struct ReplicaHeader {
 }
 
 /// The part of a config from which a controller recovery learns which replicas it must wait for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct StoredMembership {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub primary_id: Option<ReplicaId>,
+    #[n(2)]
     pub member_ids: Vec<ReplicaId>,
+    #[n(3)]
     pub learner_ids: Vec<ReplicaId>,
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, ReplicaId, Revision, VolumeConfig, VolumeId};
@@ -12,10 +13,12 @@ use crate::{Epoch, ReplicaId, Revision, VolumeConfig, VolumeId};
 const MAX_REMOVED_REPLICA_COUNT: usize = 256;
 
 /// The replicas that committed commands have removed from one server.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RemovedReplicas {
+    #[n(0)]
     volume_ids: BTreeMap<ReplicaId, VolumeId>,
     /// Removals through this ID are not listed: they are from format 2, or a full list of later replicas follows them.
+    #[n(1)]
     max_unlisted_id: ReplicaId,
 }
 
@@ -43,14 +46,19 @@ impl RemovedReplicas {
 }
 
 /// What one replica proves about the controllers' past decisions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaEvidence {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub volume_id: VolumeId,
     /// The volume's config has reached this epoch and `revision`.
+    #[n(2)]
     pub epoch: Epoch,
     /// The election of `epoch` has ended.
+    #[n(3)]
     pub has_primary: bool,
+    #[n(4)]
     pub revision: Revision,
 }
 

@@ -1,14 +1,17 @@
 //! What the controller knows about the shards of a server.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{BootId, MAX_SHARD_COUNT};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ShardOptions {
     /// The shards that get new keys, from 1 to [`MAX_SHARD_COUNT`].
+    #[n(0)]
     pub count: usize,
     /// New volumes use a further shard only when each one before it has this many replicas.
+    #[n(1)]
     pub min_replica_count: u64,
 }
 
@@ -19,23 +22,29 @@ impl Default for ShardOptions {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ShardRegistration {
+    #[n(0)]
     pub options: ShardOptions,
     /// From shard 1 on. [`crate::Registration`] has the same fields for shard 0.
+    #[n(1)]
     pub further_boots: Vec<ShardBoots>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ShardBoots {
+    #[n(0)]
     pub boot_generation: u64,
+    #[n(1)]
     pub recent_boot_ids: Vec<BootId>,
 }
 
 /// The end of each shard's WAL. In a sum, the progress of one shard could hide the rollback of another.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Encode, Decode)]
 pub struct WalPositions {
+    #[n(0)]
     first: u64,
+    #[n(1)]
     further: Vec<u64>,
 }
 

@@ -1,48 +1,64 @@
 //! What servers report about snapshots and clones, and how a gateway reads a snapshot.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Lsn, Operation, OperationError, OperationOutput, Revision, SnapshotId, VolumeConfig, VolumeId};
 
 /// What a server has found out about its replica of a clone. It repeats a report until the config shows the effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum CloneReport {
     /// Keeping the image costs more space than sharing it saves.
+    #[n(0)]
     ImageOverwritten,
+    #[n(1)]
     Flattened {
+        #[n(0)]
         replica_id: crate::ReplicaId,
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct SavedSnapshot {
+    #[n(0)]
     pub id: SnapshotId,
+    #[n(1)]
     pub lsn: Lsn,
+    #[n(2)]
     pub size_bytes: u64,
 }
 
 /// From a primary that has saved and applied the operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotReport {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub epoch: Epoch,
+    #[n(2)]
     pub operation_id: Revision,
     /// All snapshots after the operation, oldest first.
+    #[n(3)]
     pub snapshots: Vec<SavedSnapshot>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotSummary {
+    #[n(0)]
     pub id: SnapshotId,
+    #[n(1)]
     pub name: String,
+    #[n(2)]
     pub size_bytes: u64,
 }
 
 /// What a gateway needs to read the snapshots of one volume.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotListing {
+    #[n(0)]
     pub config: VolumeConfig,
     /// Oldest first.
+    #[n(1)]
     pub snapshots: Vec<SnapshotSummary>,
 }
 

@@ -1,23 +1,40 @@
 //! What a server reports about its disk space.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{SnapshotId, VolumeId};
 
 /// Disjoint parts of the space that files take. Their sum is what `du` shows.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema, derive_more::AddAssign,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+    derive_more::AddAssign,
+    Encode,
+    Decode,
 )]
 pub struct SpaceUsage {
     /// Blocks that a volume reads.
+    #[n(0)]
     pub live_bytes: u64,
     /// Blocks that only snapshots read.
+    #[n(1)]
     pub snapshot_bytes: u64,
     /// Blocks that clones read. They count once, for their source.
+    #[n(2)]
     pub shared_bytes: u64,
     /// Blocks that nothing reads. They are reused or returned to the file system.
+    #[n(3)]
     pub reclaimable_bytes: u64,
     /// Tables and indexes, and for a server also the WAL.
+    #[n(4)]
     pub metadata_bytes: u64,
 }
 
@@ -31,31 +48,43 @@ impl SpaceUsage {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SpaceReport {
+    #[n(0)]
     pub capacity_bytes: u64,
+    #[n(1)]
     pub free_bytes: u64,
     /// The free and reclaimable space below which the server refuses writes.
+    #[n(2)]
     pub min_free_bytes: u64,
     /// The server refuses writes.
+    #[n(3)]
     pub is_full: bool,
     /// Descriptors, inodes or the memory for block maps do not suffice for another replica.
+    #[n(4)]
     pub is_out_of_resources: bool,
+    #[n(5)]
     pub usage: SpaceUsage,
     /// Ascending by volume.
+    #[n(6)]
     pub replicas: Vec<ReplicaSpace>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaSpace {
+    #[n(0)]
     pub volume_id: VolumeId,
     /// The space of the replica's own files.
+    #[n(1)]
     pub usage: SpaceUsage,
     /// An estimate of what a clone reads from the files of its ancestors.
+    #[n(2)]
     pub inherited_bytes: u64,
     /// The part of `usage.shared_bytes` that a copy does not need on a server with the volume's image or first snapshot.
+    #[n(3)]
     pub image_bytes: u64,
     /// The nonzero parts of `usage.snapshot_bytes`.
+    #[n(4)]
     pub snapshot_bytes: Vec<(SnapshotId, u64)>,
 }
 

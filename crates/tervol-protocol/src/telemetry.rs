@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{LatencyKind, ServerId, Session, VolumeId};
@@ -17,49 +18,66 @@ pub const MAX_STALE_SESSION_REPORTS: usize = 64;
 pub const MAX_REPAIR_REPORTS: usize = 64;
 
 /// The part of a heartbeat that an idle server omits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Telemetry {
     /// The latency of the guest requests that the server's primaries answered since the previous heartbeat.
+    #[n(0)]
     pub latency: GuestLatency,
     /// Repeated in several heartbeats, because any one may be lost.
+    #[n(1)]
     pub stale_sessions: Vec<StaleSessionReport>,
+    #[n(2)]
     pub performance: Option<crate::PerformanceReport>,
     /// Omits idle replicas.
+    #[n(3)]
     pub replica_delays: Vec<(VolumeId, crate::ReplicaDelays)>,
     /// Repeated like `stale_sessions`.
+    #[n(4)]
     pub repairs: Vec<RepairReport>,
 }
 
 /// A replica has replaced damaged blocks with a peer's copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RepairReport {
+    #[n(0)]
     pub volume_id: VolumeId,
     /// Differs from that of the replica's previous report.
+    #[n(1)]
     pub report_id: u64,
     /// Each repair covers at most one region.
+    #[n(2)]
     pub repair_count: u64,
 }
 
 /// A replica refused a message of a session that has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct StaleSessionReport {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub session: Session,
+    #[n(2)]
     pub sender: ServerId,
+    #[n(3)]
     pub receiver_role: ReplicaRole,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]
 #[display(rename_all = "snake_case")]
 pub enum ReplicaRole {
+    #[n(0)]
     Primary,
+    #[n(1)]
     Backup,
+    #[n(2)]
     Learner,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GuestLatency {
+    #[n(0)]
     pub read_latency: LatencyHistogram,
+    #[n(1)]
     pub write_latency: LatencyHistogram,
 }
 
@@ -97,9 +115,11 @@ impl GuestLatency {
 }
 
 /// Plain counters without atomics or allocation, so that a deterministic core can own one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct LatencyHistogram {
+    #[n(0)]
     pub bucket_counts: [u64; LATENCY_BOUNDS_MICROSECONDS.len() + 1],
+    #[n(1)]
     pub sum_microseconds: u64,
 }
 

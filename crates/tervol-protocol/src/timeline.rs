@@ -3,17 +3,21 @@
 //! Controllers that are restored from a copy allocate the lost revisions again. But each leader starts a *timeline* with a
 //! random ID, so two states that have allocated a revision in the same timeline agree on all changes through it.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Revision;
 
 /// Zero for the revisions that controllers of format 3 or older have allocated.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub struct TimelineId(pub u64);
 
 /// One change of the controller state. Ordered by `revision`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct TimelinePosition {
+    #[n(0)]
     pub revision: Revision,
+    #[n(1)]
     pub timeline_id: TimelineId,
 }

@@ -2,43 +2,89 @@
 
 use std::net::IpAddr;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::BootId;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GatewayInstance {
     /// Equal for all boots of one installation, and for a clone of its machine.
+    #[n(0)]
     pub installation_id: u64,
     /// Differs after a reboot of the machine, and on a clone of it.
+    #[n(1)]
     pub kernel_boot_id: u64,
 }
 
 /// The other end of an NBD connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, derive_more::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+    Encode,
+    Decode,
+)]
 pub enum NbdPeer {
     /// A [`Self::LocalProcess`] as earlier versions recorded it. The PID namespace of `pid` is unknown.
     #[display("process {pid}")]
-    Process { pid: i32, start_id: u64 },
+    #[n(0)]
+    Process {
+        #[n(0)]
+        pid: i32,
+        #[n(1)]
+        start_id: u64,
+    },
     /// A client over TLS. Its lock token is derived from the name in its credentials.
     #[display("TLS client at {_0}")]
-    Host(IpAddr),
+    #[n(1)]
+    Host(#[n(0)] IpAddr),
     /// A process whose identification has failed, or an [`Self::UnidentifiedProcess`] as earlier versions recorded it.
     #[display("unknown process")]
+    #[n(2)]
     Unknown,
     /// Any client of version 0.1.0, which recorded no writers.
     #[display("a client from before the upgrade")]
+    #[n(3)]
     Unrecorded,
     /// A process outside the gateway's PID namespace. `pidfd_inode` is unique during one boot of the kernel.
     #[display("a process in another PID namespace")]
-    ForeignProcess { kernel_boot_id: u64, pidfd_inode: u64 },
+    #[n(4)]
+    ForeignProcess {
+        #[n(0)]
+        kernel_boot_id: u64,
+        #[n(1)]
+        pidfd_inode: u64,
+    },
     /// A process with `pid` in the gateway's PID namespace, which has `namespace_inode`. `start_id` tells apart two uses of
     /// one `pid`, and is 0 if `/proc` hides the process.
     #[display("process {pid}")]
-    LocalProcess { kernel_boot_id: u64, namespace_inode: u64, pid: i32, start_id: u64 },
+    #[n(5)]
+    LocalProcess {
+        #[n(0)]
+        kernel_boot_id: u64,
+        #[n(1)]
+        namespace_inode: u64,
+        #[n(2)]
+        pid: i32,
+        #[n(3)]
+        start_id: u64,
+    },
     /// A process outside the gateway's PID namespace, if the kernel gives it no unique ID.
     #[display("an unidentified process in another PID namespace")]
-    UnidentifiedProcess { kernel_boot_id: u64 },
+    #[n(6)]
+    UnidentifiedProcess {
+        #[n(0)]
+        kernel_boot_id: u64,
+    },
 }
 
 impl NbdPeer {
@@ -98,18 +144,22 @@ impl NbdPeer {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Writer {
+    #[n(0)]
     pub peer: NbdPeer,
+    #[n(1)]
     pub lock_token: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct WriterRecord {
     /// Sorted, and not empty. Only a multi-writer volume, a shared lock token or a process with forked workers has several.
     /// A restarted gateway repeats a writer for each of its lost connections.
+    #[n(0)]
     pub writers: Vec<Writer>,
     /// The gateway's process that reported `writers`.
+    #[n(1)]
     pub boot_id: BootId,
 }
 

@@ -2,19 +2,24 @@
 
 use std::ops::Range;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{BLOCKS_PER_REGION, ReplicaId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Dispute {
+    #[n(0)]
     pub regions: Range<u64>,
     /// The replicas with the highest stamps and, among those, the most frequent content. Empty after a tie.
+    #[n(1)]
     pub majority_ids: Vec<ReplicaId>,
     /// The other replicas that were compared. Empty in a decided dispute if the majority merely agrees, and nothing shows
     /// that it is right.
+    #[n(2)]
     pub minority_ids: Vec<ReplicaId>,
     /// The minority has lower stamps, or no replica of the majority can be a copy of another.
+    #[n(3)]
     pub is_decided: bool,
 }
 
