@@ -3,8 +3,6 @@
 //! [`ControllerCore`] is deterministic and performs no I/O. It needs a replicated log of [`Command`]s, which
 //! [`runtime`] provides with Raft.
 
-pub mod api;
-pub mod client;
 mod controller;
 mod leader;
 pub mod runtime;
@@ -19,4 +17,5 @@ pub use state::{
     ImportCommand, ImportStep, MoveCause, PurgeCause, RecoveryCommand, ServerLoad, ServerRecord, SlowDelay,
     SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry, VolumeChange, VolumeRecord, VolumeUpdate,
 };
+pub use tervol_api::{self as api, client};
 pub(crate) use timeouts::Timeouts;

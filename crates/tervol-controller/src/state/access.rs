@@ -5,24 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
 
-use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate, validate_name};
+use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate};
 use crate::api::{ApiError, EventKind};
-
-/// A gateway's name is as long as a certificate permits.
-const MAX_GATEWAY_NAME_LENGTH: usize = 238;
-
-pub(crate) fn validate_grant(gateway: &str, pattern: &str) -> Result<(), ApiError> {
-    let is_gateway_valid = gateway.len() <= MAX_GATEWAY_NAME_LENGTH
-        && gateway.contains(|character: char| character != '.')
-        && gateway.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
-    let is_pattern_valid = pattern == "*" || validate_name(pattern.strip_suffix('*').unwrap_or(pattern)).is_ok();
-    let reason = match (is_gateway_valid, is_pattern_valid) {
-        (true, true) => return Ok(()),
-        (false, _) => format!("gateway={gateway:?} is not a name of letters, digits, '-', '_' and '.'"),
-        (_, false) => format!("pattern={pattern:?} is neither a volume name nor a prefix followed by '*'"),
-    };
-    Err(ApiError::MalformedRequest { reason })
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct AccessState {

@@ -37,7 +37,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ClusterId, Revision, ServerId, VolumeId};
 
-pub(crate) use self::access::validate_grant;
 pub use self::attachment::AttachCommand;
 pub use self::clone::CloneCommand;
 pub use self::command::{BalanceScope, Command, ElectionCause, ElectionKind, MoveCause};
@@ -53,13 +52,13 @@ pub(crate) use self::registration::is_next_boot;
 pub use self::retention::PurgeCause;
 pub(crate) use self::retention::{RetainedItem, parse_deleted_name};
 pub use self::slowness::SlowDelay;
-pub(crate) use self::snapshot::validate_snapshot_name;
 pub use self::snapshot::{SnapshotCommand, SnapshotCommandKind, SnapshotRecord, SnapshotRegistry};
 use self::transaction::Transaction;
 pub use self::transaction::{Applied, VolumeChange};
 pub use self::update::VolumeUpdate;
-pub(crate) use self::volume::{validate_name, validate_volume};
+pub(crate) use self::volume::validate_volume;
 use crate::api::{Event, EventKind, RebuildLimits, SpaceLimits};
+pub(crate) use crate::api::{validate_grant, validate_name, validate_snapshot_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterState {

@@ -12,7 +12,7 @@ use tervol_protocol::{
 };
 
 use super::retention::Retention;
-use super::{ClusterState, Transaction, VolumeRecord, validate_name};
+use super::{ClusterState, Transaction, VolumeRecord, validate_snapshot_name};
 use crate::api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
 
 /// A request can be repeated safely until this many later operations of its volume have ended.
@@ -196,10 +196,6 @@ impl ClusterState {
             }
         }
     }
-}
-
-pub(crate) fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
-    validate_name(name).map_err(|_| ApiError::InvalidSnapshotName { name: name.to_owned() })
 }
 
 impl Transaction<'_> {

@@ -10,20 +10,11 @@ use tervol_protocol::{
 use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
 use crate::api::{ApiError, EventKind};
 
-const MAX_NAME_LENGTH: usize = 64;
 /// The retry of a creation is recognized until this many volumes were deleted after its own.
 const DELETED_CREATION_CAPACITY: usize = 1024;
 
-/// Names appear unescaped in URIs and on command lines.
-pub(crate) fn validate_name(name: &str) -> Result<(), ApiError> {
-    let is_valid = name.len() <= MAX_NAME_LENGTH
-        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
-        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
-    is_valid.then_some(()).ok_or_else(|| ApiError::InvalidName { name: name.to_owned() })
-}
-
 pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiError> {
-    validate_name(name)?;
+    tervol_api::validate_name(name)?;
     let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES);
     is_valid.then_some(()).ok_or(ApiError::InvalidSize { size_bytes })
 }

@@ -3,8 +3,9 @@
 use std::time::Instant;
 
 use tervol_controller::StatusReader;
+use tervol_controller::api::PageQuery;
 use tervol_controller::api::{EventKind, EventQuery};
-use tervol_controller::web::{History, Page, PageQuery};
+use tervol_controller::web::{History, Page};
 use tervol_protocol::*;
 
 use crate::fixture::*;

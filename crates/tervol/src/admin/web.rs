@@ -10,8 +10,9 @@ use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use tervol_controller::api::ApiError;
+use tervol_controller::api::PageQuery;
 use tervol_controller::client::ClientError;
-use tervol_controller::web::{PageQuery, get_response_headers, render_error, render_not_found};
+use tervol_controller::web::{get_response_headers, render_error, render_not_found};
 use tokio::net::TcpListener;
 
 use super::Client;

@@ -102,12 +102,6 @@ async fn convert_rejection(response: Response) -> Response {
     (status, Json(ApiError::MalformedRequest { reason })).into_response()
 }
 
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        (self.get_status_code(), Json(self)).into_response()
-    }
-}
-
 /// A deposed leader must not answer from its stale state.
 async fn confirm_leadership(context: &Context) -> Result<(), ApiError> {
     let raft = context.raft.get().ok_or(ApiError::NotLeader)?;

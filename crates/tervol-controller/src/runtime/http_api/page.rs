@@ -6,7 +6,8 @@ use utoipa_axum::routes;
 
 use super::cluster::add_runtime_status;
 use super::{ApiResult, Routes, SharedContext, confirm_leadership};
-use crate::web::{Page, PageQuery, get_response_headers};
+use crate::api::PageQuery;
+use crate::web::{Page, get_response_headers};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_page))

@@ -25,11 +25,11 @@ pub enum ServerMode {
 }
 
 impl ServerMode {
-    pub(crate) fn allows_primaries(self) -> bool {
+    pub fn allows_primaries(self) -> bool {
         matches!(self, Self::Active | Self::Cordoned)
     }
 
-    pub(crate) fn allows_replicas(self) -> bool {
+    pub fn allows_replicas(self) -> bool {
         !matches!(self, Self::Draining | Self::Removed)
     }
 }

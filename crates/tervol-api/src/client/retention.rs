@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{ApiClient, ClientError};
-use crate::api::{
+use crate::{
     ApiError, MAX_RETAINED_PAGE_SIZE, RestoreRequest, RetainedQuery, RetainedStatus, RetentionSettings, VolumeStatus,
 };
 

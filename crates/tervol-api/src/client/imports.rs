@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::api::{AbortImportQuery, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
+use crate::{AbortImportQuery, FinishImportRequest, IdentityQuery, StartImportRequest, VolumeIdentity};
 
 impl ApiClient {
     /// With `import_token`, fails unless that import holds the volume.

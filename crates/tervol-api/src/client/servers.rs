@@ -3,7 +3,7 @@
 use reqwest::{Method, RequestBuilder};
 
 use super::{ApiClient, ClientError, format_server_path};
-use crate::api::{RebalanceStatus, ServerDetails, ServerMode, ServerPage, ServerStatus, SetModeRequest};
+use crate::{RebalanceStatus, ServerDetails, ServerMode, ServerPage, ServerStatus, SetModeRequest};
 
 impl ApiClient {
     /// Returns all servers, sorted by name.

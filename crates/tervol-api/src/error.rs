@@ -1,6 +1,6 @@
 //! Errors and their HTTP status codes.
 
-use axum::http::StatusCode;
+use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -117,7 +117,7 @@ pub enum ApiError {
 
 impl ApiError {
     /// Fails unless `volumes`, whose guests a request would break, is empty.
-    pub(crate) fn check_affected_guests(mut volumes: Vec<String>) -> Result<(), Self> {
+    pub fn check_affected_guests(mut volumes: Vec<String>) -> Result<(), Self> {
         const MAX_NAMED_VOLUME_COUNT: usize = 20;
         let volume_count = volumes.len();
         volumes.truncate(MAX_NAMED_VOLUME_COUNT);

@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{ApiClient, ClientError};
-use crate::api::{
+use crate::{
     ClusterStatus, Event, EventQuery, GatewayStatus, MAX_EVENT_PAGE_SIZE, RebuildLimits, SpaceLimits, TopQuery,
     TopStatus,
 };
@@ -43,7 +43,7 @@ impl ApiClient {
     }
 
     /// Returns the web page as HTML.
-    pub async fn get_page(&self, query: &crate::web::PageQuery) -> Result<String, ClientError> {
+    pub async fn get_page(&self, query: &crate::PageQuery) -> Result<String, ClientError> {
         self.send_to_leader(Method::GET, "page", |request| request.query(query), reqwest::Response::text).await
     }
 

@@ -4,8 +4,8 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::api::{CloneRequest, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
-use crate::state::validate_snapshot_name;
+use crate::validate_snapshot_name;
+use crate::{CloneRequest, SnapshotRequest, SnapshotStatus, TokenQuery, VolumeStatus};
 
 impl ApiClient {
     /// Returns all snapshots of the volume, oldest first.

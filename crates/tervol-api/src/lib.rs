@@ -1,15 +1,20 @@
-//! Request and response bodies of the HTTP JSON API.
+//! Request and response bodies of the controllers' HTTP JSON API, and its [`client`].
 
 mod access;
 mod activity;
+pub mod client;
 mod cluster;
 mod controller_recovery;
 mod description;
 mod error;
 mod event;
 mod import;
+mod name;
+mod page;
 mod rebuild;
 mod recovery;
+#[cfg(feature = "axum")]
+mod response;
 mod retention;
 mod server;
 mod snapshot;
@@ -26,6 +31,8 @@ pub use self::description::{describe_usage, format_seconds};
 pub use self::error::*;
 pub use self::event::*;
 pub use self::import::*;
+pub use self::name::*;
+pub use self::page::*;
 pub use self::rebuild::*;
 pub use self::recovery::*;
 pub use self::retention::*;

@@ -4,17 +4,15 @@ use reqwest::{Method, RequestBuilder};
 use tervol_protocol::VolumeId;
 
 use super::{ApiClient, ClientError};
-use crate::api::{
-    ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState, UnclaimedVolume,
-};
-use crate::state::validate_grant;
+use crate::validate_grant;
+use crate::{ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState, UnclaimedVolume};
 
 impl ApiClient {
     pub async fn get_controller_recovery(&self) -> Result<ControllerRecoveryStatus, ClientError> {
         self.send_request(Method::GET, "controller-recovery", |request| request).await
     }
 
-    /// `surviving_state` is empty, or from [`crate::runtime::read_surviving_state`].
+    /// `surviving_state` is empty, or from `tervol_controller::runtime::read_surviving_state`.
     pub async fn start_controller_recovery(
         &self,
         server_count: usize,

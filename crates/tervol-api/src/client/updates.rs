@@ -4,7 +4,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::api::{
+use crate::{
     AttachRequest, HandoffRequest, PlanRecoveryRequest, ProtectionRequest, RebuildPriorityRequest, RecoverRequest,
     RecoveryStatus, ResizeRequest, VolumeStatus, WritersRequest,
 };

@@ -6,8 +6,8 @@ use reqwest::{Method, RequestBuilder, Response};
 use tervol_protocol::Revocation;
 
 use super::{ApiClient, ClientError, READ_TIMEOUT};
-use crate::api::{ApiError, GatewayGrants, IdempotencyQuery, RETAINED_GRANT_HEADER, RevocationEntry};
-use crate::state::validate_grant;
+use crate::validate_grant;
+use crate::{ApiError, GatewayGrants, IdempotencyQuery, RETAINED_GRANT_HEADER, RevocationEntry};
 
 impl ApiClient {
     /// Returns the gateways that have a grant, sorted by name.

@@ -3,7 +3,7 @@
 use reqwest::{Method, RequestBuilder};
 
 use super::{ApiClient, ClientError, format_volume_path};
-use crate::api::{
+use crate::{
     ApiError, CreateVolumeRequest, DeleteVolumeQuery, SetPrimaryRequest, VerifyStatus, VolumePage, VolumeQuery,
     VolumeStatus,
 };

@@ -20,8 +20,8 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tervol_transport::{Credentials, RevocationStore, Role};
 
-use crate::api::{ApiError, IdempotencyQuery, REVOCATION_VERSION_HEADER};
-use crate::state::validate_name;
+use crate::validate_name;
+use crate::{ApiError, IdempotencyQuery, REVOCATION_VERSION_HEADER};
 
 const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Includes the TLS handshake, so a paused controller costs no more than this.
@@ -223,7 +223,7 @@ impl reqwest::dns::Resolve for Resolver {
     }
 }
 
-pub(crate) fn build_http_client(
+pub fn build_http_client(
     credentials: &Credentials,
     source_ip: Option<IpAddr>,
     connect_timeout: Duration,
