@@ -1,12 +1,20 @@
-# A promoted replica has unreadable blocks in its flushed state (open)
+# A promoted replica had unreadable blocks in its flushed state
 
-- **Found by:** the simulator, on commit 7cc661c: `tervol-sim replay 16008545` and `tervol-sim replay 16018752`. Other commits may trace differently. It has not been shown on real processes.
-- **Symptom:** "replica differs at its promotion: blocks are unreadable or do not match their checksums", which breaks P3. The check reopens the flushed content of the learner's disk. The store detects the damage and returns no wrong data.
-- **Cause:** unknown. In both seeds the learner's disk had faults before the session, the proof found damage, a repair followed, and all digests of the running process then matched.
-  - 16008545: a suspect replica with a bit flip in its only table page. The repair supplies blocks 33..35, whose data only snapshots refer to, and is flushed. A full digest matches. A table merge and a rewrite of the index log follow the completion, and after them the check fails on these blocks.
-  - 16018752: a clone's learner inherits from an origin replica whose reads had all failed for seconds. The proof repairs regions 2 and 5. The digest of region 6 matches without a repair, but the check fails on its inherited blocks 1539..1792.
-- **Ruled out:** neither session starts with an unproved watermark. Both seeds, and a third (16042064), fail with the same blocks on e34121e, so no later change caused the bug.
-- **Unlikely guess:** the proof of the clone depends on state of its origin that is not yet durable. The origin had three checkpoints, and no repair or table write, since its start.
-- **Fix:** none was attempted, for lack of time. A model fixer only read the traces and the code. The checker is unchanged.
-- **Test:** `promote_no_replica_with_unreadable_blocks` runs the three seeds as expected failures.
-- **Cost:** none.
+**Found by** the simulator, on commit 7cc661c: seeds 16008545, 16018752 and 16042064 ended with "replica differs at its promotion: blocks are unreadable".
+They were three store bugs. Each reported intact data as damaged, and none returned wrong data.
+
+| Seed | Cause | Fix | Store test |
+|---|---|---|---|
+| 16008545 | Reads and proofs had separate rules for which blocks of a lost table page are lost. The reads' rule depended on the order of visits, so it lost a block with a logged version under a peer's tombstone. The proof called it intact, so no repair marked it | `find_lost_blocks` decides for reads, clones, proofs, repairs and merges | `read_a_block_with_a_logged_version_under_a_merged_tombstone`, and the property `read_in_every_view_each_block_that_a_proof_can_read` |
+| 16018752 | A clone's proof read through an index frame that its origin had recovered only in memory | The checkpoint of a complete clone includes its changed sources | `make_the_recovered_frame_of_a_source_durable_with_the_checkpoint_of_its_clone` |
+| 16042064 | The reader that found a damaged frame replaced it, read the damaged one again through its own copy of the history, and lost the whole group | That reader salvages its history too | `serve_logged_blocks_to_the_reader_that_finds_a_damaged_frame` |
+
+**Wrong guesses.** The three were taken for one bug, and the cause of the second was noted as unlikely.
+
+**Options.** Checkpointing only the sources that have ever lost a frame would miss an unflushed repair of a source. Salvaging also for a frame that is merely unreadable
+was rejected: a salvage must cancel running merges, so reads during read errors could keep a repair from finishing.
+
+**The seeds were no test.** Two of them had stopped failing with the bugs still present, and the helper only printed an unexpected pass.
+`expect_known_failure` now fails on one. `expect_intermittent_failure` remains for symptoms that depend on the timing of real processes.
+
+**Cost.** The promotion or repair of a clone waits for a checkpoint of a busy origin. Not measured.

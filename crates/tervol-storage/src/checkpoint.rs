@@ -109,6 +109,15 @@ impl Checkpointer {
         checkpoint.right_future()
     }
 
+    /// Requests a checkpoint of each changed source of `clone`, if that is complete. The WAL holds neither the repairs of a
+    /// source nor its recovered frames, so a crash would make blocks unreadable that the proof of `clone` has read.
+    pub fn request_source_checkpoints(self: &Rc<Self>, clone: &DiskReplica) -> impl Future<Output = ()> + use<> {
+        let is_complete = clone.read_state(|state| state.metadata.coverage.is_complete);
+        let sources = self.replicas.iter_sources(clone);
+        let sources = sources.filter(|source| is_complete && !source.read_state(|state| state.checkpoint.is_current()));
+        join_all(sources.map(|source| self.request_checkpoint(&source))).map(drop)
+    }
+
     /// Like [`Self::request_checkpoint`], but the checkpoint starts a new generation of the index.
     pub fn request_index_rewrite(self: &Rc<Self>, replica: &Rc<DiskReplica>) -> impl Future<Output = ()> + use<> {
         replica.modify_state(|state| state.is_rewrite_requested = true);

@@ -2,14 +2,26 @@
 
 use std::panic::{self, AssertUnwindSafe};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-/// Runs `test`, and accepts an error or a panic only if its message contains `expected_symptom`.
+/// Runs `test`, and requires an error or a panic whose message contains `expected_symptom`.
 ///
-/// An unexpected pass is reported on the standard error, and is not a failure.
+/// A pass is an error: either the bug is fixed, or `test` no longer reaches it.
 pub fn expect_known_failure(expected_symptom: &str, test: impl FnOnce() -> Result<()>) -> Result<()> {
-    assert!(!expected_symptom.is_empty(), "an empty expected_symptom would accept every failure");
+    ensure!(
+        detect_symptom(expected_symptom, test)?,
+        "unexpected pass: expected_symptom={expected_symptom:?} did not occur; if the bug is fixed, make this an ordinary test"
+    );
+    report_verdict("expected failure", expected_symptom)
+}
+
+/// Like [`expect_known_failure`] for a symptom that depends on the timing of real processes. A pass is only reported.
+pub fn expect_intermittent_failure(expected_symptom: &str, test: impl FnOnce() -> Result<()>) -> Result<()> {
     let verdict = if detect_symptom(expected_symptom, test)? { "expected failure" } else { "UNEXPECTED PASS" };
+    report_verdict(verdict, expected_symptom)
+}
+
+fn report_verdict(verdict: &str, expected_symptom: &str) -> Result<()> {
     let test_name = std::thread::current().name().unwrap_or_default().to_owned();
     let line = format!("{verdict}: test={test_name} expected_symptom={expected_symptom:?}\n");
     // The test runner captures `eprintln!` of a passing test, but not a direct write.
@@ -18,6 +30,7 @@ pub fn expect_known_failure(expected_symptom: &str, test: impl FnOnce() -> Resul
 
 /// Returns `false` if `test` passes, and propagates every failure other than `expected_symptom`.
 fn detect_symptom(expected_symptom: &str, test: impl FnOnce() -> Result<()>) -> Result<bool> {
+    assert!(!expected_symptom.is_empty(), "an empty expected_symptom would accept every failure");
     match panic::catch_unwind(AssertUnwindSafe(test)) {
         Ok(Ok(())) => Ok(false),
         Ok(Err(error)) if format!("{error:#}").contains(expected_symptom) => Ok(true),
@@ -44,6 +57,11 @@ mod tests {
         assert!(detect_symptom("stale read", || panic!("stale read")).unwrap());
         assert!(detect_symptom("stale read", || panic::panic_any("stale read of block 7".to_owned())).unwrap());
         assert!(!detect_symptom("stale read", || Ok(())).unwrap());
+    }
+
+    #[test]
+    fn fail_on_an_unexpected_pass() {
+        assert!(expect_known_failure("stale read", || Ok(())).unwrap_err().to_string().contains("unexpected pass"));
     }
 
     #[test]

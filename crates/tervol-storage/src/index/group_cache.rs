@@ -62,7 +62,7 @@ impl GroupCache {
         content.ok_or(FormatError::Malformed)
     }
 
-    /// Returns the content that the copy `history` of a group defines, or `None` if its frame is unusable.
+    /// Returns the content that the copy `history` of a group defines, or `None` if its frame is unreadable.
     pub async fn resolve_group(
         &self,
         replica: &Rc<DiskReplica>,
@@ -76,7 +76,12 @@ impl GroupCache {
                 return content;
             }
         }
-        self.read_group(file, index, history).await.ok().map(Arc::new)
+        match self.read_group(file, index, history).await {
+            Ok(content) => Some(Arc::new(content)),
+            Err(FormatError::Unreadable) => None,
+            // Later views read the replacement of a damaged frame, and this one must lose no more blocks than they do.
+            Err(_) => Some(replica.modify_state(|state| state.map.salvage_group(index, history))),
+        }
     }
 
     /// Makes a group resident. A damaged frame is replaced, but an unreadable one only if `is_required`, because the error

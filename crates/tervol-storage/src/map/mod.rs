@@ -80,7 +80,7 @@ pub(crate) struct BlockMap {
     has_logged_garbage: bool,
     /// The changes that the groups' frames lack. They stay in memory, and a start reads them.
     tail_change_count: usize,
-    /// The number of groups whose frame was replaced by a salvaged content, or recovered.
+    /// How often a group was salvaged, or its frame recovered.
     loss_count: u64,
     /// The frames of a group ascend by generation.
     pub replaced_frames: BTreeMap<GroupIndex, Vec<ReplacedFrame>>,
@@ -211,14 +211,20 @@ impl BlockMap {
         });
     }
 
+    /// Returns what `history` of the group `index` defines without its frame, and makes running merges discard their results.
+    ///
+    /// `history` may be an earlier copy: `allocated_regions` never shrinks, so it includes every region of that frame.
+    pub fn salvage_group(&mut self, index: GroupIndex, history: &GroupHistory) -> Arc<GroupContent> {
+        self.loss_count += 1;
+        Arc::new(history.salvage_content(self.allocated_regions.range(get_group_regions(index))))
+    }
+
     /// Logs the whole content of a group whose frame is unusable. If the group is not resident, part of it is lost.
     pub fn replace_frame(&mut self, index: GroupIndex, catalog: &SnapshotCatalog) {
         let (regions, Some(group)) = (get_group_regions(index), self.groups.get(&index)) else { return };
-        let content = group.content.clone().unwrap_or_else(|| {
-            self.loss_count += 1;
-            Arc::new(group.history.salvage_content(self.allocated_regions.range(regions.clone())))
-        });
-        if group.content.is_none() {
+        let (resident_content, history) = (group.content.clone(), group.history.clone());
+        let content = resident_content.clone().unwrap_or_else(|| self.salvage_group(index, &history));
+        if resident_content.is_none() {
             self.update_page_hash(regions.start, None);
             self.install_content(index, GroupContent::default());
         }

@@ -42,6 +42,11 @@ impl CheckpointState {
         self.first_change.map(|change| change.time)
     }
 
+    /// Returns whether a durable checkpoint covers every change.
+    pub fn is_current(&self) -> bool {
+        self.first_change.is_none() && self.runs.is_idle()
+    }
+
     pub fn get_last_change_time(&self) -> Timestamp {
         self.last_change_time
     }

@@ -235,15 +235,15 @@ impl Store {
         }
     }
 
-    /// Resolves when every earlier call on the replica, including `merge_versions`, is durable.
+    /// Resolves when every earlier call on the replica, including `merge_versions`, is durable. For a complete clone, so is
+    /// all that it reads from its sources.
     pub fn checkpoint(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
-        let checkpoint =
-            self.find_replica(id).map(|replica| self.engine.checkpointer.request_checkpoint_after_writes(replica));
-        async move {
-            if let Some(checkpoint) = checkpoint {
-                checkpoint.await;
-            }
-        }
+        let checkpointer = &self.engine.checkpointer;
+        let checkpoints = self.find_replica(id).map(|replica| {
+            let source_checkpoints = checkpointer.request_source_checkpoints(&replica);
+            futures::future::join(checkpointer.request_checkpoint_after_writes(replica), source_checkpoints)
+        });
+        OptionFuture::from(checkpoints).map(drop)
     }
 
     /// Reads the metadata of the replica that otherwise only a start reads, and rewrites what is damaged.

@@ -85,6 +85,16 @@ pub(crate) struct ClonedSnapshot {
     pub is_covered: bool,
 }
 
+/// Whose versions a lost table page may have held.
+#[derive(Clone, Copy)]
+enum LossScope<'a> {
+    /// The head or one snapshot.
+    View(&'a StampSet),
+    /// The head and all snapshots.
+    AllViews(&'a SnapshotCatalog),
+    Clone(&'a ClonedSnapshot),
+}
+
 /// Decides which versions the files of a replica must keep.
 #[derive(Clone)]
 pub(crate) struct Retention {
@@ -185,7 +195,7 @@ impl StoredRegion {
         self.visit_versions(indexes, |version| {
             let entry = &mut entries[usize::from(version.index) - indexes.start];
             if version.stamp >= entry.stamp && stamps.contains(version.stamp) {
-                *entry = BlockEntry { is_logged: version.is_logged || entry.is_logged, ..version };
+                *entry = version;
             }
         });
         entries
@@ -210,17 +220,36 @@ impl StoredRegion {
         versions
     }
 
-    /// Returns the blocks that may have a live version in a lost page.
-    fn find_lost_blocks(&self, catalog: &SnapshotCatalog) -> [bool; REGION_BLOCK_COUNT] {
-        if !self.is_page_lost() {
-            return [false; REGION_BLOCK_COUNT];
-        }
-        let mut is_lost = self.find_restored_blocks().map(|is_restored| !is_restored);
+    /// Returns the blocks that have a logged version whose stamp `is_selected`.
+    fn find_logged_blocks(&self, is_selected: impl Fn(Lsn) -> bool) -> [bool; REGION_BLOCK_COUNT] {
+        let mut is_logged = [false; REGION_BLOCK_COUNT];
         self.visit_versions(&ALL_INDEXES, |version| {
-            is_lost[usize::from(version.index)] &=
-                !(version.is_logged && catalog.supersedes_older_stamps(version.stamp));
+            is_logged[usize::from(version.index)] |= version.is_logged && is_selected(version.stamp);
         });
-        is_lost
+        is_logged
+    }
+
+    /// Returns the blocks of which `scope` may read a version in a lost page. Reads, proofs, repairs and merges all use
+    /// this rule, because no repair would mark a block that only reads take for lost.
+    ///
+    /// A block is not lost if a repair has marked it, or if `scope` reads a logged version of it: that is newer than the page.
+    fn find_lost_blocks(&self, scope: LossScope) -> [bool; REGION_BLOCK_COUNT] {
+        let has_replaced_lost_page = |snapshot: &ClonedSnapshot| {
+            self.get_page().is_some_and(|page| snapshot.stamps.get_last_stamp() <= page.lost_lsn)
+        };
+        let is_restored = match scope {
+            LossScope::Clone(snapshot) if self.is_page_lost() || has_replaced_lost_page(snapshot) => {
+                self.find_blocks_restored_for_clones(snapshot)
+            }
+            _ if self.is_page_lost() => self.find_restored_blocks(),
+            _ => return [false; REGION_BLOCK_COUNT],
+        };
+        let is_logged = self.find_logged_blocks(|stamp| match scope {
+            LossScope::View(stamps) => stamps.contains(stamp),
+            LossScope::AllViews(catalog) => catalog.supersedes_older_stamps(stamp),
+            LossScope::Clone(snapshot) => snapshot.stamps.contains(stamp),
+        });
+        std::array::from_fn(|index| !is_restored[index] && !is_logged[index])
     }
 
     /// Returns the page that replaces this page and these deltas, or `None` while a lost page is not yet repaired: a
@@ -230,7 +259,7 @@ impl StoredRegion {
         let lost_lsn = self.get_page().map_or(Lsn(0), |old_page| old_page.lost_lsn);
         let mut page = VersionSet { lost_lsn, ..VersionSet::default() };
         match &retention.catalog {
-            Some(catalog) if !self.find_lost_blocks(catalog).contains(&true) => {
+            Some(catalog) if !self.find_lost_blocks(LossScope::AllViews(catalog)).contains(&true) => {
                 versions.extend(
                     self.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).into_iter().map(|(_, version)| version),
                 );
@@ -247,7 +276,11 @@ impl StoredRegion {
             let is_read = |version: &BlockEntry| {
                 !version.is_unwritten() && !retention.shadowed_blocks.contains(stamps, self.region, version.index)
             };
-            versions.extend(self.find_newest_versions(stamps, &ALL_INDEXES).into_iter().filter(is_read));
+            // The newest version keeps the flag of a logged one that this merge drops.
+            let is_logged = self.find_logged_blocks(|stamp| stamps.contains(stamp));
+            let set_flag =
+                |version: BlockEntry| BlockEntry { is_logged: is_logged[usize::from(version.index)], ..version };
+            versions.extend(self.find_newest_versions(stamps, &ALL_INDEXES).into_iter().filter(is_read).map(set_flag));
             if self.is_page_lost() {
                 page.lost_lsn = page.lost_lsn.max(stamps.get_last_stamp());
             }
@@ -313,19 +346,13 @@ impl RegionContent {
         }
         let mut is_restored = self.own.find_restored_blocks();
         for (depth, (source, snapshot)) in (1..).zip(&self.sources) {
-            let stamps = &snapshot.stamps;
-            let is_lost =
-                source.is_page_lost() || source.get_page().is_some_and(|page| stamps.get_last_stamp() <= page.lost_lsn);
+            let is_lost = source.find_lost_blocks(LossScope::Clone(snapshot));
             let is_source_restored = source.find_blocks_restored_for_clones(snapshot);
-            for (entry, version) in entries.iter_mut().zip(source.find_newest_versions(stamps, indexes)) {
+            for (entry, version) in entries.iter_mut().zip(source.find_newest_versions(&snapshot.stamps, indexes)) {
                 let index = usize::from(entry.index);
                 if entry.is_unwritten() && !is_restored[index] {
                     is_restored[index] = is_source_restored[index];
-                    let kind = if is_lost && !version.is_logged && !is_restored[index] {
-                        BlockKind::Lost
-                    } else {
-                        version.kind
-                    };
+                    let kind = if is_lost[index] { BlockKind::Lost } else { version.kind };
                     *entry = BlockEntry { depth, kind, ..version };
                 }
             }
@@ -336,8 +363,8 @@ impl RegionContent {
     pub fn find_visible_versions(&self, stamps: &StampSet, indexes: &Range<usize>) -> Vec<BlockEntry> {
         let mut entries = self.own.find_newest_versions(stamps, indexes);
         if self.own.is_page_lost() {
-            let is_restored = self.own.find_restored_blocks();
-            for entry in entries.iter_mut().filter(|entry| !entry.is_logged && !is_restored[usize::from(entry.index)]) {
+            let is_lost = self.own.find_lost_blocks(LossScope::View(stamps));
+            for entry in entries.iter_mut().filter(|entry| is_lost[usize::from(entry.index)]) {
                 entry.kind = BlockKind::Lost;
             }
         }
@@ -346,7 +373,7 @@ impl RegionContent {
     }
 
     pub fn list_live_versions(&self, catalog: &SnapshotCatalog, indexes: &Range<usize>) -> LiveVersions {
-        let mut is_lost = self.own.find_lost_blocks(catalog);
+        let mut is_lost = self.own.find_lost_blocks(LossScope::AllViews(catalog));
         let mut inherited_versions = Vec::new();
         if !self.sources.is_empty() {
             inherited_versions = indexes.clone().map(BlockEntry::new_unwritten).collect();

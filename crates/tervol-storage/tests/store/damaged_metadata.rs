@@ -231,6 +231,19 @@ fn find_the_groups_without_the_first_frame_of_the_index_log() {
 }
 
 #[test]
+fn serve_logged_blocks_to_the_reader_that_finds_a_damaged_frame() {
+    let (mut driver, content) = start_with_clone();
+    let content = write_until_index_rewrite(&mut driver, content);
+    let lsn = content.applied.lsn.0 + 1;
+    commit_record(&mut driver, &create_write(lsn, 300..302));
+    write_checkpoint(&mut driver);
+    assert!(driver.disk.flip_bit(find_index_file(&driver.disk), 24, 0));
+    let mut driver = restart_driver(driver);
+    assert!(read_blocks(&mut driver, 300..302).unwrap() == create_payload(lsn, 2));
+    assert_eq!(read_blocks(&mut driver, 302..303), Err(ReadError::Damaged { blocks: 302..303 }));
+}
+
+#[test]
 fn restore_every_page_of_the_index_and_the_manifest_in_a_scrub() {
     let (mut driver, content) = start_with_clone();
     let content = write_until_index_rewrite(&mut driver, content);

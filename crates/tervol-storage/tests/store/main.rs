@@ -9,6 +9,7 @@ mod file_disk;
 mod fuzz_target;
 mod interrupted_merges;
 mod known_issues;
+mod lost_blocks;
 mod model;
 mod paging;
 mod placement;

@@ -129,6 +129,24 @@ fn recover_the_unrepaired_regions_of_a_replaced_frame() {
 }
 
 #[test]
+fn make_the_recovered_frame_of_a_source_durable_with_the_checkpoint_of_its_clone() {
+    let mut fixture = start_with_replaced_frame();
+    fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
+    let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
+    fixture.change_faults(|_| Fault::None);
+    let mut driver = fixture.driver;
+    let deadline = driver.now + 16 * SECOND;
+    while driver.resolve_future(driver.store.read_versions(CLONE, 256..276, ALL_STAMPS)).is_err() {
+        assert!(driver.now < deadline, "the source has not recovered its frame");
+    }
+    driver.resolve_future(driver.store.checkpoint(CLONE));
+    // The read captures its view before the restarted store retries the frame.
+    let mut driver = restart_driver(driver);
+    let payload = driver.resolve_future(driver.store.read_blocks(CLONE, 256..276)).unwrap();
+    assert!(payload == clone_content.head.read_blocks(256..276));
+}
+
+#[test]
 fn rewrite_the_index_after_a_replaced_frame_has_timed_out() {
     let mut fixture = start_with_replaced_frame();
     let index_file = fixture.find_index_file();

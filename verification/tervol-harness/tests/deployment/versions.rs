@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_protocol::compute_checksum;
 use tervol_transport::Role;
 
@@ -85,7 +85,7 @@ fn reload_gateway_while_no_server_answers_a_write() -> Result<()> {
     writer.join().expect("the writer does not panic")?;
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
     cluster.close();
-    expect_known_failure("the reload waits for the write", || {
+    expect_intermittent_failure("the reload waits for the write", || {
         anyhow::ensure!(log.contains("graceful restart completed"), "the reload waits for the write");
         Ok(())
     })

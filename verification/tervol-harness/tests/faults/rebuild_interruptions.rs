@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tervol_harness::faults::{EventKind, FaultOptions};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::map_in_parallel;
 use tervol_harness::status::Health;
 use tervol_harness::volume::BLOCK_SIZE;
@@ -106,7 +106,7 @@ fn resume_rebuild_after_primary_crashes() -> Result<()> {
 /// Without commits the copy does not wait for the learner's checkpoints, so this fails if one takes a few tenths of a second.
 #[test]
 fn resume_rebuild_while_guest_io_waits_for_it() -> Result<()> {
-    expect_known_failure("the rebuild copied everything again", || {
+    expect_intermittent_failure("the rebuild copied everything again", || {
         let scenario = Scenario::start(Setup { loaded_bytes: Some(MIB), ..Setup::default() })?;
         let learner = &scenario.spares[0];
         scenario.limit_rebuild_rate(Some(4 * MIB))?;

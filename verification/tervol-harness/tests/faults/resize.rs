@@ -5,7 +5,7 @@ use std::thread;
 
 use anyhow::Result;
 use tervol_harness::faults::FaultOptions;
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::ChildGuard;
 use tervol_nbd::client::ClientError;
 use tervol_protocol::{ControlRequest, Message};
@@ -67,7 +67,7 @@ fn connect_after_controllers_fail_during_commit_of_resize() -> Result<()> {
     wait_for_condition("the primary has reported the size", || Ok(!rule.list_matches().is_empty()))?;
     let controllers = scenario.list_node_names("controller")?;
     controllers.iter().try_for_each(|name| scenario.kill_node(name))?;
-    expect_known_failure("neither the primary nor a controller confirmed the size", || {
+    expect_intermittent_failure("neither the primary nor a controller confirmed the size", || {
         scenario.volume.connect().map(drop)
     })?;
     drop(rule);

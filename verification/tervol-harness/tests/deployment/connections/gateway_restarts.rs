@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
-use tervol_harness::known_issue::expect_known_failure;
+use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -474,7 +474,7 @@ fn keep_io_limit_in_most_pauses_of_blocked_reload() -> Result<()> {
 
 #[test]
 fn keep_io_limit_in_all_pauses_of_blocked_reload() -> Result<()> {
-    expect_known_failure("the reads exceeded max_iops", || {
+    expect_intermittent_failure("the reads exceeded max_iops", || {
         let batch_count = count_batches_during_blocked_reload()?;
         assert!(batch_count <= 1, "the reads exceeded max_iops: batch_count={batch_count}");
         Ok(())

@@ -1,0 +1,73 @@
+//! Reads and proofs agree on which blocks of a damaged table page are lost.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tervol_protocol::*;
+use tervol_storage::*;
+
+use crate::driver::Driver;
+use crate::model::*;
+use crate::scenarios::*;
+
+/// The first of `records` must have enough blocks to start a table merge.
+fn start_with_damaged_table(records: &[Arc<Record>]) -> (Driver, Content) {
+    let mut driver = start_with_records(records);
+    driver.run_for(8 * SECOND);
+    write_checkpoint(&mut driver);
+    damage_table(&mut driver);
+    (restart_driver(driver), Content::from_records(records))
+}
+
+/// Supplies the versions that `content` has in region 0 after `watermark`, as the base lane of a catch-up does.
+fn catch_up_region(driver: &mut Driver, content: &Content, watermark: Lsn) {
+    let watermarks = vec![Watermark { end_region: END_REGION, lsn: watermark }];
+    let coverage = Coverage { watermarks, ..Coverage::default() };
+    driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), coverage);
+    let versions = content.read_versions(0..256, watermark.next()..=content.applied.lsn);
+    driver.resolve_future(driver.store.merge_base_chunk(REPLICA, versions)).unwrap();
+}
+
+#[test]
+fn read_a_block_with_a_logged_version_under_a_merged_tombstone() {
+    let (mut driver, content) = start_with_damaged_table(&[create_write(1, 0..40)]);
+    let records = [create_write(2, 33..35), create_trim(3, 33..35)];
+    commit_record(&mut driver, &records[0]);
+    let content = content.apply_records(&records);
+    catch_up_region(&mut driver, &content, Lsn(2));
+    driver.resolve_future(driver.store.read_versions(REPLICA, 33..35, ALL_STAMPS)).unwrap();
+    assert!(read_blocks(&mut driver, 33..35).unwrap() == content.head.read_blocks(33..35));
+    assert_eq!(read_blocks(&mut driver, 32..33), Err(ReadError::Damaged { blocks: 32..33 }));
+}
+
+#[test]
+fn read_in_every_view_each_block_that_a_proof_can_read() {
+    crate::check_seeds(60, |seed| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut records = vec![create_write(1, 0..40)];
+        records.extend((2..rng.random_range(2..12)).map(|lsn| generate_record(&mut rng, lsn)));
+        let (mut driver, mut content) = start_with_damaged_table(&records);
+        for _ in 0..60 {
+            let watermark = content.applied.lsn;
+            let record = generate_record(&mut rng, watermark.next().0);
+            content = content.apply_records(std::slice::from_ref(&record));
+            match rng.random_bool(0.4) {
+                true => catch_up_region(&mut driver, &content, watermark),
+                false => commit_record(&mut driver, &record),
+            }
+            (0..24).for_each(|block| verify_views(&mut driver, &content, block));
+        }
+    });
+}
+
+fn verify_views(driver: &mut Driver, content: &Content, block: u64) {
+    let is_lost = driver.resolve_future(driver.store.read_versions(REPLICA, block..block + 1, ALL_STAMPS)).is_err();
+    for snapshot in content.snapshots.keys().copied().map(Some).chain([None]) {
+        let expected = content.find_image(snapshot).unwrap().read_blocks(block..block + 1);
+        match driver.resolve_future(driver.store.read_blocks_at(REPLICA, snapshot, block..block + 1)) {
+            Ok(payload) => assert!(payload == expected, "block={block} of snapshot={snapshot:?} differs"),
+            Err(_) => assert!(is_lost, "only snapshot={snapshot:?} has lost block={block}"),
+        }
+    }
+}
