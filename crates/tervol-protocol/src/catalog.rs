@@ -53,44 +53,61 @@ impl SnapshotId {
 }
 
 /// The last LSN of a layer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub struct LayerId(pub Lsn);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Snapshot {
+    #[n(0)]
     pub id: SnapshotId,
     /// The LSN of the record that created it.
+    #[n(1)]
     pub lsn: Lsn,
+    #[n(2)]
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 struct Layer {
+    #[n(0)]
     parent: Option<LayerId>,
     /// `None` for the head, and for a deleted snapshot that still has two children.
+    #[n(1)]
     snapshot: Option<Snapshot>,
 }
 
 /// The LSNs `first..=last`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 struct Interval {
+    #[n(0)]
     first: Lsn,
+    #[n(1)]
     last: Lsn,
+    #[n(2)]
     layer: LayerId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotCatalog {
+    #[n(0)]
     layers: BTreeMap<LayerId, Layer>,
     /// Ascending and disjoint. The last one belongs to the head and has no end.
+    #[n(1)]
     intervals: Vec<Interval>,
 }
 
 /// The stamps that a snapshot or the head can read, as ascending and disjoint inclusive ranges.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub struct StampSet(Vec<(Lsn, Lsn)>);
 
 impl StampSet {
+    /// `ranges` holds the first and the last stamp of each range.
+    pub fn from_ranges(ranges: Vec<(Lsn, Lsn)>) -> Self {
+        Self(ranges)
+    }
+
     pub fn contains(&self, stamp: Lsn) -> bool {
         self.0.get(self.0.partition_point(|(_, last)| *last < stamp)).is_some_and(|(first, _)| *first <= stamp)
     }
@@ -116,6 +133,19 @@ impl Default for SnapshotCatalog {
 }
 
 impl SnapshotCatalog {
+    /// Takes the ID, the parent and the snapshot of each layer. The caller must check [`Self::is_well_formed`].
+    pub fn from_layers(
+        layers: impl Iterator<Item = (LayerId, Option<LayerId>, Option<Snapshot>)>,
+        intervals: impl Iterator<Item = (RangeInclusive<Lsn>, LayerId)>,
+    ) -> Self {
+        Self {
+            layers: layers.map(|(id, parent, snapshot)| (id, Layer { parent, snapshot })).collect(),
+            intervals: intervals
+                .map(|(lsns, layer)| Interval { first: *lsns.start(), last: *lsns.end(), layer })
+                .collect(),
+        }
+    }
+
     /// Returns the catalog of a new clone that keeps `image`.
     pub fn from_image(image: Snapshot) -> Self {
         let mut catalog = Self::default();

@@ -35,6 +35,28 @@ pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+/// Encodes an `Arc` as its content.
+pub mod shared {
+    use std::sync::Arc;
+
+    use minicbor::{Decode, Decoder, Encode, Encoder};
+
+    pub fn encode<C, T: Encode<C>, W: minicbor::encode::Write>(
+        value: &Arc<T>,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        T::encode(value, encoder, context)
+    }
+
+    pub fn decode<'b, C, T: Decode<'b, C>>(
+        decoder: &mut Decoder<'b>,
+        context: &mut C,
+    ) -> Result<Arc<T>, minicbor::decode::Error> {
+        decoder.decode_with(context).map(Arc::new)
+    }
+}
+
 /// Encodes an `EnumMap` as a CBOR map. Decoding skips an unknown key, and gives an absent one the default value.
 pub(crate) mod enum_map_entries {
     use enum_map::{EnumArray, EnumMap};

@@ -91,10 +91,13 @@ impl Record {
 }
 
 /// The replicated state of a volume other than its blocks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeState {
+    #[n(0)]
     pub size_bytes: u64,
+    #[n(1)]
     pub attachment_generation: AttachmentGeneration,
+    #[cbor(n(2), with = "crate::encoding::shared")]
     pub catalog: Arc<SnapshotCatalog>,
 }
 
@@ -116,28 +119,38 @@ impl VolumeState {
 }
 
 /// Replica state that is durable as soon as its WAL entry is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaHeader {
+    #[n(0)]
     pub cluster_id: crate::ClusterId,
+    #[n(1)]
     pub volume_id: VolumeId,
+    #[n(2)]
     pub volume_name: String,
     /// Messages of lower epochs are refused.
+    #[n(3)]
     pub sealed_epoch: Epoch,
     /// The last epoch whose primary this replica's log was matched with.
+    #[n(4)]
     pub matched_epoch: Epoch,
     /// The replica may lack records that it acknowledged. It does not vote, and its next proof reads all its data.
+    #[n(5)]
     pub is_suspect: bool,
     /// That of the last config that the replica has applied.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(6)]
     pub config_position: crate::TimelinePosition,
     /// As of `config_position`.
     #[serde(default, deserialize_with = "crate::decode_since_version_4")]
+    #[n(7)]
     pub has_unfinished_import: bool,
     /// As of `config_position`. `None` if the replica has applied no config since server format 3.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    #[n(8)]
     pub membership: Option<Box<StoredMembership>>,
     /// The first known position of each recent epoch of the log, ascending. No epoch between two entries has a record.
     #[serde(default, deserialize_with = "crate::decode_since_version_5")]
+    #[n(9)]
     pub epoch_starts: Vec<Position>,
 }
 
@@ -156,23 +169,29 @@ pub struct StoredMembership {
 
 /// Regions before `end_region`, from the end of the previous entry on, hold every block whose stamp on the
 /// primary is at most `lsn`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Watermark {
+    #[n(0)]
     pub end_region: u64,
+    #[n(1)]
     pub lsn: Lsn,
 }
 
 /// Which blocks a replica holds. Durable only through a checkpoint, which flushes those blocks first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Coverage {
     /// The rebuild session that last reset the replica.
+    #[n(0)]
     pub session: Session,
     /// The watermark of all regions before this one is the applied LSN.
+    #[n(1)]
     pub verified_region: u64,
     /// Ascending by `end_region`; applies from `verified_region` on. Regions after the last entry have watermark 0.
     /// Entries after the first that reaches `END_REGION` are a second such list, for data that is copied but not proved.
+    #[n(2)]
     pub watermarks: Vec<Watermark>,
     /// The replica passed its proof, or was created with the volume.
+    #[n(3)]
     pub is_complete: bool,
 }
 

@@ -21,3 +21,12 @@ pub struct TimelinePosition {
     #[n(1)]
     pub timeline_id: TimelineId,
 }
+
+/// The newest change of a cluster's controller state that a server has acted on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct ControllerPosition {
+    #[n(0)]
+    pub cluster_id: crate::ClusterId,
+    #[n(1)]
+    pub position: TimelinePosition,
+}

@@ -11,8 +11,9 @@ use crate::file_name::FileName;
 use crate::geometry::{Address, Extent};
 use crate::index::{IndexUpdate, IndexWriter};
 use crate::io::{HolePuncher, Io, IoClass, OpenFiles};
-use crate::manifest::{ManifestContent, ManifestEntry, ManifestWriter};
+use crate::manifest::{ManifestContent, ManifestEntry, ManifestWriter, StoredCheckpoint};
 use crate::map::MapBudget;
+use crate::metadata::ReplicaMetadata;
 use crate::options::StoreOptions;
 use crate::replica::{DiskReplica, Reader, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
@@ -151,7 +152,7 @@ impl Checkpointer {
         let last_entry = self.wal.get_status().get_last_entry();
         let (metadata, update, dirty_addresses, (reset_count, end_sequence)) = replica.update_state(|state| {
             state.checkpoint.start_checkpoint(state.metadata.coverage == coverage);
-            let metadata = Box::new(state.build_checkpoint_metadata(coverage));
+            let metadata = ReplicaMetadata { coverage, ..state.metadata.clone() };
             let update = IndexUpdate::capture(state, self.options.index_rewrite_bytes, &self.map_budget);
             (
                 metadata,
@@ -177,17 +178,15 @@ impl Checkpointer {
         };
         let ((), index) = futures::join!(write_data, self.index_writer.write_index_update(replica, update));
         let (extent, referenced_generations) = (index.extent, index.list_referenced_generations());
-        let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(metadata, extent) };
+        let checkpoint =
+            StoredCheckpoint { metadata, index_extent: extent, covered_snapshot_lsns, cloned_snapshot_lsns };
+        let entry = ManifestEntry { last_entry, content: ManifestContent::Checkpoint(Box::new(checkpoint)) };
         self.manifest.reserve_entry(replica, &entry).await;
         if replica.is_deleted() {
             return;
         }
 
-        self.manifest.modify_manifest(|manifest| {
-            manifest.replicas.insert(replica.id, entry);
-            manifest.covered_snapshot_lsns.insert(replica.id, covered_snapshot_lsns);
-            manifest.cloned_snapshot_lsns.insert(replica.id, cloned_snapshot_lsns);
-        });
+        self.manifest.modify_manifest(|manifest| manifest.replicas.insert(replica.id, entry));
         let (old_extent, switch_sequence) = replica.update_state(|state| {
             state.checkpoint.finish_checkpoint();
             (index.install(state), state.operations.get_end_sequence())

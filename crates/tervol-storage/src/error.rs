@@ -21,8 +21,8 @@ pub enum StoreError {
     DirectoryLocked { path: PathBuf },
     #[error("{operation} failed on file={}: {source}", file.map_or(".".to_owned(), |file| file.to_string()))]
     Io { operation: &'static str, file: Option<FileName>, source: io::Error },
-    #[error("file={file} has format_version={format_version}, but this build supports only 1 to {supported_version}")]
-    UnsupportedVersion { file: FileName, format_version: u32, supported_version: u32 },
+    #[error("file={file} has format_version={format_version}, but this build supports only 1, 5 and 6")]
+    UnsupportedVersion { file: FileName, format_version: u32 },
     #[error("no manifest copy is intact (manifest.0: {}; manifest.1: {})", .causes[0], .causes[1])]
     DamagedManifest { causes: [FormatError; 2] },
     #[error("wal_bytes={wal_bytes} is not a multiple of 4096 in allowed_bytes={allowed_bytes:?}")]

@@ -1,6 +1,7 @@
 //! The envelope of every on-disk structure: magic, version, length and checksums.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
+use minicbor::{Decode, Encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
@@ -8,11 +9,36 @@ use tervol_protocol::compute_checksum;
 use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
 
-/// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
-pub(crate) const FORMAT_VERSION: u32 = 5;
-/// Its frames lack the [`FrameChecksum`]s, and otherwise equal those of version 2.
-const OLDEST_FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_SIZE: usize = 20;
+
+/// The version of the server directory that the writer of a frame used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct FormatVersion(pub u32);
+
+impl FormatVersion {
+    /// Its references to frames lack the [`FrameChecksum`]s.
+    pub const V1: Self = Self(1);
+    pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
+    /// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
+    pub const CURRENT: Self = Self::V6;
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::CURRENT
+    }
+}
+
+pub(crate) struct FrameHeader {
+    pub version: FormatVersion,
+    pub body_size: usize,
+    body_checksum: u32,
+}
+
+/// Decodes the body of a frame of any supported version. The module `migration` provides these functions.
+pub(crate) type BodyDecoder<T> = fn(FormatVersion, &[u8]) -> Result<T, FormatError>;
 
 /// Where a frame belongs. The salt is checksummed but not stored, so a misdirected frame is invalid.
 #[derive(Clone, Copy)]
@@ -33,14 +59,14 @@ impl FrameKey {
     pub fn write_header(&self, frame: &mut [u8]) {
         let (header, body) = frame.split_at_mut(HEADER_SIZE);
         let body_length = u32::try_from(body.len()).expect("a frame is smaller than 4 GiB");
-        let fields = [u32::from_le_bytes(self.magic), FORMAT_VERSION, body_length, compute_checksum(body)];
+        let fields = [u32::from_le_bytes(self.magic), FormatVersion::CURRENT.0, body_length, compute_checksum(body)];
         header[..16].copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
         let header_checksum = self.compute_header_checksum(header);
         header[16..].copy_from_slice(&header_checksum.to_le_bytes());
     }
 
-    /// Returns the body length and the body checksum of the frame at the start of `bytes`.
-    pub fn parse_header(&self, bytes: &[u8]) -> Result<(usize, u32), FormatError> {
+    /// Returns the header of the frame at the start of `bytes`.
+    pub fn parse_header(&self, bytes: &[u8]) -> Result<FrameHeader, FormatError> {
         let (fields, _) = bytes.get(..HEADER_SIZE).ok_or(FormatError::Truncated)?.as_chunks();
         let [magic, format_version, body_length, body_checksum, header_checksum] =
             std::array::from_fn(|index| u32::from_le_bytes(fields[index]));
@@ -50,39 +76,46 @@ impl FrameKey {
         }
         // The checksum comes first, so that a bit flip is not mistaken for another version.
         compare_checksums(header_checksum, self.compute_header_checksum(bytes))?;
-        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
+        let version = FormatVersion(format_version);
+        if !(FormatVersion::V1..=FormatVersion::CURRENT).contains(&version) {
             return Err(FormatError::Version { format_version });
         }
-        Ok((body_length as usize, body_checksum))
+        Ok(FrameHeader { version, body_size: body_length as usize, body_checksum })
     }
 
-    pub fn parse_body<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], FormatError> {
-        let (body_length, checksum) = self.parse_header(bytes)?;
-        let body = bytes[HEADER_SIZE..].get(..body_length).ok_or(FormatError::Truncated)?;
-        compare_checksums(checksum, compute_checksum(body))?;
-        Ok(body)
+    /// Returns the version and the body of the frame at the start of `bytes`.
+    pub fn parse_frame<'a>(&self, bytes: &'a [u8]) -> Result<(FormatVersion, &'a [u8]), FormatError> {
+        let header = self.parse_header(bytes)?;
+        let body = bytes[HEADER_SIZE..].get(..header.body_size).ok_or(FormatError::Truncated)?;
+        compare_checksums(header.body_checksum, compute_checksum(body))?;
+        Ok((header.version, body))
     }
 
-    /// Like [`Self::parse_body`] for a frame whose reference has `expected_checksum`.
+    /// Like [`Self::parse_frame`] for a frame whose reference has `expected_checksum`.
     pub fn parse_current_body<'a>(
         &self,
         bytes: &'a [u8],
         expected_checksum: FrameChecksum,
     ) -> Result<&'a [u8], FormatError> {
-        let body = self.parse_body(bytes)?;
+        let (_, body) = self.parse_frame(bytes)?;
         expected_checksum.verify_checksum(FrameChecksum::from_body(body))?;
         Ok(body)
     }
 
-    /// Returns an aligned frame, padded to whole pages.
-    pub fn encode(&self, value: &impl Serialize) -> Bytes {
-        let padded_size = get_padded_size(compute_encoded_size(value));
+    /// Returns an aligned frame with `body`, padded to whole pages.
+    pub fn build_frame(&self, body: &[u8]) -> Bytes {
+        let padded_size = get_padded_size(body.len());
         let mut buffer = allocate_buffer(padded_size);
         buffer.put_bytes(0, HEADER_SIZE);
-        postcard::to_io(value, (&mut buffer).writer()).expect("encoding to memory succeeds");
+        buffer.put_slice(body);
         self.write_header(&mut buffer);
         buffer.resize(padded_size, 0);
         buffer.freeze()
+    }
+
+    /// Like [`Self::build_frame`] for the compact encoding of `value`.
+    pub fn encode(&self, value: &impl Serialize) -> Bytes {
+        self.build_frame(&postcard::to_stdvec(value).expect("encoding to memory succeeds"))
     }
 
     /// Like [`Self::encode`] for a frame of at most `max_size` that is dropped after one transfer.
@@ -96,13 +129,17 @@ impl FrameKey {
     }
 
     /// Returns the value at the start of `bytes` and the padded size of its frame.
-    pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<(T, usize), FormatError> {
-        let body = self.parse_body(bytes)?;
-        let format_version = (&bytes[4..]).get_u32_le();
-        // A replica header gained fields in versions 3 and 4, together with versions 4 and 5 of the controller's directory.
-        let controller_version = format_version.max(2) + 1;
-        let value = tervol_protocol::decode_stored(body, controller_version).map_err(|_| FormatError::Malformed)?;
-        Ok((value, get_padded_size(body.len())))
+    pub fn decode<T>(&self, bytes: &[u8], decode_body: BodyDecoder<T>) -> Result<(T, usize), FormatError> {
+        let (version, body) = self.parse_frame(bytes)?;
+        Ok((decode_body(version, body)?, get_padded_size(body.len())))
+    }
+}
+
+/// Decodes all of `body` from the compact encoding.
+pub(crate) fn decode_compact<T: DeserializeOwned>(body: &[u8]) -> Result<T, FormatError> {
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(FormatError::Malformed),
     }
 }
 
@@ -120,8 +157,9 @@ pub(crate) fn get_padded_size(body_size: usize) -> usize {
 
 /// What a reference to a frame stores about its body. An earlier frame at the same location has the same salt, so only
 /// this detects a dropped or late write. The default is unknown, and matches every body.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
-pub(crate) struct FrameChecksum([u8; 4]);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct FrameChecksum(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 4]);
 
 impl FrameChecksum {
     pub const UNKNOWN: Self = Self([0; 4]);

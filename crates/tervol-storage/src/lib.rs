@@ -10,6 +10,7 @@
 //! | `store` | [`Store`] | The public interface |
 //! | `recovery` | `LoadedStore` | Formatting, and the start from checkpoints and the WAL |
 //! | `engine` | `Engine` | Builds the components below, and runs their periodic tasks |
+//! | `migration` | | Decodes and converts the formats of earlier releases |
 //! | `maintenance` | `MapLimiter`, `MetadataScrubber` | Memory limits and scrubs of the block maps |
 //! | `clone` | `Cloner`, `Pruner` | Sharing, flattening and pruning |
 //! | `lifecycle` | `Lifecycle` | Creation, quarantine and deletion of replicas |
@@ -48,6 +49,7 @@ mod map;
 mod memory;
 mod merge;
 mod metadata;
+mod migration;
 mod options;
 mod read;
 mod reclamation;

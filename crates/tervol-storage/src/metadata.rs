@@ -2,32 +2,51 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tervol_protocol::{Coverage, Lsn, Position, ReplicaHeader, ReplicaId, StampSet, VolumeState, Watermark};
+use minicbor::{Decode, Encode};
+use tervol_protocol::{Coverage, Position, ReplicaHeader, ReplicaId, StampSet, VolumeState};
 
-/// Marks the stored coverage of a quarantined replica. It covers no region, so no rebuild produces it.
-const QUARANTINE_WATERMARK: Watermark = Watermark { end_region: 0, lsn: Lsn(0) };
+/// Whether the block map of a replica can be trusted. See `lifecycle::quarantine`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) enum ReplicaCondition {
+    #[default]
+    #[n(0)]
+    Intact,
+    /// The block map was recovered only in part. The coverage is empty, and the header is suspect.
+    #[n(1)]
+    Quarantined,
+}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct CloneSource {
     /// The `id` of the source.
+    #[n(0)]
     pub id: ReplicaId,
     /// The stamps of the cloned snapshot.
+    #[cbor(n(1), with = "tervol_protocol::encoding::shared")]
     pub stamps: Arc<StampSet>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct ReplicaMetadata {
     /// The ID that callers use.
+    #[n(0)]
     pub(crate) replica_id: ReplicaId,
 
+    #[n(1)]
     pub(crate) header: ReplicaHeader,
+    #[n(2)]
     pub(crate) coverage: Coverage,
+    #[n(3)]
     pub(crate) applied: Position,
+    #[n(4)]
     pub(crate) volume_state: VolumeState,
+    #[n(5)]
     pub(crate) source: Option<CloneSource>,
     /// The replica was deleted, but its clones still read its files.
+    #[n(6)]
     pub(crate) is_retired: bool,
+    #[n(7)]
+    pub(crate) condition: ReplicaCondition,
 }
 
 impl ReplicaMetadata {
@@ -38,13 +57,5 @@ impl ReplicaMetadata {
     pub(crate) fn is_member_of_at_most(&self, member_count: usize) -> bool {
         let member_ids = self.header.membership.as_ref().map(|membership| &membership.member_ids);
         !self.is_retired && member_ids.is_some_and(|ids| ids.len() <= member_count && ids.contains(&self.replica_id))
-    }
-
-    pub(crate) fn has_quarantine_mark(&self) -> bool {
-        self.coverage.watermarks == [QUARANTINE_WATERMARK]
-    }
-
-    pub(crate) fn set_quarantine_mark(&mut self) {
-        self.coverage = Coverage { watermarks: vec![QUARANTINE_WATERMARK], ..Coverage::default() };
     }
 }

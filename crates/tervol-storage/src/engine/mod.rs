@@ -15,6 +15,7 @@ use crate::maintenance::{FrameRecoverer, MapLimiter, MetadataScrubber};
 use crate::manifest::{Manifest, ManifestWriter};
 use crate::map::MapBudget;
 use crate::merge::{TableMerger, VersionMerger};
+use crate::migration;
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
 use crate::reclamation::{Compactor, Reclaimer, SpaceMeter};
@@ -53,7 +54,7 @@ impl Engine {
     /// `content` is the stored manifest.
     pub fn new(runtime: Rc<Runtime>, disk: DiskQueue, options: StoreOptions, content: Manifest) -> Self {
         let context = create_context(runtime, disk, options, &content);
-        let index_reader = IndexReader::new(&context);
+        let index_reader = IndexReader::new(&context, migration::decode_index_items);
         let groups = GroupCache::new(&context, index_reader.clone());
         let index_writer = IndexWriter::new(&context, index_reader.clone(), groups.clone());
         let reader = BlockReader::new(&context, groups.clone());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Engine;
 use crate::context::StoreContext;
+use crate::migration::convert_indexes;
 use crate::runtime::TICK_INTERVAL;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,6 +20,7 @@ pub(crate) fn spawn_periodic_tasks(engine: &Rc<Engine>) {
     runtime.spawn_task(run_maintenance(engine.clone()));
     runtime.spawn_task(engine.pruner.clone().run_clone_maintenance());
     runtime.spawn_task(run_map_monitor(engine.clone()));
+    runtime.spawn_task(convert_indexes(engine.context.clone(), engine.checkpointer.clone()));
 }
 
 async fn run_space_monitor(engine: Rc<Engine>) {

@@ -11,7 +11,7 @@ mod rewrite;
 mod salvage;
 mod writer;
 
-pub(crate) use self::format::IndexFile;
+pub(crate) use self::format::{IndexFile, IndexItem};
 pub(crate) use self::group_cache::GroupCache;
 pub(crate) use self::reader::IndexReader;
 pub(crate) use self::writer::{IndexUpdate, IndexWriter};

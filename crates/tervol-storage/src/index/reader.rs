@@ -11,7 +11,7 @@ use super::format::{IndexFile, IndexItem};
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::error::{FormatError, MAX_READ_ATTEMPT_COUNT};
-use crate::frame::{FrameChecksum, FrameKey, FrameLocation};
+use crate::frame::{BodyDecoder, FrameChecksum, FrameKey, FrameLocation};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::replica::{DiskReplica, IndexExtent, PendingRecord, ReplicaState};
@@ -21,12 +21,13 @@ const READ_AHEAD_BYTES: u64 = 4 << 20;
 pub(crate) struct IndexReader {
     disk_id: DiskId,
     io: Rc<Io>,
+    decode_items: BodyDecoder<Vec<IndexItem>>,
 }
 
 impl IndexReader {
-    pub fn new(context: &StoreContext) -> Rc<Self> {
+    pub fn new(context: &StoreContext, decode_items: BodyDecoder<Vec<IndexItem>>) -> Rc<Self> {
         let StoreContext { disk_id, io, .. } = context.clone();
-        Rc::new(Self { disk_id, io })
+        Rc::new(Self { disk_id, io, decode_items })
     }
 
     pub fn get_index_file(&self, replica: &DiskReplica) -> IndexFile {
@@ -96,8 +97,8 @@ impl IndexReader {
         let mut start = 0;
         while offset < extent.length {
             let read_offset = offset + (buffer.len() - start) as u64;
-            let size = match extent.get_key(self.disk_id, replica_id, offset).decode::<Vec<IndexItem>>(&buffer[start..])
-            {
+            let key = extent.get_key(self.disk_id, replica_id, offset);
+            let size = match key.decode(&buffer[start..], self.decode_items) {
                 Ok((items, frame_size)) if items.iter().all(|item| item.is_well_formed(extent)) => {
                     items.into_iter().for_each(|item| visit_item(offset, item));
                     checksum = checksum.append_frame(&buffer[start..]);

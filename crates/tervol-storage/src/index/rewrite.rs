@@ -42,6 +42,7 @@ pub(crate) struct StoredFrames {
 
 impl IndexRewrite {
     pub fn capture(state: &mut ReplicaState) -> Self {
+        let is_quarantined = state.is_quarantined();
         let (map, old_generation) = (&mut state.map, state.index_extent.generation);
         let used_units = map.allocator.list_used_units();
         let groups = map.iter_groups(0..END_GROUP).map(|(index, group)| (index, group.summary, group.history.clone()));
@@ -50,7 +51,7 @@ impl IndexRewrite {
             layers: map.get_layers().values().cloned().collect(),
             allocated_regions: map.get_allocated_regions().clone(),
             used_units,
-            frame_references: map.iter_frame_references(old_generation).filter(|_| !state.is_quarantined).collect(),
+            frame_references: map.iter_frame_references(old_generation).filter(|_| !is_quarantined).collect(),
             old_generation,
             free_slots: map.allocator.get_free_slots().clone(),
             tail_change_count: map.get_tail_change_count(),
@@ -209,7 +210,7 @@ impl IndexWriter {
             let Some(group) = state.map.find_group(index).filter(|group| group.history.frame.is_some()) else {
                 return false;
             };
-            let is_awaited = self.map_budget.is_exhausted() || state.is_quarantined;
+            let is_awaited = self.map_budget.is_exhausted() || state.is_quarantined();
             !state.is_deleted && (cause != FormatError::Unreadable || group.content.is_some() || is_awaited)
         });
         if should_replace {

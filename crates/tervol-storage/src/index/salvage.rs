@@ -34,7 +34,7 @@ impl IndexReader {
         let header = self.read_index_range(file, offset..offset + HEADER_SIZE as u64, IoClass::Guest).await?;
         (first_index..END_GROUP).find_map(|index| {
             let key = file.get_group_key(index, FrameLocation { offset, ..Default::default() });
-            let (body_length, _) = key.parse_header(&header).ok()?;
+            let body_length = key.parse_header(&header).ok()?.body_size;
             let length = u32::try_from(HEADER_SIZE + body_length).ok()?;
             Some((index, FrameLocation { offset, length, ..Default::default() }))
         })

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tervol_protocol::Lsn;
 
 use super::Lifecycle;
-use crate::metadata::{CloneSource, ReplicaMetadata};
+use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::replica::{DiskReplica, ReplicaState};
 
 impl Lifecycle {
@@ -44,7 +44,11 @@ impl Lifecycle {
     fn create_successor(self: &Rc<Self>, replica: Rc<DiskReplica>, source: Option<CloneSource>) -> Rc<DiskReplica> {
         let is_content_kept = source.is_some();
         tracing::warn!(replica_id = %replica.id, is_content_kept, "replacing a quarantined replica");
-        let metadata = ReplicaMetadata { source, ..replica.read_state(|state| state.metadata.clone()) };
+        let metadata = ReplicaMetadata {
+            source,
+            condition: ReplicaCondition::Intact,
+            ..replica.read_state(|state| state.metadata.clone())
+        };
         let public_id = metadata.replica_id;
         self.replicas.hide_replica(&replica);
         self.create_replica(metadata);
@@ -71,7 +75,7 @@ impl Lifecycle {
     async fn rewrite_quarantined_index(&self, replica: &Rc<DiskReplica>) {
         let generation = replica.get_index_extent().generation;
         let is_due = |state: &ReplicaState| {
-            state.is_quarantined && !state.is_deleted && state.index_extent.generation == generation
+            state.is_quarantined() && !state.is_deleted && state.index_extent.generation == generation
         };
         while replica.read_state(is_due) {
             self.checkpointer.request_index_rewrite(replica).await;

@@ -69,7 +69,7 @@ impl FrameRecoverer {
             let (index, frame) =
                 groups.find_map(|(index, frames)| Some((index, frames.last().copied().filter(is_due)?)))?;
             // The map of a quarantined replica may lack a table page that has replaced one of the frame.
-            (!state.is_deleted && !state.is_quarantined).then_some((*index, frame))
+            (!state.is_deleted && !state.is_quarantined()).then_some((*index, frame))
         })
     }
 

@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tervol_protocol::{BootId, DiskId, ReplicaId, VolumeId};
+use minicbor::{Decode, Encode};
+use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
+use tervol_protocol::{BootId, ControllerPosition, DiskId, Lsn, ReplicaId, VolumeId};
 
 pub(crate) use self::writer::ManifestWriter;
 use crate::disk::{DiskQueue, PAGE_BYTES, PAGE_SIZE};
 use crate::error::{FormatError, StoreError};
 use crate::file_name::FileName;
-use crate::frame::{FORMAT_VERSION, FrameChecksum, FrameKey, get_padded_size};
+use crate::frame::{BodyDecoder, FormatVersion, FrameKey, get_padded_size};
 use crate::metadata::ReplicaMetadata;
 use crate::replica::IndexExtent;
 use crate::wal::{EntryId, WalStatus};
@@ -26,72 +27,106 @@ pub(crate) const SLACK_SIZE: usize = 16 << 10;
 const MAX_BODY_SIZE: usize = 256 << 20;
 const MAX_BOOT_ID_COUNT: usize = 64;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Manifest {
     /// Increases with every write; the intact copy with the highest value is current.
+    #[n(0)]
     pub sequence: u64,
+    #[n(1)]
     pub disk_id: DiskId,
     /// One per boot generation, newest first.
+    #[n(2)]
     pub recent_boot_ids: Vec<BootId>,
+    #[n(3)]
     pub wal_bytes: u64,
     /// Replay starts here.
+    #[n(4)]
     pub wal_tail: u64,
     /// Ascending and not empty. The last one belongs to the latest boot.
+    #[n(5)]
     pub wal_segments: Vec<WalSegment>,
+    #[n(6)]
     pub replicas: BTreeMap<ReplicaId, ManifestEntry>,
     /// Like a deletion, a retirement must be durable before the checkpoint of a new replica with the same public ID.
+    #[n(7)]
     pub retired_ids: BTreeSet<ReplicaId>,
-    /// For the checkpoints that have any, the snapshots whose clones may trust all restoration marks.
-    #[serde(deserialize_with = "decode_optional_suffix")]
-    pub covered_snapshot_lsns: BTreeMap<ReplicaId, BTreeSet<tervol_protocol::Lsn>>,
-    /// The stored form of each `IndexExtent::log_checksum`.
-    #[serde(deserialize_with = "decode_optional_suffix")]
-    log_checksums: BTreeMap<ReplicaId, FrameChecksum>,
-    /// For the checkpoints that have any, the snapshots whose versions their table pages keep for clones.
-    #[serde(deserialize_with = "decode_optional_suffix")]
-    pub cloned_snapshot_lsns: BTreeMap<ReplicaId, BTreeSet<tervol_protocol::Lsn>>,
-    #[serde(deserialize_with = "decode_optional_suffix")]
+    #[n(8)]
     pub scrub_position: ScrubPosition,
+    #[n(9)]
+    pub controller_record: Option<ControllerRecord>,
+}
+
+/// The last [`ControllerPosition`] that the server has stored.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct ControllerRecord {
+    /// Its WAL entry. Replay skips the positions up to this one.
+    #[n(0)]
+    pub entry_id: EntryId,
+    #[n(1)]
+    pub position: ControllerPosition,
 }
 
 /// The next region that the scrub reads. It visits the replicas cyclically, in the order of their volume IDs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct ScrubPosition {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
     pub region: u64,
 }
 
-/// A manifest of an earlier build ends before this field.
-fn decode_optional_suffix<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
 /// The batches that one boot wrote.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct WalSegment {
+    #[n(0)]
     pub boot_generation: u64,
     /// Known to be durable. The last segment may continue past the end.
+    #[n(1)]
     pub positions: Range<u64>,
     /// The boot found the WAL damaged, which made every replica suspect.
+    #[n(2)]
     pub follows_damage: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct ManifestEntry {
     /// Replay skips the replica's WAL entries up to this one.
+    #[n(0)]
     pub last_entry: EntryId,
+    #[n(1)]
     pub content: ManifestContent,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) enum ManifestContent {
-    Checkpoint(Box<ReplicaMetadata>, IndexExtent),
+    #[n(0)]
+    Checkpoint(#[n(0)] Box<StoredCheckpoint>),
     /// Kept until the tail reaches `expiry_position`, so that replay never recreates the replica.
+    #[n(1)]
     Deleted {
+        #[n(0)]
         expiry_position: Option<u64>,
     },
+}
+
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(crate) struct StoredCheckpoint {
+    #[n(0)]
+    pub metadata: ReplicaMetadata,
+    #[n(1)]
+    pub index_extent: IndexExtent,
+    /// The snapshots whose clones may trust all restoration marks.
+    #[n(2)]
+    pub covered_snapshot_lsns: BTreeSet<Lsn>,
+    /// The snapshots whose versions the table pages keep for clones.
+    #[n(3)]
+    pub cloned_snapshot_lsns: BTreeSet<Lsn>,
+}
+
+impl StoredCheckpoint {
+    fn is_well_formed(&self) -> bool {
+        self.metadata.is_well_formed() && self.index_extent.is_well_formed()
+    }
 }
 
 impl Manifest {
@@ -106,10 +141,8 @@ impl Manifest {
             wal_segments,
             replicas: BTreeMap::new(),
             retired_ids: BTreeSet::new(),
-            covered_snapshot_lsns: BTreeMap::new(),
-            log_checksums: BTreeMap::new(),
-            cloned_snapshot_lsns: BTreeMap::new(),
             scrub_position: ScrubPosition::default(),
+            controller_record: None,
         }
     }
 
@@ -138,22 +171,7 @@ impl Manifest {
 
     pub fn encode_next_version(&mut self) -> Bytes {
         self.sequence += 1;
-        for snapshot_lsns in [&mut self.covered_snapshot_lsns, &mut self.cloned_snapshot_lsns] {
-            snapshot_lsns.retain(|replica_id, lsns| {
-                let content = self.replicas.get(replica_id).map(|entry| &entry.content);
-                matches!(content, Some(ManifestContent::Checkpoint(..))) && !lsns.is_empty()
-            });
-        }
-        self.log_checksums =
-            self.iter_extents_mut().map(|(replica_id, extent)| (replica_id, extent.log_checksum)).collect();
-        KEY.encode(self)
-    }
-
-    fn iter_extents_mut(&mut self) -> impl Iterator<Item = (ReplicaId, &mut IndexExtent)> {
-        self.replicas.iter_mut().filter_map(|(replica_id, entry)| match &mut entry.content {
-            ManifestContent::Checkpoint(_, extent) => Some((*replica_id, extent)),
-            ManifestContent::Deleted { .. } => None,
-        })
+        KEY.build_frame(&encode_tagged(self))
     }
 
     /// Checks what recovery relies on for its arithmetic and its allocations.
@@ -162,8 +180,8 @@ impl Manifest {
         let is_aligned = |position: u64| position.is_multiple_of(PAGE_BYTES) && position < 1 << 62;
         let boot_generations = self.wal_segments.iter().map(|segment| segment.boot_generation);
         let index_generations = self.replicas.values().map(|entry| match &entry.content {
-            ManifestContent::Checkpoint(metadata, extent) if metadata.is_well_formed() && extent.is_well_formed() => {
-                extent.generation
+            ManifestContent::Checkpoint(checkpoint) if checkpoint.is_well_formed() => {
+                checkpoint.index_extent.generation
             }
             ManifestContent::Checkpoint(..) => u64::MAX,
             ManifestContent::Deleted { .. } => 0,
@@ -175,15 +193,19 @@ impl Manifest {
             && positions.last().is_some_and(|end| (self.wal_tail..=self.wal_tail + self.wal_bytes).contains(&end))
     }
 
-    async fn read_copy(disk: &DiskQueue, file: FileName) -> Result<Self, FormatError> {
-        let first_page = disk.read_with_retries(file, 0, PAGE_SIZE).await.map_err(|_| FormatError::Unreadable)?;
-        let (body_size, _) = KEY.parse_header(&first_page)?;
-        let bytes = disk.read_with_retries(file, 0, get_padded_size(body_size.min(MAX_BODY_SIZE))).await;
-        let (mut manifest, _) = KEY.decode::<Self>(&bytes.map_err(|_| FormatError::Unreadable)?)?;
-        let checksums = std::mem::take(&mut manifest.log_checksums);
-        for (replica_id, extent) in manifest.iter_extents_mut() {
-            extent.log_checksum = checksums.get(&replica_id).copied().unwrap_or_default();
+    /// Accepts only the current `version`.
+    pub fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, FormatError> {
+        match version {
+            FormatVersion::CURRENT => decode_tagged_exact(body).map_err(|_| FormatError::Malformed),
+            FormatVersion(format_version) => Err(FormatError::Version { format_version }),
         }
+    }
+
+    async fn read_copy(disk: &DiskQueue, file: FileName, decode_body: BodyDecoder<Self>) -> Result<Self, FormatError> {
+        let first_page = disk.read_with_retries(file, 0, PAGE_SIZE).await.map_err(|_| FormatError::Unreadable)?;
+        let body_size = KEY.parse_header(&first_page)?.body_size;
+        let bytes = disk.read_with_retries(file, 0, get_padded_size(body_size.min(MAX_BODY_SIZE))).await;
+        let (manifest, _) = KEY.decode(&bytes.map_err(|_| FormatError::Unreadable)?, decode_body)?;
         if manifest.is_consistent() { Ok(manifest) } else { Err(FormatError::Malformed) }
     }
 
@@ -193,19 +215,19 @@ impl Manifest {
     }
 
     /// Returns the current manifest and the copy that holds it. `files` may include substitutes for [`COPIES`].
-    pub async fn read(disk: &DiskQueue, files: &BTreeSet<FileName>) -> Result<(Self, FileName), StoreError> {
+    pub async fn read(
+        disk: &DiskQueue,
+        files: &BTreeSet<FileName>,
+        decode_body: BodyDecoder<Self>,
+    ) -> Result<(Self, FileName), StoreError> {
         let substitutes = files.range(FileName::Manifest { copy: 2 }..=FileName::Manifest { copy: u8::MAX });
         let mut manifests = Vec::new();
         let mut causes = Vec::new();
         for &file in COPIES.iter().chain(substitutes) {
-            match Self::read_copy(disk, file).await {
+            match Self::read_copy(disk, file, decode_body).await {
                 Ok(manifest) => manifests.push((manifest, file)),
                 Err(FormatError::Version { format_version }) => {
-                    return Err(StoreError::UnsupportedVersion {
-                        file,
-                        format_version,
-                        supported_version: FORMAT_VERSION,
-                    });
+                    return Err(StoreError::UnsupportedVersion { file, format_version });
                 }
                 Err(cause) => causes.push(cause),
             }

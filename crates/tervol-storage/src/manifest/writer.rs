@@ -1,21 +1,23 @@
 //! Holds the manifest in memory, and writes its two copies.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tervol_protocol::BootId;
+use tervol_protocol::encoding::encode_tagged;
+use tervol_protocol::{BootId, ControllerPosition};
 
-use super::{Manifest, ManifestEntry, SLACK_SIZE, ScrubPosition};
+use super::{ControllerRecord, KEY, Manifest, ManifestEntry, SLACK_SIZE, ScrubPosition};
 use crate::context::StoreContext;
 use crate::disk::{DiskOperation, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::error::StoreError;
 use crate::file_name::FileName;
-use crate::frame::{HEADER_SIZE, compute_encoded_size};
+use crate::frame::HEADER_SIZE;
 use crate::io::Io;
 use crate::replica::{DiskReplica, ReplicaRegistry};
 use crate::runtime::{RunCounter, Runtime, Signal};
-use crate::wal::Wal;
+use crate::wal::{Wal, WalEntry, WalTicket};
 use crate::write::LogWriter;
 
 pub(crate) struct ManifestWriter {
@@ -34,6 +36,8 @@ pub(crate) struct ManifestWriter {
     reserved_size: Cell<usize>,
     /// The files of the two copies. Set by [`Self::commit_boot`].
     copies: Cell<[FileName; 2]>,
+    /// The last durable controller position, if any, and then those whose WAL entries may not be durable yet.
+    controller_positions: RefCell<VecDeque<(WalTicket, ControllerPosition)>>,
 }
 
 impl ManifestWriter {
@@ -52,6 +56,7 @@ impl ManifestWriter {
             extension_lock: Default::default(),
             reserved_size: Cell::default(),
             copies: super::COPIES.into(),
+            controller_positions: RefCell::default(),
         })
     }
 
@@ -68,11 +73,35 @@ impl ManifestWriter {
         self.content.borrow().scrub_position
     }
 
+    /// The manifest gets `position` at once, so neither a checkpoint nor a later WAL entry is durable before it.
+    pub fn log_controller_position(&self, position: ControllerPosition) -> WalTicket {
+        let (ticket, _) = self.wal.push_entry(Default::default(), WalEntry::ControllerPosition(position));
+        let entry_id = self.wal.get_status().get_last_entry();
+        self.modify_manifest(|manifest| manifest.controller_record = Some(ControllerRecord { entry_id, position }));
+        self.drop_superseded_positions();
+        self.controller_positions.borrow_mut().push_back((ticket, position));
+        ticket
+    }
+
+    pub fn get_durable_controller_position(&self) -> Option<ControllerPosition> {
+        self.drop_superseded_positions();
+        let (ticket, position) = *self.controller_positions.borrow().front()?;
+        (ticket <= self.wal.get_status().durable_ticket).then_some(position)
+    }
+
+    fn drop_superseded_positions(&self) {
+        let durable_ticket = self.wal.get_status().durable_ticket;
+        let mut positions = self.controller_positions.borrow_mut();
+        let durable_count = positions.partition_point(|(ticket, _)| *ticket <= durable_ticket);
+        positions.drain(..durable_count.saturating_sub(1));
+    }
+
     /// Returns whether both copies are valid and current. One that is being written may not be.
     pub async fn verify_copies(&self) -> bool {
         let sequence = self.content.borrow().sequence;
         for file in self.copies.get() {
-            if !Manifest::read_copy(self.io.get_disk(), file).await.is_ok_and(|copy| copy.sequence >= sequence) {
+            let copy = Manifest::read_copy(self.io.get_disk(), file, Manifest::decode_body).await;
+            if !copy.is_ok_and(|copy| copy.sequence >= sequence) {
                 return false;
             }
         }
@@ -93,6 +122,8 @@ impl ManifestWriter {
         for file in [other_copy, current_copy] {
             disk.write_durably(file, 0, frame.clone()).await?;
         }
+        let record = self.content.borrow().controller_record;
+        self.controller_positions.borrow_mut().extend(record.map(|record| (WalTicket::default(), record.position)));
         copies.sort_unstable();
         self.copies.set(copies);
         self.allocated_size.set(frame.len());
@@ -126,15 +157,15 @@ impl ManifestWriter {
 
     fn encode_next_version(&self) -> Bytes {
         let frame = self.modify_manifest(Manifest::encode_next_version);
-        self.reserved_size.set(HEADER_SIZE + compute_encoded_size(&*self.content.borrow()));
+        self.reserved_size.set(HEADER_SIZE + KEY.parse_header(&frame).expect("the frame was just built").body_size);
         frame
     }
 
     /// Waits until the copies have space for `entry` apart from their slack, or `replica` is deleted. The caller must insert
     /// `entry` without a suspension. On a full disk, only its checkpoint then waits, and deletions are still committed.
     pub async fn reserve_entry(&self, replica: &DiskReplica, entry: &ManifestEntry) {
-        let old_size = self.content.borrow().replicas.get(&replica.id).map_or(0, compute_encoded_size);
-        let growth_size = compute_encoded_size(entry).saturating_sub(old_size);
+        let old_size = self.content.borrow().replicas.get(&replica.id).map_or(0, |old| encode_tagged(old).len());
+        let growth_size = encode_tagged(entry).len().saturating_sub(old_size);
         let compute_required_size =
             || (self.reserved_size.get() + growth_size).max(PAGE_SIZE).next_power_of_two() + SLACK_SIZE;
         while growth_size > 0 && !replica.is_deleted() && compute_required_size() > self.allocated_size.get() {

@@ -99,12 +99,6 @@ pub(crate) enum MapChange {
         stamp: Lsn,
         chunk: u32,
     },
-    /// The `SetPage` of format version 1.
-    SetPageWithoutChecksum {
-        stamp: Lsn,
-        first_page: u32,
-        page_count: u16,
-    },
     /// Empties the region's whole group, and makes its frame obsolete.
     ClearGroup,
     /// Replaces the table page and the deltas.
@@ -122,10 +116,7 @@ impl MapChange {
             && match self {
                 Self::InsertData(version) => version.address < END_ADDRESS,
                 Self::SetHome { chunk, .. } => *chunk < END_CHUNK,
-                Self::InsertTombstone(_)
-                | Self::SetPageWithoutChecksum { .. }
-                | Self::SetPage { .. }
-                | Self::ClearGroup => true,
+                Self::InsertTombstone(_) | Self::SetPage { .. } | Self::ClearGroup => true,
             }
     }
 
@@ -202,10 +193,6 @@ impl GroupContent {
                 return self.counts.tombstone_count += 1;
             }
             MapChange::ClearGroup => return *self = Self::default(),
-            MapChange::SetPageWithoutChecksum { stamp, first_page, page_count } => {
-                let checksum = FrameChecksum::UNKNOWN;
-                return self.apply_change(index, MapChange::SetPage { stamp, first_page, page_count, checksum });
-            }
             MapChange::SetHome { .. } | MapChange::SetPage { .. } => self.get_entry(index.into()),
         };
         if let MapChange::SetHome { stamp, chunk } = change {

@@ -17,8 +17,8 @@ use tervol_protocol::{BLOCKS_PER_REGION, LayerId, Lsn, SnapshotCatalog, Timestam
 
 pub(crate) use self::budget::MapBudget;
 pub(crate) use self::group::{
-    END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP, RegionEntry,
-    get_group, get_group_regions, get_groups, intersect_group,
+    DeltaCounts, END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP,
+    RegionEntry, get_group, get_group_regions, get_groups, intersect_group,
 };
 pub(crate) use self::replaced_frames::{FrameReference, ReplacedFrame, UNREADABLE_METADATA_TIMEOUT};
 pub(crate) use self::summary::{MapSummary, MapUpdate, are_regions_valid};

@@ -23,7 +23,7 @@ pub(crate) struct FrameReference {
     pub index: GroupIndex,
     pub generation: u64,
     pub location: FrameLocation,
-    checksum: FrameChecksum,
+    pub checksum: FrameChecksum,
 }
 
 /// A frame that no longer defines its group.

@@ -14,12 +14,12 @@ use crate::space::{AllocationSummary, FreedUnits, Gaps, UsedUnits};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MapSummary {
-    allocations: AllocationSummary,
-    garbage_regions: RoaringBitmap,
-    gap_regions: RoaringBitmap,
-    table_version_count: u64,
+    pub allocations: AllocationSummary,
+    pub garbage_regions: RoaringBitmap,
+    pub gap_regions: RoaringBitmap,
+    pub table_version_count: u64,
     /// The deltas that may have replaced another version.
-    overwrite_count: u64,
+    pub overwrite_count: u64,
 }
 
 impl MapSummary {

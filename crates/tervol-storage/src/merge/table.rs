@@ -128,7 +128,7 @@ impl MergedRegion {
 
 impl ReplicaState {
     fn can_start_merge(&self) -> bool {
-        !self.is_merging_table && !self.is_quarantined
+        !self.is_merging_table && !self.is_quarantined()
     }
 
     /// Returns whether the merge of `content` must wait. A repair supplies only this replica's live versions, so a new page

@@ -89,7 +89,7 @@ impl Reclaimer {
             let regions = state.map.list_garbage_regions();
             state.map.gaps.insert_regions(regions);
         }
-        if state.punching.is_running || state.is_quarantined {
+        if state.punching.is_running || state.is_quarantined() {
             return false;
         }
         let is_due = self.find_min_hole_page_count(state).is_some();

@@ -36,7 +36,7 @@ impl ReplicaState {
     /// No space of a quarantined replica is reclaimable.
     fn count_blocks(&self) -> MapCounts {
         let counts = self.map.count_blocks();
-        match self.is_quarantined {
+        match self.is_quarantined() {
             true => MapCounts { referenced_count: counts.referenced_count, ..MapCounts::default() },
             false => counts,
         }
@@ -168,7 +168,7 @@ impl SpaceMeter {
                         && self.runtime.get_time() - time >= self.options.get_idle_timeout() / 4
                 };
                 state.has_several_readers()
-                    && (state.is_durably_complete || state.metadata.is_retired && !state.is_quarantined)
+                    && (state.is_durably_complete || state.metadata.is_retired && !state.is_quarantined())
                     && state.last_census.start_time.is_none_or(is_outdated)
             })
         };

@@ -14,6 +14,7 @@ use crate::engine::Engine;
 use crate::error::StoreError;
 use crate::file_name::FileName;
 use crate::manifest::{ALLOWED_WAL_BYTES, COPIES, Manifest, SLACK_SIZE};
+use crate::migration::decode_manifest;
 use crate::options::StoreOptions;
 use crate::replica::ReplicaState;
 use crate::runtime::{Runtime, TaskReceiver};
@@ -33,7 +34,9 @@ pub(crate) async fn format_if_empty(disk: &DiskQueue, wal_bytes: u64, disk_id: D
     let has_content = files.iter().any(|file| file.get_replica_id().is_some())
         || (files.contains(&FileName::Wal)
             && disk.read(FileName::Wal, 0, PAGE_SIZE).await?.iter().any(|byte| *byte != 0));
-    if has_content || !matches!(Manifest::read(disk, &files).await, Err(StoreError::DamagedManifest { .. })) {
+    if has_content
+        || !matches!(Manifest::read(disk, &files, decode_manifest).await, Err(StoreError::DamagedManifest { .. }))
+    {
         return Ok(());
     }
     if !ALLOWED_WAL_BYTES.contains(&wal_bytes) || !wal_bytes.is_multiple_of(PAGE_BYTES) {
@@ -71,13 +74,13 @@ fn is_unused_index(state: &ReplicaState, file: FileName) -> bool {
     let is_referenced =
         || state.map.iter_frame_references(current_generation).any(|reference| reference.generation == generation);
     // The unread part of a quarantined replica's log may have references.
-    generation > current_generation || generation < current_generation && !state.is_quarantined && !is_referenced()
+    generation > current_generation || generation < current_generation && !state.is_quarantined() && !is_referenced()
 }
 
 impl LoadedStore {
     pub async fn load(disk: DiskQueue, options: StoreOptions) -> Result<Self, StoreError> {
         let (files, unusable_copies) = open_files(&disk).await?;
-        let (manifest, current_copy) = Manifest::read(&disk, &files).await?;
+        let (manifest, current_copy) = Manifest::read(&disk, &files, decode_manifest).await?;
         // A name with a damaged inode can be neither removed nor reused.
         let mut names = (0..=u8::MAX).map(|copy| FileName::Manifest { copy });
         let other_copy = names.find(|file| *file != current_copy && !unusable_copies.contains(file));
@@ -87,7 +90,7 @@ impl LoadedStore {
         let (runtime, task_receiver) = Runtime::new();
         let engine = Rc::new(Engine::new(runtime, disk, options, manifest.clone()));
         files.into_iter().for_each(|file| engine.context.open_files.insert_file(file));
-        let damage = recover_replicas(&engine, &manifest).await;
+        let damage = recover_replicas(&engine, &manifest).await?;
         Ok(Self { engine, task_receiver, damage, copies })
     }
 

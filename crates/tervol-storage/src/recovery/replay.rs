@@ -9,12 +9,13 @@ use tervol_protocol::{Lsn, RecordBody, ReplicaId};
 
 use crate::disk::DiskQueue;
 use crate::engine::Engine;
-use crate::error::FormatError;
+use crate::error::{FormatError, StoreError};
 use crate::file_name::FileName;
 use crate::geometry::get_region;
-use crate::manifest::{Manifest, ManifestContent, ManifestEntry, WalSegment};
+use crate::manifest::{ControllerRecord, Manifest, ManifestContent, ManifestEntry, StoredCheckpoint, WalSegment};
 use crate::map::get_group;
-use crate::metadata::CloneSource;
+use crate::metadata::{CloneSource, ReplicaCondition};
+use crate::migration::decode_wal_batch;
 use crate::replica::{DiskReplica, PendingRecord, ReplicaRegistry, ReplicaState};
 use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
 
@@ -36,7 +37,7 @@ pub(crate) enum Damage {
 }
 
 /// Fills the empty `engine` with the replicas of the stored `manifest` and the WAL. Does not change the directory.
-pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Vec<Damage> {
+pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Result<Vec<Damage>, StoreError> {
     let mut replay = Replay {
         engine,
         replicas: &engine.context.replicas,
@@ -49,8 +50,8 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Ve
         damage: Vec::new(),
         load_count: 0,
     };
-    replay.load_checkpoints().await;
-    replay.replay_wal().await;
+    replay.load_checkpoints().await?;
+    replay.replay_wal().await?;
     replay.check_log_continuity();
     replay.check_clones();
     replay.repeat_retirements();
@@ -59,7 +60,7 @@ pub(super) async fn recover_replicas(engine: &Engine, manifest: &Manifest) -> Ve
     replay.quarantine_damaged_replicas();
     replay.retire_replaced_replicas();
     replay.publish_replicas();
-    replay.damage
+    Ok(replay.damage)
 }
 
 struct Replay<'a> {
@@ -80,23 +81,27 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    async fn load_checkpoints(&mut self) {
+    async fn load_checkpoints(&mut self) -> Result<(), StoreError> {
         for (&replica_id, entry) in &self.manifest.replicas {
-            let ManifestContent::Checkpoint(metadata, index_extent) = &entry.content else { continue };
-            let mut state = ReplicaState::new((**metadata).clone());
-            state.index_extent = *index_extent;
-            state.covered_snapshot_lsns =
-                self.manifest.covered_snapshot_lsns.get(&replica_id).cloned().unwrap_or_default();
+            let ManifestContent::Checkpoint(checkpoint) = &entry.content else { continue };
+            let mut state = ReplicaState::new(checkpoint.metadata.clone());
+            state.index_extent = checkpoint.index_extent;
+            state.covered_snapshot_lsns = checkpoint.covered_snapshot_lsns.clone();
             if let Err(cause) = self.engine.index_reader.read_index_log(replica_id, &mut state).await {
-                self.damage.push(Damage::IndexLog { file: index_extent.get_file(replica_id), cause });
+                let file = checkpoint.index_extent.get_file(replica_id);
+                if let FormatError::Version { format_version } = cause {
+                    return Err(StoreError::UnsupportedVersion { file, format_version });
+                }
+                self.damage.push(Damage::IndexLog { file, cause });
                 self.damaged_ids.insert(replica_id);
             }
             let replica = self.replicas.insert_replica(replica_id, state);
-            if metadata.has_quarantine_mark() || self.damaged_ids.contains(&replica_id) {
+            if replica.is_quarantined() || self.damaged_ids.contains(&replica_id) {
                 replica.modify_state(|state| state.start_quarantine());
             }
         }
         self.link_clones(|_| true);
+        Ok(())
     }
 
     /// Yields `replica` and its sources. Ends after more elements than there are replicas if the chain has a cycle.
@@ -114,10 +119,10 @@ impl Replay<'_> {
     }
 
     /// Replays up to the end of the log or its first damage, and starts the segment of this boot.
-    async fn replay_wal(&mut self) {
+    async fn replay_wal(&mut self) -> Result<(), StoreError> {
         let manifest = self.manifest;
         let tail = manifest.wal_tail;
-        let mut reader = WalReader::new(self.disk, manifest.disk_id, manifest.wal_bytes, tail);
+        let mut reader = WalReader::new(self.disk, manifest.disk_id, manifest.wal_bytes, tail, decode_wal_batch);
         let mut is_damaged = false;
         let mut segments = Vec::new();
         let mut position = tail;
@@ -146,6 +151,9 @@ impl Replay<'_> {
             }
         }
 
+        if let Some(format_version) = reader.unsupported_version {
+            return Err(StoreError::UnsupportedVersion { file: FileName::Wal, format_version });
+        }
         is_damaged |= reader.has_read_error;
         let boot_generation = self.wal.get_status().boot_generation;
         if is_damaged {
@@ -156,6 +164,7 @@ impl Replay<'_> {
         segments.push(WalSegment { boot_generation, positions: head..head, follows_damage: is_damaged });
         self.engine.manifest.modify_manifest(|manifest| manifest.wal_segments = segments);
         self.wal.finish_replay(head);
+        Ok(())
     }
 
     async fn load_written_group(&mut self, replica_id: ReplicaId, entry: &WalEntry) {
@@ -185,12 +194,20 @@ impl Replay<'_> {
     }
 
     fn replay_entry(&mut self, entry_id: EntryId, replica_id: ReplicaId, entry: WalEntry) {
+        if let WalEntry::ControllerPosition(position) = entry {
+            return self.engine.manifest.modify_manifest(|manifest| {
+                if manifest.controller_record.is_none_or(|record| record.entry_id < entry_id) {
+                    manifest.controller_record = Some(ControllerRecord { entry_id, position });
+                }
+            });
+        }
         if entry_id <= self.get_last_entry(replica_id) {
             return;
         }
         let Some(replica) = self.replicas.find_by_id(replica_id) else {
             if let WalEntry::Create(metadata) = entry {
-                let content = ManifestContent::Checkpoint(metadata.clone(), Default::default());
+                let checkpoint = StoredCheckpoint { metadata: (*metadata).clone(), ..Default::default() };
+                let content = ManifestContent::Checkpoint(Box::new(checkpoint));
                 self.creations.insert(replica_id, ManifestEntry { last_entry: entry_id, content });
                 let replica = self.replicas.insert_replica(replica_id, ReplicaState::new(*metadata));
                 self.replicas.change_replica(&replica, |_| ());
@@ -217,7 +234,7 @@ impl Replay<'_> {
             WalEntry::AppendRedirected(write) => state.unapplied.push_back(PendingRecord::from_recovered_write(write)),
             WalEntry::Truncate { last_lsn } => state.truncate_log(last_lsn),
             WalEntry::Commit { lsn } => state.replay_commit_marker(lsn),
-            WalEntry::Create(_) | WalEntry::Delete | WalEntry::Retire => {}
+            WalEntry::Create(_) | WalEntry::Delete | WalEntry::Retire | WalEntry::ControllerPosition(_) => {}
         });
     }
 
@@ -321,7 +338,9 @@ impl Replay<'_> {
 
     /// The deletion of a clone is durable before the checkpoint that marks the regions of its source as garbage.
     fn mark_garbage_of_deleted_clones(&self) {
-        for (replica_id, lsns) in &self.manifest.cloned_snapshot_lsns {
+        for (replica_id, entry) in &self.manifest.replicas {
+            let ManifestContent::Checkpoint(checkpoint) = &entry.content else { continue };
+            let lsns = &checkpoint.cloned_snapshot_lsns;
             if let Some(source) = self.replicas.find_by_id(*replica_id)
                 && !source.read_state(|state| lsns.iter().all(|lsn| state.is_snapshot_retained(*lsn)))
             {
@@ -339,7 +358,7 @@ impl Replay<'_> {
         }
     }
 
-    /// The marks become durable with the start, because a rewrite of the index removes the damage that caused them.
+    /// The conditions become durable with the start, because a rewrite of the index removes the damage that caused them.
     fn quarantine_damaged_replicas(&mut self) {
         for replica in &self.replicas.list_all() {
             if !replica.is_quarantined() && !self.is_damaged(replica) {
@@ -348,10 +367,10 @@ impl Replay<'_> {
             replica.modify_state(|state| state.start_quarantine());
             self.engine.manifest.modify_manifest(|Manifest { replicas: entries, .. }| {
                 entries.extend(self.creations.remove_entry(&replica.id));
-                if let Some(ManifestEntry { content: ManifestContent::Checkpoint(metadata, _), .. }) =
+                if let Some(ManifestEntry { content: ManifestContent::Checkpoint(checkpoint), .. }) =
                     entries.get_mut(&replica.id)
                 {
-                    metadata.set_quarantine_mark();
+                    checkpoint.metadata.condition = ReplicaCondition::Quarantined;
                 }
             });
         }

@@ -186,7 +186,7 @@ impl ReplicaState {
 
     /// A view may still need the old data of the blocks that it covers.
     pub fn can_overwrite_blocks(&self, blocks: &Range<u64>) -> bool {
-        !self.is_quarantined
+        !self.is_quarantined()
             && !self.has_unmarked_redirect(get_region(blocks.start))
             && !self.operations.has_reader(|reader| reader.reads_blocks(blocks))
     }

@@ -1,26 +1,34 @@
 //! The part of an index file that the last checkpoint made valid.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tervol_protocol::{DiskId, ReplicaId};
 
 use crate::disk::PAGE_BYTES;
 use crate::file_name::FileName;
-use crate::frame::{FrameChecksum, FrameKey};
+use crate::frame::{FormatVersion, FrameChecksum, FrameKey};
 
 /// The valid part of an index file. Frames are only appended past `length`, so a crash cannot tear a valid one.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct IndexExtent {
+    #[n(0)]
     pub generation: u64,
+    #[n(1)]
     pub length: u64,
     /// Where the packed frames end and the log starts.
+    #[n(2)]
     pub log_offset: u64,
     /// Where the frames of the last checkpoint start.
+    #[n(3)]
     pub checkpoint_offset: u64,
     /// The length of the complete block map with which this generation starts.
+    #[n(4)]
     pub base_length: u64,
-    /// Of all frames of the log. Stored in a separate field of the manifest.
-    #[serde(skip)]
+    /// Of all frames of the log.
+    #[n(5)]
     pub log_checksum: FrameChecksum,
+    /// That of the directory when this generation was started. Unless it is current, the log has frames to convert.
+    #[n(6)]
+    pub format_version: FormatVersion,
 }
 
 impl IndexExtent {

@@ -42,7 +42,7 @@ use self::streams::Streams;
 use crate::error::StoreError;
 use crate::geometry::{BLOCKS_PER_SEGMENT, Region};
 use crate::map::{BlockMap, MapBudget};
-use crate::metadata::{CloneSource, ReplicaMetadata};
+use crate::metadata::{CloneSource, ReplicaCondition, ReplicaMetadata};
 use crate::options::StoreOptions;
 use crate::runtime::Signal;
 use crate::space::{CensusResult, CompactionQueue, PunchState};
@@ -69,7 +69,6 @@ pub(crate) struct ReplicaState {
     pub unapplied: VecDeque<PendingRecord>,
     /// The writes that follow `unapplied` and have not entered the WAL.
     pub queued_writes: ReplicaWrites,
-    pub is_quarantined: bool,
     pub is_deleted: bool,
     /// A crash cannot make the replica incomplete.
     pub is_durably_complete: bool,
@@ -162,7 +161,7 @@ impl DiskReplica {
     }
 
     pub fn is_quarantined(&self) -> bool {
-        self.read_state(|state| state.is_quarantined)
+        self.read_state(|state| state.is_quarantined())
     }
 
     pub fn is_flattened(&self) -> bool {
@@ -260,24 +259,20 @@ impl ReplicaState {
 
     /// False during a rebuild or a quarantine, and after the deletion.
     pub fn has_reliable_map(&self) -> bool {
-        !self.is_quarantined && !self.is_deleted && (self.is_durably_complete || self.metadata.is_retired)
+        !self.is_quarantined() && !self.is_deleted && (self.is_durably_complete || self.metadata.is_retired)
     }
 
     /// Runs during recovery. If the index log is damaged, it must precede the application of any record.
     pub fn start_quarantine(&mut self) {
-        self.is_quarantined = true;
+        self.metadata.condition = ReplicaCondition::Quarantined;
         self.is_durably_complete = false;
         self.metadata.coverage = Coverage::default();
         self.metadata.header.is_suspect = true;
         self.map.allocator.skip_slots_before(FIRST_QUARANTINE_SLOT);
     }
 
-    pub fn build_checkpoint_metadata(&self, coverage: Coverage) -> ReplicaMetadata {
-        let mut metadata = ReplicaMetadata { coverage, ..self.metadata.clone() };
-        if self.is_quarantined {
-            metadata.set_quarantine_mark();
-        }
-        metadata
+    pub fn is_quarantined(&self) -> bool {
+        self.metadata.condition == ReplicaCondition::Quarantined
     }
 
     pub fn get_referenced_bytes(&self) -> u64 {
@@ -302,7 +297,7 @@ impl ReplicaState {
     pub fn is_rewrite_due(&self, map_budget: &MapBudget) -> bool {
         self.is_rewrite_requested
             && (!self.map.has_recoverable_frame()
-                || self.is_quarantined
+                || self.is_quarantined()
                 || map_budget.is_rewrite_forced(self.map.get_tail_change_count()))
     }
 

@@ -65,7 +65,7 @@ impl ReplicaRegistry {
 
     /// Counts only the deltas that a merge can remove.
     pub fn get_total_delta_cost(&self) -> usize {
-        self.sum_states(|state| if state.is_quarantined { 0 } else { state.map.get_totals().delta_cost })
+        self.sum_states(|state| if state.is_quarantined() { 0 } else { state.map.get_totals().delta_cost })
     }
 
     pub fn is_any_merging(&self) -> bool {

@@ -15,7 +15,8 @@ mod pacing;
 
 pub(crate) use account::SpaceAccount;
 pub(crate) use allocator::{
-    AllocationSummary, Allocator, FreeSlots, FreedUnits, Section, UnitKind, UsedUnits, estimate_bitmap_bytes,
+    AllocationChanges, AllocationSummary, Allocator, FreeSlots, FreedUnits, Section, UnitKind, UsedUnits,
+    estimate_bitmap_bytes,
 };
 pub(crate) use budget::{Pressure, SpaceBudget, SpaceLoad};
 pub(crate) use census::{Census, CensusResult, Readers, select_sample};

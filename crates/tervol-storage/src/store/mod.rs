@@ -16,7 +16,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use tervol_protocol::{
-    BootId, Coverage, DiskId, Lsn, Position, Record, ReplicaHeader, ReplicaId, StoredReplica, Timestamp, VolumeState,
+    BootId, ControllerPosition, Coverage, DiskId, Lsn, Position, Record, ReplicaHeader, ReplicaId, StoredReplica,
+    Timestamp, VolumeState,
 };
 
 use crate::context::StoreContext;
@@ -250,6 +251,16 @@ impl Store {
     pub fn scrub_metadata(&self, id: ReplicaId) -> impl Future<Output = ()> + use<> {
         let scrub = self.find_replica(id).map(|replica| self.engine.scrubber.clone().scrub_metadata(replica));
         OptionFuture::from(scrub).map(drop)
+    }
+
+    /// Replaces the stored position. It is durable no later than the effect of any later call, and allocates no space.
+    pub fn set_controller_position(&self, position: ControllerPosition) -> WriteTicket {
+        self.engine.log.issue_ticket(self.engine.manifest.log_controller_position(position))
+    }
+
+    /// Returns the last position that survives a crash. After damage to the WAL, a start may find an earlier one.
+    pub fn get_durable_controller_position(&self) -> Option<ControllerPosition> {
+        self.engine.manifest.get_durable_controller_position()
     }
 
     pub fn get_scrub_position(&self) -> ScrubPosition {

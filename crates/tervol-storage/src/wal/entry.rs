@@ -2,28 +2,32 @@
 
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{DiskId, Lsn, Record, ReplicaHeader, ReplicaId};
+use tervol_protocol::{ControllerPosition, DiskId, Lsn, Record, ReplicaHeader, ReplicaId};
 
 use super::redirected_write::RedirectedWrite;
 use crate::frame::FrameKey;
 use crate::metadata::ReplicaMetadata;
 
 /// Identifies a WAL entry within one boot. Entries become durable in ticket order; the default is always durable.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub(crate) struct WalTicket(pub(crate) u64);
 
 /// Orders entries across boots. Unlike a position, it exists while the entry still waits for WAL space.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) struct EntryId {
+    #[n(0)]
     pub boot_generation: u64,
+    #[n(1)]
     pub ticket: WalTicket,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum WalEntry {
-    Create(Box<ReplicaMetadata>),
-    Header(Box<ReplicaHeader>),
+    Create(#[serde(with = "tagged")] Box<ReplicaMetadata>),
+    Header(#[serde(with = "tagged")] Box<ReplicaHeader>),
     Append(Arc<Record>),
     Truncate {
         last_lsn: Lsn,
@@ -39,6 +43,26 @@ pub enum WalEntry {
     Retire,
     /// An `Append` whose data is already in the data files.
     AppendRedirected(Arc<RedirectedWrite>),
+    /// Belongs to the whole store. Replay ignores its replica ID.
+    ControllerPosition(#[serde(with = "tagged")] ControllerPosition),
+}
+
+/// Embeds the tagged encoding of a value in the compact encoding, as a byte string.
+mod tagged {
+    use minicbor::{Decode, Encode};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
+
+    pub fn serialize<T: Encode<()>, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&encode_tagged(value))
+    }
+
+    pub fn deserialize<'de, T: Decode<'de, ()> + Encode<()>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        decode_tagged_exact(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,10 +8,8 @@ mod redirected_write;
 mod ring;
 mod round;
 
-#[cfg(feature = "test-util")]
-pub(crate) use self::entry::WalBatch;
 pub use self::entry::WalEntry;
-pub(crate) use self::entry::{EntryId, WalTicket};
+pub(crate) use self::entry::{EntryId, WalBatch, WalTicket};
 pub(crate) use self::reader::WalReader;
 pub(crate) use self::redirected_write::{Piece, RedirectedWrite, locate_piece};
 pub(crate) use self::ring::{MAX_BATCH_BYTES, Wal, WalStatus};

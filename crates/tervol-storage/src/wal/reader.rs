@@ -6,7 +6,7 @@ use super::entry::{WalBatch, get_batch_key};
 use crate::disk::{DiskQueue, PAGE_SIZE};
 use crate::error::FormatError;
 use crate::file_name::FileName;
-use crate::frame::HEADER_SIZE;
+use crate::frame::{BodyDecoder, HEADER_SIZE};
 
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 
@@ -18,11 +18,20 @@ pub(crate) struct WalReader<'a> {
     end_position: u64,
     window: Vec<u8>,
     window_position: u64,
+    decode_batch: BodyDecoder<WalBatch>,
     pub has_read_error: bool,
+    /// That of a valid batch which `decode_batch` has refused. Such a batch is not a torn write.
+    pub unsupported_version: Option<u32>,
 }
 
 impl<'a> WalReader<'a> {
-    pub fn new(disk: &'a DiskQueue, disk_id: DiskId, capacity_bytes: u64, tail: u64) -> Self {
+    pub fn new(
+        disk: &'a DiskQueue,
+        disk_id: DiskId,
+        capacity_bytes: u64,
+        tail: u64,
+        decode_batch: BodyDecoder<WalBatch>,
+    ) -> Self {
         Self {
             disk,
             disk_id,
@@ -30,7 +39,9 @@ impl<'a> WalReader<'a> {
             end_position: tail + capacity_bytes,
             window: Vec::new(),
             window_position: tail,
+            decode_batch,
             has_read_error: false,
+            unsupported_version: None,
         }
     }
 
@@ -43,7 +54,8 @@ impl<'a> WalReader<'a> {
             }
             let start = (position - self.window_position) as usize;
             let read_position = self.window_position + self.window.len() as u64;
-            match get_batch_key(self.disk_id, boot_generation, position).decode::<WalBatch>(&self.window[start..]) {
+            let key = get_batch_key(self.disk_id, boot_generation, position);
+            match key.decode(&self.window[start..], self.decode_batch) {
                 Err(FormatError::Truncated) if read_position < self.end_position => {
                     self.window.drain(..start);
                     self.window_position = position;
@@ -52,6 +64,10 @@ impl<'a> WalReader<'a> {
                         READ_AHEAD_BYTES.min(self.capacity_bytes - offset).min(self.end_position - read_position);
                     self.has_read_error |=
                         !self.disk.read_chunks(FileName::Wal, offset, length as usize, &mut self.window).await;
+                }
+                Err(FormatError::Version { format_version }) => {
+                    self.unsupported_version = Some(format_version);
+                    return None;
                 }
                 result => return result.ok().filter(|(batch, _)| batch.is_well_formed()),
             }

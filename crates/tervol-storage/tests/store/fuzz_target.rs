@@ -61,15 +61,38 @@ fn seal_frame(frame: &mut [u8], body_length: usize) {
     frame[16..20].copy_from_slice(&header_checksum.to_le_bytes());
 }
 
-/// Replaces the varint at `position` of a frame's body with `value`.
+/// Returns the head of a CBOR item with the argument `value`, and the length of the head that it replaces.
+fn encode_tagged_head(old_first_byte: u8, value: u64) -> (Vec<u8>, usize) {
+    const MAJOR_TYPE_MASK: u8 = 0xe0;
+    let mut head = encoding::encode_tagged(&value);
+    head[0] |= old_first_byte & MAJOR_TYPE_MASK;
+    match old_first_byte & !MAJOR_TYPE_MASK {
+        width @ 24..=27 => (head, 1 + (1 << (width - 24))),
+        _ => (head, 1),
+    }
+}
+
+fn find_wal_bytes(manifest: &[u8]) -> Option<u64> {
+    let mut decoder = minicbor::Decoder::new(manifest);
+    decoder.array().ok()?;
+    (0..3).try_for_each(|_| decoder.skip()).ok()?;
+    decoder.u64().ok()
+}
+
+/// Replaces the integer at `position` of a frame's body with `value`.
 fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: i16, value: u64) {
     let body_length = u32::from_le_bytes(*read_page(disk, file, offset)[8..].first_chunk().unwrap()) as usize;
     let offsets = (offset..offset + (HEADER_SIZE + body_length) as u64).step_by(PAGE_SIZE);
     let mut frame: Vec<u8> = offsets.clone().flat_map(|offset| read_page(disk, file, offset)).collect();
     let size = frame.len();
     let start = HEADER_SIZE + isize::from(position).rem_euclid(body_length as isize) as usize;
-    let encoded = postcard::to_stdvec(&value).unwrap();
-    let old_length = 1 + frame[start..].iter().take_while(|byte| **byte > 127).count();
+    let is_tagged = matches!(file, FileName::Manifest { .. });
+    let (encoded, old_length) = match is_tagged {
+        true => encode_tagged_head(frame[start], value),
+        false => {
+            (postcard::to_stdvec(&value).unwrap(), 1 + frame[start..].iter().take_while(|byte| **byte > 127).count())
+        }
+    };
     if start + old_length > size
         || HEADER_SIZE + body_length + encoded.len() + size_of::<u32>() > size
         || old_length >= body_length
@@ -80,8 +103,8 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
     frame.splice(start..start + old_length, encoded);
     frame.resize(size, 0);
     // Recovery scans the whole WAL, and the fourth field of a manifest may legally make that 8 GiB.
-    if matches!(file, FileName::Manifest { .. })
-        && let Ok((_, _, _, wal_bytes)) = postcard::from_bytes::<(u64, DiskId, Vec<BootId>, u64)>(&frame[HEADER_SIZE..])
+    if is_tagged
+        && let Some(wal_bytes) = find_wal_bytes(&frame[HEADER_SIZE..])
         && (16 << 20..=8 << 30).contains(&wal_bytes)
     {
         return;
@@ -153,7 +176,7 @@ fn survive_wal_batches_with_valid_checksums_and_arbitrary_content() {
 
 #[test]
 fn ignore_manifest_copies_whose_sequence_would_overflow() {
-    let edit_sequence = |copy| [0, copy, 0, 0, 0, 255];
+    let edit_sequence = |copy| [0, copy, 1, 0, 0, 255];
     let check_edits = |edits: &[[u8; 6]]| check_input(METADATA_MAGICS, &[&[0], edits.as_flattened()].concat());
     assert!(check_edits(&[edit_sequence(0)]).is_some());
     assert!(check_edits(&[edit_sequence(0), edit_sequence(1)]).is_none());

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod clones;
+mod controller_position;
 mod corruption;
 mod crash_property;
 mod damaged_metadata;
@@ -10,6 +11,7 @@ mod fuzz_target;
 mod interrupted_merges;
 mod known_issues;
 mod lost_blocks;
+mod migration;
 mod model;
 mod paging;
 mod placement;

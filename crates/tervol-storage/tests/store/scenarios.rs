@@ -311,15 +311,20 @@ fn report_a_hung_wal_at_once_and_a_hung_data_file_within_ten_seconds() {
 }
 
 #[test]
-fn refuse_an_unknown_format_version_and_an_invalid_wal_size() {
-    let (mut disk, file) = (start_with_records(&[]).cut_power(), FileName::Manifest { copy: 1 });
-    let mut page = read_page(&mut disk, file, 0);
-    page[4] = 6;
-    seal_manifest(&mut page);
-    write_page(&mut disk, file, 0, &page);
-    let message = Driver::open(disk, 0).err().unwrap().to_string();
-    assert_eq!(message, "file=manifest.1 has format_version=6, but this build supports only 1 to 5");
+fn refuse_unreleased_and_newer_format_versions_without_a_write() {
+    for version in [0, 2, 3, 4, 7] {
+        let (mut disk, file) = (start_with_records(&[]).cut_power(), FileName::Manifest { copy: 1 });
+        let mut page = read_page(&mut disk, file, 0);
+        page[4] = version;
+        seal_manifest(&mut page);
+        write_page(&mut disk, file, 0, &page);
+        let expected = format!("file=manifest.1 has format_version={version}, but this build supports only 1, 5 and 6");
+        assert_eq!(crate::migration::get_refusal_message(disk), expected);
+    }
+}
 
+#[test]
+fn refuse_an_invalid_wal_size() {
     let options = StoreOptions { wal_bytes: 5000, ..StoreOptions::default() };
     let result = Driver::open_with_options(MemoryDisk::default(), 0, options);
     assert!(matches!(result, Err(StoreError::InvalidWalSize { wal_bytes: 5000, .. })));

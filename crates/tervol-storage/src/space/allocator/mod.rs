@@ -54,9 +54,9 @@ impl UnitKind {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AllocationSummary {
     /// For each of [`UnitKind::ALL`].
-    changes: [AllocationChanges; 3],
-    end_slot: u32,
-    used_slot_count: u32,
+    pub changes: [AllocationChanges; 3],
+    pub end_slot: u32,
+    pub used_slot_count: u32,
 }
 
 /// The units that a checkpoint no longer refers to.

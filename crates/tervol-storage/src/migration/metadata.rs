@@ -1,0 +1,195 @@
+//! The replica metadata of versions 1 and 5, which the manifest and the WAL hold.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Deserialize;
+use tervol_protocol::{
+    self as current, AttachmentGeneration, ClusterId, Epoch, LayerId, Lsn, ReplicaHeader, ReplicaId, Revision, Session,
+    SessionId, SnapshotId, StampSet, TimelineId, TimelinePosition, VolumeId,
+};
+
+use super::convert_elements;
+use super::records::Position;
+use crate::metadata::{self, ReplicaCondition};
+
+/// As the only watermark of a coverage, it marks a quarantined replica.
+const QUARANTINE_WATERMARK: Watermark = Watermark { end_region: 0, lsn: Lsn(0) };
+
+#[derive(Deserialize)]
+pub(super) struct ReplicaMetadata<Header> {
+    replica_id: ReplicaId,
+    header: Header,
+    coverage: Coverage,
+    applied: Position,
+    volume_state: VolumeState,
+    source: Option<CloneSource>,
+    is_retired: bool,
+}
+
+impl<Header: Into<ReplicaHeader>> From<ReplicaMetadata<Header>> for metadata::ReplicaMetadata {
+    fn from(old: ReplicaMetadata<Header>) -> Self {
+        let (condition, coverage) = match old.coverage.watermarks[..] {
+            [QUARANTINE_WATERMARK] => (ReplicaCondition::Quarantined, current::Coverage::default()),
+            _ => (ReplicaCondition::Intact, old.coverage.into()),
+        };
+        Self {
+            replica_id: old.replica_id,
+            header: old.header.into(),
+            coverage,
+            applied: old.applied.into(),
+            volume_state: old.volume_state.into(),
+            source: old.source.map(Into::into),
+            is_retired: old.is_retired,
+            condition,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct HeaderV1 {
+    cluster_id: ClusterId,
+    volume_id: VolumeId,
+    volume_name: String,
+    sealed_epoch: Epoch,
+    matched_epoch: Epoch,
+    is_suspect: bool,
+}
+
+impl From<HeaderV1> for ReplicaHeader {
+    fn from(
+        HeaderV1 { cluster_id, volume_id, volume_name, sealed_epoch, matched_epoch, is_suspect }: HeaderV1,
+    ) -> Self {
+        Self { cluster_id, volume_id, volume_name, sealed_epoch, matched_epoch, is_suspect, ..Self::default() }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct HeaderV5 {
+    prefix: HeaderV1,
+    config_revision: Revision,
+    config_timeline_id: u64,
+    has_unfinished_import: bool,
+    membership: Option<StoredMembership>,
+    epoch_starts: Vec<Position>,
+}
+
+impl From<HeaderV5> for ReplicaHeader {
+    fn from(old: HeaderV5) -> Self {
+        Self {
+            config_position: TimelinePosition {
+                revision: old.config_revision,
+                timeline_id: TimelineId(old.config_timeline_id),
+            },
+            has_unfinished_import: old.has_unfinished_import,
+            membership: old.membership.map(|membership| Box::new(membership.into())),
+            epoch_starts: convert_elements(old.epoch_starts),
+            ..old.prefix.into()
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct StoredMembership {
+    epoch: Epoch,
+    primary_id: Option<ReplicaId>,
+    member_ids: Vec<ReplicaId>,
+    learner_ids: Vec<ReplicaId>,
+}
+
+impl From<StoredMembership> for current::StoredMembership {
+    fn from(StoredMembership { epoch, primary_id, member_ids, learner_ids }: StoredMembership) -> Self {
+        Self { epoch, primary_id, member_ids, learner_ids }
+    }
+}
+
+#[derive(Deserialize)]
+struct Coverage {
+    session_epoch: Epoch,
+    session_id: SessionId,
+    verified_region: u64,
+    watermarks: Vec<Watermark>,
+    is_complete: bool,
+}
+
+impl From<Coverage> for current::Coverage {
+    fn from(old: Coverage) -> Self {
+        Self {
+            session: Session { epoch: old.session_epoch, id: old.session_id },
+            verified_region: old.verified_region,
+            watermarks: convert_elements(old.watermarks),
+            is_complete: old.is_complete,
+        }
+    }
+}
+
+#[derive(PartialEq, Deserialize)]
+struct Watermark {
+    end_region: u64,
+    lsn: Lsn,
+}
+
+impl From<Watermark> for current::Watermark {
+    fn from(Watermark { end_region, lsn }: Watermark) -> Self {
+        Self { end_region, lsn }
+    }
+}
+
+#[derive(Deserialize)]
+struct VolumeState {
+    size_bytes: u64,
+    attachment_generation: AttachmentGeneration,
+    /// By the last LSN of each layer.
+    layers: BTreeMap<Lsn, Layer>,
+    intervals: Vec<Interval>,
+}
+
+#[derive(Deserialize)]
+struct Layer {
+    parent: Option<Lsn>,
+    snapshot: Option<Snapshot>,
+}
+
+#[derive(Deserialize)]
+struct Interval {
+    first: Lsn,
+    last: Lsn,
+    layer: Lsn,
+}
+
+impl From<VolumeState> for current::VolumeState {
+    fn from(VolumeState { size_bytes, attachment_generation, layers, intervals }: VolumeState) -> Self {
+        let catalog = current::SnapshotCatalog::from_layers(
+            layers
+                .into_iter()
+                .map(|(lsn, layer)| (LayerId(lsn), layer.parent.map(LayerId), layer.snapshot.map(Into::into))),
+            intervals.into_iter().map(|interval| (interval.first..=interval.last, LayerId(interval.layer))),
+        );
+        Self { size_bytes, attachment_generation, catalog: Arc::new(catalog) }
+    }
+}
+
+#[derive(Deserialize)]
+struct Snapshot {
+    id: u64,
+    lsn: Lsn,
+    size_bytes: u64,
+}
+
+impl From<Snapshot> for current::Snapshot {
+    fn from(Snapshot { id, lsn, size_bytes }: Snapshot) -> Self {
+        Self { id: SnapshotId(id), lsn, size_bytes }
+    }
+}
+
+#[derive(Deserialize)]
+struct CloneSource {
+    id: ReplicaId,
+    stamps: Vec<(Lsn, Lsn)>,
+}
+
+impl From<CloneSource> for metadata::CloneSource {
+    fn from(CloneSource { id, stamps }: CloneSource) -> Self {
+        Self { id, stamps: Arc::new(StampSet::from_ranges(stamps)) }
+    }
+}

@@ -1,0 +1,109 @@
+//! The log records of versions 1 and 5, which the WAL and the index logs hold.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use tervol_protocol::{self as current, AttachmentGeneration, Epoch, Lsn, SessionId, SnapshotId};
+
+use super::convert_elements;
+use crate::wal;
+
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Position {
+    pub epoch: Epoch,
+    pub lsn: Lsn,
+}
+
+impl From<Position> for current::Position {
+    fn from(Position { epoch, lsn }: Position) -> Self {
+        Self { epoch, lsn }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Record {
+    position: Position,
+    body: RecordBody,
+}
+
+#[derive(Deserialize)]
+enum RecordBody {
+    EpochStart,
+    Write { first_block: u64, data: Bytes, checksums: Vec<u32> },
+    Trim { blocks: Vec<Range<u64>> },
+    Attach { generation: AttachmentGeneration },
+    Resize { size_bytes: u64 },
+    Digest { _audience: DigestAudience, _scope: DigestScope },
+    Omitted,
+    CreateSnapshot { id: u64 },
+    DeleteSnapshot { id: u64 },
+    Rollback { id: u64 },
+}
+
+#[derive(Deserialize)]
+enum DigestAudience {
+    Learner { _session_id: SessionId },
+    Members,
+    LearnerAndMembers { _session_id: SessionId },
+}
+
+#[derive(Deserialize)]
+enum DigestScope {
+    Content { _regions: Range<u64>, _watermark: Lsn },
+    Barrier,
+    TableScan,
+}
+
+impl From<Record> for Arc<current::Record> {
+    fn from(record: Record) -> Self {
+        use current::RecordBody as Body;
+        let body = match record.body {
+            RecordBody::EpochStart => Body::EpochStart,
+            RecordBody::Write { first_block, data, checksums } => {
+                Body::Write { first_block, payload: current::Payload { data, checksums } }
+            }
+            RecordBody::Trim { blocks } => Body::Trim { blocks },
+            RecordBody::Attach { generation } => Body::Attach { generation },
+            RecordBody::Resize { size_bytes } => Body::Resize { size_bytes },
+            // A digest record changes no state, and the process that waited for its answers has ended.
+            RecordBody::Digest { .. } | RecordBody::Omitted => Body::Omitted,
+            RecordBody::CreateSnapshot { id } => Body::CreateSnapshot { id: SnapshotId(id) },
+            RecordBody::DeleteSnapshot { id } => Body::DeleteSnapshot { id: SnapshotId(id) },
+            RecordBody::Rollback { id } => Body::Rollback { id: SnapshotId(id) },
+        };
+        Self::new(current::Record { position: record.position.into(), body })
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct RedirectedWrite {
+    position: Position,
+    first_block: u64,
+    checksums: Vec<u32>,
+    pieces: Vec<Piece>,
+}
+
+impl From<RedirectedWrite> for Arc<wal::RedirectedWrite> {
+    fn from(RedirectedWrite { position, first_block, checksums, pieces }: RedirectedWrite) -> Self {
+        Self::new(wal::RedirectedWrite::new(position.into(), first_block, checksums, convert_elements(pieces)))
+    }
+}
+
+#[derive(Deserialize)]
+enum Piece {
+    Inline(Bytes),
+    Chunk(u32),
+    Part(u32),
+}
+
+impl From<Piece> for wal::Piece {
+    fn from(piece: Piece) -> Self {
+        match piece {
+            Piece::Inline(data) => Self::Inline(data),
+            Piece::Chunk(chunk) => Self::Chunk(chunk),
+            Piece::Part(chunk) => Self::Part(chunk),
+        }
+    }
+}
