@@ -257,3 +257,15 @@ tests:
       - {series: 'tervol_credentials_expiry_timestamp_seconds{instance="a"}', values: '9999999x70'}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[70m])', eval_time: 70m}
+  - name: A firing alert outlasts the interval between two leaders
+    interval: 1m
+    input_series:
+      - {series: 'tervol_controller_failed_servers{instance="a"}', values: '1x14 stale'}
+      - {series: 'tervol_controller_failed_servers{instance="b"}', values: '_x17 1x10 0x20'}
+    alert_rule_test:
+      - alertname: TervolServerOffline
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: '1 servers that hold replicas are offline', runbook: 'docs/runbook.md#tervolserveroffline'}
+      - {alertname: TervolServerOffline, eval_time: 40m}

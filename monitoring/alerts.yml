@@ -1,11 +1,13 @@
 # Prometheus alert rules. docs/runbook.md has an entry for each alert.
 # They expect one cluster, with all nodes in the job "tervol".
+# Only the leader exports the cluster's gauges, so keep_firing_for (Prometheus 2.42) covers a change of leader.
 groups:
   - name: tervol
     rules:
       - alert: TervolVolumeAtRisk
         expr: max(tervol_controller_endangered_volumes) > 0
         for: 30s
+        keep_firing_for: 5m
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} volumes have fewer than two reachable in-sync replicas'
@@ -13,6 +15,7 @@ groups:
       - alert: TervolVolumeUnavailable
         expr: max(tervol_controller_unavailable_volumes) > 0
         for: 1m
+        keep_firing_for: 5m
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} volumes serve no I/O'
@@ -20,6 +23,7 @@ groups:
       - alert: TervolVolumeDegraded
         expr: max(tervol_controller_degraded_volumes) > 0 and max(increase(tervol_controller_events_total{kind="promotion"}[30m])) == 0
         for: 30m
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} volumes are degraded, and no rebuild has finished for 30 minutes'
@@ -27,6 +31,7 @@ groups:
       - alert: TervolRebuildBlocked
         expr: max(tervol_controller_blocked_volumes) > 0
         for: 5m
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'No server can take a new replica of {{ $value }} volumes'
@@ -34,6 +39,7 @@ groups:
       - alert: TervolServerOffline
         expr: max(tervol_controller_failed_servers) > 0
         for: 10m
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} servers that hold replicas are offline'
@@ -48,6 +54,7 @@ groups:
       - alert: TervolControllerUnreachable
         expr: max(tervol_controller_unreachable_controllers) > 0
         for: 5m
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'The leader cannot reach {{ $value }} controllers'
@@ -76,6 +83,7 @@ groups:
       - alert: TervolServerFilling
         expr: max by (server) (tervol_controller_filling_disks_by_server) > 0
         for: 1h
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'Server {{ $labels.server }} is filling up, and moving replicas has not relieved it'
@@ -83,6 +91,7 @@ groups:
       - alert: TervolVolumeOutOfSpace
         expr: max by (volume) (tervol_controller_out_of_space_by_volume) > 0
         for: 30s
+        keep_firing_for: 5m
         labels: {severity: critical}
         annotations:
           summary: 'Writes to volume {{ $labels.volume }} fail for lack of space'
@@ -96,6 +105,7 @@ groups:
           runbook: docs/runbook.md#tervoldiskslow
       - alert: TervolServerSlow
         expr: max by (server) (tervol_controller_slow_by_server) > 0
+        keep_firing_for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'Server {{ $labels.server }} stays much slower than its peers and is drained'

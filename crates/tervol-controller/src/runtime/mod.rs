@@ -155,6 +155,8 @@ struct Context {
     raft: OnceLock<Raft>,
     is_voter: AtomicBool,
     history: Mutex<crate::web::History>,
+    /// The last log index at the first scrape.
+    initial_log_index: std::sync::OnceLock<u64>,
 }
 
 fn compute_member_id(name: &str) -> u64 {
@@ -215,6 +217,7 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
         raft: OnceLock::new(),
         is_voter: AtomicBool::new(false),
         history: Mutex::default(),
+        initial_log_index: Default::default(),
     });
     let router =
         http_api::build_router(context.clone()).merge(raft_rpc::build_router(&context)).with_state(context.clone());

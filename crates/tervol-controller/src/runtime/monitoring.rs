@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::MutexGuard;
 
 use enum_map::EnumMap;
+use openraft::async_runtime::WatchReceiver;
 use strum::VariantArray;
 use tervol_metrics::{MetricSet, Scrape, add_fields};
 use tervol_protocol::{DelayCause, GuestLatency, SpaceUsage};
@@ -16,6 +17,7 @@ use crate::ElectionKind;
 use crate::api::EventKind;
 use crate::web::{History, SAMPLE_INTERVAL};
 
+#[derive(Default)]
 struct Counters {
     events: BTreeMap<EventKind, u64>,
     election_causes: BTreeMap<ElectionKind, u64>,
@@ -118,17 +120,31 @@ fn build_named_counts<'a>(names: impl Iterator<Item = &'a String>, total_count: 
     counts
 }
 
+/// Returns whether this process has applied all entries that its predecessor may have applied.
+fn has_replayed_log(context: &Context) -> bool {
+    let Some(raft) = context.raft.get() else { return false };
+    let receiver = raft.metrics();
+    let metrics = receiver.borrow_watched();
+    let (Some(last_index), Some(last_applied)) = (metrics.last_log_index, &metrics.last_applied) else { return false };
+    // A leader may truncate the uncommitted end of the initial log.
+    last_applied.index() >= last_index.min(*context.initial_log_index.get_or_init(|| last_index))
+}
+
 pub(super) fn answer_scrape(context: &Context, scrape: Scrape) {
+    let has_replayed_log = has_replayed_log(context);
     let (locked, now) = context.shared.lock();
     let state = locked.core.get_state();
     let reader = locked.core.read_status(now).ok();
     // A kind without events is exported too, or `increase` would miss its first event.
     let count_events = |kind: &EventKind| (*kind, state.get_event_counts().get(kind).copied().unwrap_or(0));
-    let counters = Counters {
-        events: EventKind::VARIANTS.iter().map(count_events).collect(),
-        election_causes: ElectionKind::VARIANTS.iter().map(|kind| (*kind, state.count_elections(*kind))).collect(),
-        guest_latency: reader.as_ref().map(|reader| reader.get_guest_latency()),
-    };
+    let mut counters =
+        Counters { guest_latency: reader.as_ref().map(|reader| reader.get_guest_latency()), ..Counters::default() };
+    // Prometheus takes a counter that decreases for one that has restarted from zero.
+    if has_replayed_log {
+        counters.events = EventKind::VARIANTS.iter().map(count_events).collect();
+        counters.election_causes =
+            ElectionKind::VARIANTS.iter().map(|kind| (*kind, state.count_elections(*kind))).collect();
+    }
     let leader = reader.map(|reader| {
         let mut status = reader.get_cluster_status();
         add_runtime_status(context, &mut status);

@@ -90,6 +90,34 @@ fn export_every_named_metric_and_count_each_request() -> Result<()> {
 }
 
 #[test]
+fn export_no_lower_event_count_after_restart() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions { server_count: 3, ..ClusterOptions::default() })?;
+    cluster.create_volume("db", 1 << 20)?;
+    let count_events = || -> Result<Option<f64>> {
+        let text = cluster.fetch_metrics("controller-1")?;
+        let lines = text.lines().filter(|line| line.starts_with("tervol_controller_events_total"));
+        Ok(lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, count| sum + count))
+    };
+    let wait_for_events = |min_count: f64| {
+        wait_until(STEP_TIMEOUT, || {
+            let count = count_events()?.unwrap_or_default();
+            ensure!(count >= min_count, "count={count} min_count={min_count}");
+            Ok(count)
+        })
+    };
+    let previous_count = wait_for_events(1.0)?;
+    cluster.kill_all_nodes()?;
+    // Without a quorum, this controller cannot apply its log.
+    cluster.start_node("controller-1")?;
+    let count = wait_until(STEP_TIMEOUT, count_events)?;
+    ensure!(count.is_none_or(|count| count >= previous_count), "count={count:?} previous_count={previous_count}");
+    cluster.start_all_nodes()?;
+    wait_for_events(previous_count)?;
+    cluster.close();
+    Ok(())
+}
+
+#[test]
 fn record_a_failover_and_its_proof_as_json() -> Result<()> {
     let environment = vec![("TERVOL_LOG_FORMAT".into(), "json".into())];
     let cluster = LocalCluster::start(ClusterOptions { environment, ..ClusterOptions::default() })?;
