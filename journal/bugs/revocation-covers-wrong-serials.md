@@ -10,7 +10,7 @@
 
 **Failed attempt.** The command was made to fail without the log. Ordinary revocations then failed too, such as that in `revoke_credentials_of_leader`: the authority of
 `tervol local` has no log, and one in a read-only directory never gets one. A log that exists proves nothing either, because the next issuance recreates a lost one.
-`revoke_future_credentials_without_serial_log` stays an expected failure.
+[Generations](../revocation-generations.md) have since removed the dependence on the log.
 
 **Cost.** One more request per revocation.
 

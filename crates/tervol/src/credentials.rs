@@ -10,7 +10,8 @@ use serde::Serialize;
 use tervol_controller::api::{ApiError, RevocationEntry};
 use tervol_controller::client::ClientError;
 use tervol_transport::{
-    CertificateAuthority, Credentials, Identity, IssueRequest, Role, find_authority_name, get_current_serial,
+    CertificateAuthority, Credentials, Identity, IssueRequest, MAX_GENERATION, Role, SerialFields, find_authority_name,
+    get_current_serial,
 };
 
 use crate::admin::Client;
@@ -78,7 +79,7 @@ pub enum CredentialsCommand {
         /// Revoke only those that are older than this file
         #[arg(long, value_name = "FILE")]
         older_than: Option<PathBuf>,
-        /// The issuer, whose serial log also covers credentials with a future date [default: authority.pem, if it exists]
+        /// The issuer, which then issues the next generation without --generation [default: authority.pem, if it exists]
         #[arg(long, value_name = "FILE", conflicts_with = "older_than")]
         authority: Option<PathBuf>,
         /// Accept a name that the controllers do not know, such as that of an nbd-client or of unused credentials,
@@ -99,6 +100,17 @@ pub struct IssuerArguments {
     /// Time until the credentials expire, at most 100y
     #[arg(long, value_name = "DURATION", default_value = "2y", value_parser = crate::duration::parse_duration)]
     valid_for: Duration,
+    /// For a revoked name: the generation that `credentials list-revoked` shows [default: from the authority's serial log]
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_GENERATION)))]
+    generation: Option<u16>,
+}
+
+impl IssuerArguments {
+    fn load_authority(&self) -> Result<CertificateAuthority> {
+        let mut authority = CertificateAuthority::load_with_serial_log(&self.authority)?;
+        authority.set_min_generation(self.generation.unwrap_or(0));
+        Ok(authority)
+    }
 }
 
 #[derive(Serialize)]
@@ -122,12 +134,10 @@ impl CredentialsCommand {
                 let identity = Identity { name, role };
                 let validity = issuer.valid_for;
                 let request = IssueRequest { identity, hosts, validity, is_replacement: replace };
-                Ok(CertificateAuthority::load_with_serial_log(&issuer.authority)?
-                    .execute_request(&request)?
-                    .save(&output)?)
+                Ok(issuer.load_authority()?.execute_request(&request)?.save(&output)?)
             }
             Self::Rotate { files, issuer } => {
-                let authority = CertificateAuthority::load_with_serial_log(&issuer.authority)?;
+                let authority = issuer.load_authority()?;
                 rewrite_files(&files, |previous| {
                     anyhow::ensure!(
                         previous.list_authorities().contains(authority.get_certificate()),
@@ -150,10 +160,12 @@ impl CredentialsCommand {
                 let min_serial = older_than.map_or(Ok(get_current_serial()), |path| read_serial(&path, &identity))?;
                 let entry = RevocationEntry { name: identity.name.clone(), role: role.to_string(), min_serial };
                 let Client { api, credentials, .. } = load_client()?;
+                let authority = find_authority(authority.as_deref(), &credentials)?;
                 let result = if has_file {
                     api.revoke_credentials(&entry, false, force).await
                 } else {
-                    let issued_serial = read_issued_serial(authority.as_deref(), &credentials, &identity)?;
+                    let issued_serial =
+                        authority.map_or(Ok(0), |path| CertificateAuthority::read_issued_serial(path, &identity))?;
                     api.revoke_issued_credentials(&entry, issued_serial, force).await
                 };
                 let revocation = match result {
@@ -163,16 +175,27 @@ impl CredentialsCommand {
                     }
                     result => result?,
                 };
-                print_line(format_args!(
-                    "Revoked the credentials of {identity} issued before {}",
-                    format_serial(revocation.min_serial)
-                ))
+                let min_serial = revocation.min_serial;
+                if has_file {
+                    let time = format_issue_time(min_serial);
+                    return print_line(format_args!("Revoked the credentials of {identity} issued before {time}"));
+                }
+                print_line(format_args!("Revoked the credentials of {identity}"))?;
+                let record_revocation = |path| CertificateAuthority::record_revocation(path, &identity, min_serial);
+                if min_serial == u64::MAX {
+                    print_line(format_args!("That was its last generation. Issue new credentials under another name"))?;
+                } else if !authority.map_or(Ok(false), record_revocation)? {
+                    let generation = SerialFields::decode_serial(min_serial).generation;
+                    print_line(format_args!("Issue its next credentials with --generation {generation}"))?;
+                }
+                Ok(())
             }
             Self::ListRevoked(format) => format.print_value(&load_client()?.api.list_revocations().await?, |entries| {
                 let format_row = |entry: &RevocationEntry| {
-                    format!("{}\t{}\t{}", entry.name, entry.role, format_serial(entry.min_serial))
+                    let generation = SerialFields::decode_serial(entry.min_serial).generation;
+                    format!("{}\t{}\t{}\t{generation}", entry.name, entry.role, format_issue_time(entry.min_serial))
                 };
-                format_table("NAME\tROLE\tISSUED BEFORE", entries.iter().map(format_row))
+                format_table("NAME\tROLE\tISSUED BEFORE\tGENERATION", entries.iter().map(format_row))
             }),
         }
     }
@@ -183,8 +206,13 @@ fn parse_output_path(text: &str) -> Result<PathBuf> {
     Ok(text.into())
 }
 
-fn format_serial(serial: u64) -> impl std::fmt::Display {
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_micros(serial))
+fn format_issue_time(serial: u64) -> String {
+    match SerialFields::decode_serial(serial).issued_at_microseconds {
+        0 => "-".into(),
+        microseconds => {
+            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_micros(microseconds)).to_string()
+        }
+    }
 }
 
 fn read_serial(path: &Path, expected: &Identity) -> Result<u64> {
@@ -193,14 +221,12 @@ fn read_serial(path: &Path, expected: &Identity) -> Result<u64> {
     Ok(certificate.serial)
 }
 
-/// Returns 0 if `authority` is omitted and the working directory has no authority that `client` trusts.
-fn read_issued_serial(authority: Option<&Path>, client: &Credentials, identity: &Identity) -> Result<u64> {
+/// Returns `None` if `authority` is omitted and the working directory has no authority that `client` trusts.
+fn find_authority<'a>(authority: Option<&'a Path>, client: &Credentials) -> Result<Option<&'a Path>> {
     let path = authority.unwrap_or(Path::new("authority.pem"));
     match CertificateAuthority::load_certificate(path) {
-        Ok(certificate) if client.list_authorities().contains(&certificate) => {
-            Ok(CertificateAuthority::read_issued_serial(path, identity)?)
-        }
-        _ if authority.is_none() => Ok(0),
+        Ok(certificate) if client.list_authorities().contains(&certificate) => Ok(Some(path)),
+        _ if authority.is_none() => Ok(None),
         Ok(_) => anyhow::bail!("authority={path:?} is not among the authorities that this client trusts"),
         Err(error) => Err(error.into()),
     }

@@ -39,8 +39,10 @@ async fn serve_connection(
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let peer = CertificateInfo::from_peer(stream.get_ref().1).ok_or("the client certificate has no identity")?;
     let service = TowerToHyperService::new(router.layer((Extension(peer.identity.clone()), Extension(peer.clone()))));
-    let mut connection =
-        std::pin::pin!(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    // Without `half_close`, the client's disconnection would cancel its request, possibly between two commits.
+    let mut connection = std::pin::pin!(
+        hyper::server::conn::http1::Builder::new().half_close(true).serve_connection(TokioIo::new(stream), service)
+    );
     tokio::select! {
         biased;
         error = credentials.wait_for_refusal(&peer) => tracing::info!(%error, "closing an API connection"),

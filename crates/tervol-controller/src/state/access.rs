@@ -113,12 +113,10 @@ impl ClusterState {
         self.access.used_serials.get(holder).copied().unwrap_or(0)
     }
 
-    /// Raises `min_serial` above the used credentials of `holder`, whose issuer's clock may have been ahead.
-    pub(crate) fn include_used_serials(&self, holder: &str, min_serial: u64) -> u64 {
-        // In format 2, a replacement's only record is the revocation of its predecessors.
-        let replacement = self.access.revocations.get(holder).filter(|revocation| revocation.min_serial > min_serial);
-        let used_serial = self.get_used_serial(holder).max(replacement.map_or(0, |revocation| revocation.min_serial));
-        min_serial.max(used_serial.saturating_add(1))
+    /// Returns a serial of the newest generation for which `holder` may have credentials.
+    pub(crate) fn get_highest_serial(&self, holder: &str) -> u64 {
+        let min_serial = self.access.revocations.get(holder).map_or(0, |revocation| revocation.min_serial);
+        self.get_used_serial(holder).max(min_serial)
     }
 
     /// Returns whether all credentials that `holder` has shown to a leader are revoked.

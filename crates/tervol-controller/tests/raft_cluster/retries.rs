@@ -136,11 +136,12 @@ async fn keep_later_settings_after_retried_update() {
 
 #[tokio::test]
 async fn keep_later_credentials_after_retried_revocation() {
-    let cluster = Cluster::start();
+    let mut cluster = Cluster::start();
     let (proxy, client) = RecordingProxy::start(&cluster).await;
     let entry = RevocationEntry { name: "alice".into(), role: "admin".into(), min_serial: get_current_serial() };
-    client.revoke_credentials(&entry, true, true).await.unwrap();
+    let entry = client.revoke_credentials(&entry, true, true).await.unwrap();
     let request = proxy.take_request();
+    cluster.authority.set_min_generation(1);
     cluster.build_client(&cluster.issue_credentials("alice", Role::Admin)).get_status().await.unwrap();
     assert_eq!(proxy.send_request(&request).await.0, StatusCode::OK);
     assert_eq!(client.list_revocations().await.unwrap(), [entry]);
@@ -249,5 +250,6 @@ async fn confirm_revocation_of_own_credentials() -> anyhow::Result<()> {
     let client = cluster.build_client(&cluster.issue_credentials("alice", Role::Admin));
     let entry = RevocationEntry { name: "alice".into(), role: "admin".into(), min_serial: get_current_serial() };
     client.revoke_credentials(&entry, true, true).await?;
+    assert!(client.with_leader_timeout(std::time::Duration::ZERO).get_status().await.is_err());
     Ok(())
 }

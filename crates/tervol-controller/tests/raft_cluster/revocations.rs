@@ -80,5 +80,7 @@ async fn revoke_used_credentials_from_a_fast_clock() {
     let revocation = cluster.build_admin_client().revoke_credentials(&entry, true, false).await.unwrap();
     assert!(leaked_client.with_leader_timeout(Duration::ZERO).get_status().await.is_err());
     assert!(revocation.min_serial > future_serial);
+    CertificateAuthority::record_revocation(&path, &Identity::new("alice", Role::Admin), revocation.min_serial)
+        .unwrap();
     cluster.build_client(&issue_credentials()).get_status().await.unwrap();
 }

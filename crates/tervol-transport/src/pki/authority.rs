@@ -1,7 +1,7 @@
 //! The cluster's certificate authority, and the operations that derive one credentials file from another.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SerialNumber, date_time_ymd,
@@ -12,7 +12,8 @@ use rustls::pki_types::{CertificateDer, DnsName, PrivateKeyDer};
 use super::certificate::REPLACEMENT_UNIT;
 use super::credentials::{create_private_file, encode_certificate, parse_file};
 use super::identity::DOMAIN_SUFFIX;
-use super::serial_log::{allocate_serial, compute_next_serial, read_highest_serial};
+use super::serial::{SerialFields, compute_next_serial, get_current_serial};
+use super::serial_log::{allocate_serial, read_highest_serial};
 use super::{CertificateInfo, Credentials, CredentialsError, Identity};
 
 /// The default, P-384, makes handshakes several times slower, and a new controller gets one from every node.
@@ -24,6 +25,7 @@ pub struct CertificateAuthority {
     issuer: Issuer<'static, KeyPair>,
     certificate: CertificateDer<'static>,
     serial_log_path: Option<PathBuf>,
+    min_generation: u16,
 }
 
 #[derive(Clone, Debug)]
@@ -36,17 +38,16 @@ pub struct IssueRequest {
     pub is_replacement: bool,
 }
 
-/// Returns the serial number of credentials that are issued now: microseconds since 1970. One number per identity
-/// can therefore revoke all of its earlier credentials.
-pub fn get_current_serial() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
 impl CertificateAuthority {
     pub fn generate() -> Result<Self, CredentialsError> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = build_authority_parameters(&key).self_signed(&key)?.der().clone();
-        Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate, serial_log_path: None })
+        Ok(Self {
+            issuer: Issuer::new(build_authority_parameters(&key), key),
+            certificate,
+            serial_log_path: None,
+            min_generation: 0,
+        })
     }
 
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
@@ -56,13 +57,29 @@ impl CertificateAuthority {
             if CertificateInfo::parse(&certificate).is_some() {
                 return Err(CredentialsError::NotAnAuthority);
             }
-            Ok(Self { issuer: Issuer::new(build_authority_parameters(&key), key), certificate, serial_log_path: None })
+            Ok(Self {
+                issuer: Issuer::new(build_authority_parameters(&key), key),
+                certificate,
+                serial_log_path: None,
+                min_generation: 0,
+            })
         })
     }
 
     /// The serials of each identity then increase, whatever the clock does. They are recorded in `<path>.serials`.
     pub fn load_with_serial_log(path: &Path) -> Result<Self, CredentialsError> {
         Ok(Self { serial_log_path: Some(path.with_added_extension(SERIAL_LOG_EXTENSION)), ..Self::load(path)? })
+    }
+
+    pub fn set_min_generation(&mut self, min_generation: u16) {
+        self.min_generation = min_generation;
+    }
+
+    /// Makes the authority at `path` issue serials above `min_serial` to `identity`. Returns whether its log is writable.
+    pub fn record_revocation(path: &Path, identity: &Identity, min_serial: u64) -> Result<bool, CredentialsError> {
+        let path = path.with_added_extension(SERIAL_LOG_EXTENSION);
+        let result = allocate_serial(&path, &identity.get_holder(), min_serial);
+        Ok(result.map_err(|error| CredentialsError::File { path, error })?.is_some())
     }
 
     /// Returns the highest serial of `identity` in the log of the authority at `path`, or 0.
@@ -100,7 +117,7 @@ impl CertificateAuthority {
     }
 
     pub fn execute_request(&self, request: &IssueRequest) -> Result<Credentials, CredentialsError> {
-        self.sign_credentials(request, get_current_serial(), std::slice::from_ref(&self.certificate))
+        self.sign_credentials(request, 0, std::slice::from_ref(&self.certificate))
     }
 
     /// Returns a replacement of `previous` with a new key, and the same identity, hosts and trusted authorities.
@@ -111,13 +128,13 @@ impl CertificateAuthority {
     ) -> Result<Credentials, CredentialsError> {
         let CertificateInfo { identity, hosts, serial, .. } = previous.get_certificate();
         let request = IssueRequest { identity, hosts, validity, is_replacement: true };
-        self.sign_credentials(&request, compute_next_serial(serial, get_current_serial()), &previous.list_authorities())
+        self.sign_credentials(&request, serial, &previous.list_authorities())
     }
 
     fn sign_credentials(
         &self,
         IssueRequest { identity, hosts, validity, is_replacement }: &IssueRequest,
-        serial: u64,
+        previous_serial: u64,
         authorities: &[CertificateDer<'static>],
     ) -> Result<Credentials, CredentialsError> {
         identity.validate_name()?;
@@ -131,10 +148,12 @@ impl CertificateAuthority {
         if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(validity) {
             return Err(CredentialsError::InvalidValidity { validity: *validity });
         }
-        let serial = self.serial_log_path.as_ref().map_or(Ok(serial), |path| {
+        let fields = SerialFields { generation: self.min_generation, issued_at_microseconds: get_current_serial() };
+        let mut serial = compute_next_serial(previous_serial, fields.encode_serial());
+        if let Some(path) = &self.serial_log_path {
             let result = allocate_serial(path, &identity.get_holder(), serial);
-            result.map_err(|error| CredentialsError::File { path: path.clone(), error })
-        })?;
+            serial = result.map_err(|error| CredentialsError::File { path: path.clone(), error })?.unwrap_or(serial);
+        }
         let names = [&[identity.get_dns_name(), identity.role.get_dns_name()], hosts.as_slice()].concat();
         // `not_before` keeps its default in 1975, so a node whose clock is behind accepts new credentials.
         let mut parameters = CertificateParams::new(names)?;

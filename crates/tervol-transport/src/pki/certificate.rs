@@ -18,7 +18,7 @@ pub(crate) const REPLACEMENT_UNIT: &str = "replacement";
 pub struct CertificateInfo {
     pub identity: Identity,
     pub hosts: Vec<String>,
-    /// See [`crate::get_current_serial`].
+    /// See [`crate::SerialFields`].
     pub serial: u64,
     pub expires_at: SystemTime,
     /// The name of the issuing authority.

@@ -132,13 +132,20 @@ fn serve_guest_despite_server_revocations_from_previous_cluster() -> Result<()> 
 fn revoke_future_credentials_without_serial_log() -> Result<()> {
     let cluster = start_cluster()?;
     std::fs::remove_file(issue_future_credentials(&cluster)?)?;
-    run_line(&cluster, "credentials revoke alice --role admin --force")?;
+    // This working directory has no authority.
+    let output = cluster.run_tervol(&["credentials", "revoke", "alice", "--role", "admin", "--force"])?;
+    ensure!(output.contains("--generation 1"), "output={output}");
     let result = run_with_credentials(&cluster, &locate_credentials(&cluster, "alice"), "status");
+    ensure!(result.is_err(), "the revoked credentials are accepted");
+    for generation in [0, 1] {
+        let options = format!("--authority authority.pem --generation {generation} --output alice-{generation}.pem");
+        run_line(&cluster, &format!("credentials issue alice --role admin {options}"))?;
+        let result =
+            run_with_credentials(&cluster, &locate_credentials(&cluster, &format!("alice-{generation}")), "status");
+        ensure!(result.is_ok() == (generation == 1), "generation={generation} result={result:?}");
+    }
     cluster.close();
-    expect_known_failure("the revoked credentials are accepted", || {
-        ensure!(result.is_err(), "the revoked credentials are accepted");
-        Ok(())
-    })
+    Ok(())
 }
 
 #[test]

@@ -8,12 +8,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tervol_protocol::{GatewayId, NodeId, Revocation, ServerId};
-use tervol_transport::{CertificateInfo, Identity, Role, get_current_serial};
+use tervol_transport::{CertificateInfo, Identity, Role, SerialFields, compute_generation_end, get_current_serial};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
-use super::{ApiResult, Context, Routes, SharedContext, read_state};
+use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
 use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
 use crate::runtime::actor::find_actor_certificate;
 use crate::runtime::driver::commit_commands;
@@ -29,7 +29,7 @@ struct RevokeQuery {
     /// Whether to accept a name and role that the controllers do not know, or that running guests depend on.
     #[serde(default)]
     is_forced: bool,
-    /// Whether to raise `min_serial` above every serial of this name and role that the controllers have seen.
+    /// Whether to raise `min_serial` to a new generation, which revokes all credentials of this name and role, whatever their date.
     #[serde(default)]
     includes_used: bool,
     /// The highest serial that the authority has issued to this name and role. `min_serial` may cover it, whatever its date.
@@ -165,6 +165,23 @@ fn list_accessible_volumes(context: &Context, state: &ClusterState, identity: &I
     volumes
 }
 
+fn validate_min_serial(min_serial: u64, highest_serial: u64) -> Result<(), ApiError> {
+    let SerialFields { generation, issued_at_microseconds } = SerialFields::decode_serial(min_serial);
+    let max_generation = SerialFields::decode_serial(highest_serial).generation + 1;
+    let is_ahead = issued_at_microseconds > get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64;
+    let reason =
+        if min_serial <= highest_serial.saturating_add(1) || min_serial == compute_generation_end(highest_serial) {
+            return Ok(());
+        } else if is_ahead {
+            format!("min_serial={min_serial} is over {MAX_SERIAL_LEAD:?} ahead of the leader's clock")
+        } else if generation > max_generation {
+            format!("min_serial={min_serial} has generation={generation}, but the next one is {max_generation}")
+        } else {
+            return Ok(());
+        };
+    Err(ApiError::MalformedRequest { reason })
+}
+
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_revocations, revoke_credentials))
 }
@@ -191,12 +208,13 @@ async fn revoke_credentials(
     let RevocationEntry { name, role, min_serial } = entry;
     let identity = Identity::new(name, role.parse().map_err(|error| refuse(format!("role={role:?}: {error}")))?);
     identity.validate_name().map_err(|error| refuse(error.to_string()))?;
-    let max_serial =
-        (get_current_serial() + MAX_SERIAL_LEAD.as_micros() as u64).max(query.issued_serial.saturating_add(1));
-    if min_serial > read_state(&context, |state| state.include_used_serials(&identity.get_holder(), max_serial)).await?
-    {
-        return Err(refuse(format!("min_serial={min_serial} is over {MAX_SERIAL_LEAD:?} ahead of the leader's clock")));
-    }
+    confirm_leadership(&context).await?;
+    record_certificates(&context).await?;
+    let highest_serial = read_state(&context, |state| state.get_highest_serial(&identity.get_holder())).await?;
+    let highest_serial = highest_serial.max(query.issued_serial);
+    validate_min_serial(min_serial, highest_serial)?;
+    let min_serial =
+        if query.includes_used { compute_generation_end(highest_serial).max(min_serial) } else { min_serial };
     let is_known = read_state(&context, |state| is_identity_known(&context, state, &identity)).await?;
     if !query.is_forced && !is_known {
         return Err(ApiError::UnknownHolder { name: identity.name, role });
@@ -204,12 +222,6 @@ async fn revoke_credentials(
     if !query.is_forced {
         ApiError::check_affected_guests(list_affected_volumes(&context, &identity, min_serial)?)?;
     }
-    record_certificates(&context).await?;
-    let min_serial = if query.includes_used {
-        read_state(&context, |state| state.include_used_serials(&identity.get_holder(), min_serial)).await?
-    } else {
-        min_serial
-    };
     if query.is_dry_run {
         return Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response());
     }
