@@ -1,28 +1,39 @@
 //! The event log.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Epoch, Lsn, Proof, ReplicaId, Revision};
 use utoipa::{IntoParams, ToSchema};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
 pub struct Event {
     /// Increases by one with each event.
+    #[n(0)]
     pub sequence: u64,
+    #[n(1)]
     pub revision: Revision,
     /// Wall-clock time of the proposing leader. Informational.
+    #[n(2)]
     pub unix_milliseconds: u64,
+    #[n(3)]
     pub volume: Option<String>,
+    #[n(4)]
     pub kind: EventKind,
+    #[n(5)]
     pub server: Option<String>,
     /// The cause and its values, for people.
+    #[n(6)]
     pub detail: String,
     /// Present in promotions.
+    #[n(7)]
     pub proof: Option<ProofRecord>,
     /// The name in the credentials of the admin or gateway that asked for it. `None` if the cluster acted by itself.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[serde(default)]
+    #[n(8)]
     pub actor: Option<String>,
     /// Whether only other administrative events can remove it from the log.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[serde(default)]
+    #[n(9)]
     pub is_administrative: bool,
 }
 
@@ -41,63 +52,112 @@ pub struct Event {
     strum::EnumString,
     strum::VariantArray,
     strum::VariantNames,
+    Encode,
+    Decode,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum EventKind {
+    #[n(0)]
     ServerRegistered,
+    #[n(1)]
     VolumeCreated,
+    #[n(2)]
     VolumeDeleted,
+    #[n(3)]
     ElectionStarted,
+    #[n(4)]
     PrimaryElected,
+    #[n(5)]
     VoteLost,
+    #[n(6)]
     Eviction,
+    #[n(7)]
     Promotion,
+    #[n(8)]
     ProposalRefused,
+    #[n(9)]
     LearnerPlaced,
+    #[n(10)]
     LearnerRemoved,
+    #[n(11)]
     SessionStarted,
+    #[n(12)]
     SessionEnded,
+    #[n(13)]
     Attached,
+    #[n(14)]
     Detached,
+    #[n(15)]
     ServerModeChanged,
+    #[n(16)]
     MoveStarted,
+    #[n(17)]
     Retirement,
+    #[n(18)]
     VolumeResized,
+    #[n(19)]
     LimitsChanged,
+    #[n(20)]
     Handoff,
+    #[n(21)]
     ForcedRecovery,
+    #[n(22)]
     SnapshotCreated,
+    #[n(23)]
     SnapshotDeleted,
+    #[n(24)]
     RolledBack,
+    #[n(25)]
     VolumeCloned,
+    #[n(26)]
     StaleSessionRefused,
+    #[n(27)]
     GrantAdded,
+    #[n(28)]
     GrantRemoved,
+    #[n(29)]
     CredentialsRevoked,
+    #[n(30)]
     SpaceLevelChanged,
+    #[n(31)]
     ServerFull,
+    #[n(32)]
     VolumeFlattened,
+    #[n(33)]
     ServerSlow,
+    #[n(34)]
     SlowFlagCleared,
+    #[n(35)]
     VolumeRestored,
+    #[n(36)]
     Purged,
+    #[n(37)]
     GuestThrottled,
+    #[n(38)]
     ControllerRecovery,
+    #[n(39)]
     BlocksRepaired,
+    #[n(40)]
     DisputesChanged,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, Encode, Decode)]
 #[display("session_id={session_id} epoch={epoch} base_lsn={base_lsn} target_lsn={target_lsn} digest={digest}")]
 pub struct ProofRecord {
+    #[n(0)]
     pub replica_id: ReplicaId,
+    #[n(1)]
     pub epoch: Epoch,
     /// Hexadecimal.
+    #[n(2)]
     pub session_id: String,
+    #[n(3)]
     pub base_lsn: Lsn,
+    #[n(4)]
     pub target_lsn: Lsn,
     /// Hexadecimal.
+    #[n(5)]
     pub digest: String,
 }
 

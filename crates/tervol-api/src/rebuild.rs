@@ -1,5 +1,6 @@
 //! Rebuild progress and limits.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{RebuildState, ReplicaId};
 use utoipa::ToSchema;
@@ -21,31 +22,51 @@ pub struct RebuildStatus {
 }
 
 /// Rebuild limits. `None`, or `null` in JSON, means unlimited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
 #[serde(deny_unknown_fields)]
 pub struct RebuildLimits {
     /// Concurrent rebuilds that one server may send.
+    #[n(0)]
     pub source_slots: Option<u32>,
     /// Concurrent rebuilds that one server may receive.
+    #[n(1)]
     pub target_slots: Option<u32>,
+    #[n(2)]
     pub max_bytes_per_second: Option<u64>,
+    #[n(3)]
     pub is_pacing_enabled: bool,
+    #[n(4)]
     pub is_coalescing_enabled: bool,
+    #[n(5)]
     pub base_source: BaseSource,
 }
 
 /// Which member sends the base lane of a rebuild.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, derive_more::Display, derive_more::FromStr,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    derive_more::Display,
+    derive_more::FromStr,
+    Encode,
+    Decode,
 )]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum BaseSource {
     /// The primary, unless it is busy with other rebuilds and a backup is not.
+    #[n(0)]
     Auto,
     /// Each byte is read twice instead of three times, but a storm waits for the server with the most primaries.
+    #[n(1)]
     Primary,
     /// Relieves the primary's link, which already sends each write twice. See `journal/rebuild-pacing.md`.
+    #[n(2)]
     Backup,
 }
 

@@ -1,5 +1,6 @@
 //! Deleted volumes and rollbacks that can still be undone.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::VolumeId;
 use utoipa::{IntoParams, ToSchema};
@@ -7,10 +8,11 @@ use utoipa::{IntoParams, ToSchema};
 /// The most items that one response holds.
 pub const MAX_RETAINED_PAGE_SIZE: usize = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
 #[serde(deny_unknown_fields)]
 pub struct RetentionSettings {
     /// How long a deletion or a rollback can be undone. It applies to existing items too, and 0 retains nothing.
+    #[n(0)]
     pub period_seconds: u64,
 }
 

@@ -1,26 +1,32 @@
 //! Servers, their modes, and rebalancing.
 
 use derive_more::Display;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// Set by the operator. Only an active server gets new replicas.
-#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerMode {
     #[default]
     #[display("active")]
+    #[n(0)]
     Active,
     #[display("cordoned")]
+    #[n(1)]
     Cordoned,
     /// Hands over its primaries, and may be offline for longer before its replicas are replaced.
     #[display("maintenance")]
+    #[n(2)]
     Maintenance,
     /// Moves all its replicas away.
     #[display("draining")]
+    #[n(3)]
     Draining,
     /// Gone for good: its replicas are replaced without delay.
     #[display("removed")]
+    #[n(4)]
     Removed,
 }
 

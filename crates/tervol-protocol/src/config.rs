@@ -73,41 +73,31 @@ pub struct VolumeConfig {
     #[n(20)]
     pub origin: Option<CloneOrigin>,
     /// The snapshots from which the origin descends through cloning, oldest first.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(21)]
     pub ancestor_ids: Vec<crate::SnapshotId>,
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(22)]
     pub sharing: Sharing,
     /// From a digest mismatch until the next promotion. The shared copy may be the damaged part, so no learner inherits one.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(23)]
     pub has_failed_proof: bool,
     /// Whether several clients of the holding gateway may write at once.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(24)]
     pub is_multi_writer: bool,
     /// Whether the volume's rebuilds start first and do not yield to guests.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(25)]
     pub has_rebuild_priority: bool,
     /// The client that may write through the gateway of `attachment`. It keeps that right if the gateway restarts.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(26)]
     pub writer: Option<crate::WriterRecord>,
     /// Like `writer`, for the standby.
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(27)]
     pub standby_writer: Option<crate::WriterRecord>,
     /// The timeline that has allocated `revision`.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(28)]
     pub timeline_id: crate::TimelineId,
     /// Replicas only store it, for a controller recovery.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(29)]
     pub has_unfinished_import: bool,
-    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     #[n(30)]
     pub disputes: Vec<Dispute>,
 }

@@ -401,14 +401,12 @@ pub struct Registration {
     #[n(8)]
     pub recent_boot_ids: Vec<BootId>,
     /// As recovered at this start. They never decrease on an intact disk.
-    #[serde(alias = "wal_position")]
     #[n(9)]
     pub wal_positions: crate::WalPositions,
     #[n(10)]
     pub capacity_bytes: u64,
     #[n(11)]
     pub free_bytes: u64,
-    #[serde(default, deserialize_with = "crate::decode_since_version_3")]
     #[n(12)]
     pub shards: crate::ShardRegistration,
 }
@@ -545,7 +543,6 @@ pub struct MembershipProposal {
     #[n(4)]
     pub proof: Option<Proof>,
     /// For the events. No decision depends on it.
-    #[serde(default)]
     #[n(5)]
     pub evictions: Vec<crate::Eviction>,
 }

@@ -109,19 +109,15 @@ pub struct InventoryEntry {
     #[n(10)]
     pub config: Option<Box<VolumeConfig>>,
     /// The volume had `volume_name` at this revision. Zero if the replica was last written in server format 2 or older.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(11)]
     pub config_revision: Revision,
     /// As of `config_revision`.
-    #[serde(default, deserialize_with = "crate::decode_since_version_4")]
     #[n(12)]
     pub has_unfinished_import: bool,
     /// As of `config_revision`. `None` if the replica has applied no config since server format 3.
-    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     #[n(13)]
     pub membership: Option<Box<StoredMembership>>,
     /// The timeline of `config_revision`.
-    #[serde(default, deserialize_with = "crate::decode_since_version_5")]
     #[n(14)]
     pub timeline_id: crate::TimelineId,
 }

@@ -29,6 +29,7 @@ mod telemetry;
 mod time;
 mod timeline;
 mod validation;
+mod version;
 mod writer;
 
 pub use activity::*;
@@ -55,4 +56,5 @@ pub use stored_format::*;
 pub use telemetry::*;
 pub use time::*;
 pub use timeline::*;
+pub use version::*;
 pub use writer::*;

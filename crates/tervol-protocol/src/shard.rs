@@ -1,7 +1,7 @@
 //! What the controller knows about the shards of a server.
 
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{BootId, MAX_SHARD_COUNT};
 
@@ -40,38 +40,12 @@ pub struct ShardBoots {
 }
 
 /// The end of each shard's WAL. In a sum, the progress of one shard could hide the rollback of another.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct WalPositions {
     #[n(0)]
     first: u64,
     #[n(1)]
     further: Vec<u64>,
-}
-
-/// Format 2 of the controllers has one number instead, which only postcard encodes like a struct with one field.
-impl<'de> Deserialize<'de> for WalPositions {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        #[serde(remote = "WalPositions")]
-        struct Fields {
-            first: u64,
-            #[serde(deserialize_with = "crate::decode_since_version_3")]
-            further: Vec<u64>,
-        }
-        #[derive(Deserialize)]
-        #[serde(untagged)]
-        enum JsonValue {
-            Number(u64),
-            Object(#[serde(with = "Fields")] WalPositions),
-        }
-        if !deserializer.is_human_readable() {
-            return Fields::deserialize(deserializer);
-        }
-        Ok(match JsonValue::deserialize(deserializer)? {
-            JsonValue::Number(position) => position.into(),
-            JsonValue::Object(positions) => positions,
-        })
-    }
 }
 
 impl FromIterator<u64> for WalPositions {

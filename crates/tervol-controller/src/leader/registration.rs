@@ -56,7 +56,6 @@ impl Leader {
                 registration: Box::new(registration),
                 previous_boot_id,
                 previous_wal_positions,
-                tracks_absent_disks: true,
             });
         }
     }

@@ -12,11 +12,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
 use super::RuntimeError;
+use super::format::FORMAT_VERSION;
+use super::migration::LEGACY_FORMAT_VERSIONS;
 
 pub(super) const FILE_NAME: &str = "controller.redb";
-/// Covers the tables, the JSON of log entries and the postcard encoding of snapshots.
-pub(super) const FORMAT_VERSION: u32 = 5;
-pub(super) const OLDEST_FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: &str = "format_version";
 const WRITE_QUEUE_CAPACITY: usize = 256;
 /// The log is in memory, so the file is read only at startup.
@@ -32,7 +31,6 @@ pub(super) enum Change {
 }
 
 impl Change {
-    /// Older entries and snapshots stay readable. The new version keeps an older build from reading newer ones.
     pub fn put_format_version() -> Self {
         Self::put_json(FORMAT_VERSION_KEY, &FORMAT_VERSION)
     }
@@ -75,11 +73,11 @@ impl Database {
         commit_changes(&file, []).map_err(io::Error::other)?;
         let (writes, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         let database = Self { path, file, writes };
-        match database.read_json::<u32>(FORMAT_VERSION_KEY)? {
-            Some(OLDEST_FORMAT_VERSION..=FORMAT_VERSION) => {}
+        match database.read_format_version()? {
+            Some(version) if version == FORMAT_VERSION || LEGACY_FORMAT_VERSIONS.contains(&version) => {}
             Some(version) => {
                 return Err(io::Error::other(format!(
-                    "format_version={version} is not supported: expected {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
+                    "format_version={version} is not supported: expected {FORMAT_VERSION} or one of {LEGACY_FORMAT_VERSIONS:?}"
                 )));
             }
             None => {
@@ -106,6 +104,10 @@ impl Database {
 
     pub fn read_json<T: DeserializeOwned>(&self, key: &str) -> io::Result<Option<T>> {
         Ok(self.read_value(key)?.map(|bytes| serde_json::from_slice(&bytes)).transpose()?)
+    }
+
+    pub fn read_format_version(&self) -> io::Result<Option<u32>> {
+        self.read_json(FORMAT_VERSION_KEY)
     }
 
     pub fn read_entries(&self) -> io::Result<Vec<(u64, Vec<u8>)>> {

@@ -1,5 +1,6 @@
 //! The loop that connects the core to the node network and to Raft.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::stream::FuturesUnordered;
@@ -81,7 +82,11 @@ pub(super) async fn drive_core(
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
                 let timeline_id = TimelineId(rand::random());
-                let batch = Batch([command, Command::EnableFences, Command::StartTimeline { timeline_id }].into());
+                let batch = Arc::new(Batch::Commands(vec![
+                    command,
+                    Command::ChooseFirstRevision,
+                    Command::StartTimeline { timeline_id },
+                ]));
                 writes.extend(term.map(|_| write_batch(batch, Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()
@@ -195,9 +200,9 @@ pub(super) async fn commit_commands(context: &Context, commands: Vec<Command>) -
     }
 }
 
-fn build_batch(commands: &[Command]) -> Batch {
+fn build_batch(commands: &[Command]) -> Arc<Batch> {
     let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Batch([&[Command::SetClock { unix_milliseconds }], commands].concat().into())
+    Arc::new(Batch::Commands([&[Command::SetClock { unix_milliseconds }], commands].concat()))
 }
 
 fn list_events_after(core: &ControllerCore, sequence: u64) -> Vec<Event> {

@@ -10,13 +10,12 @@ use futures::future::join_all;
 use openraft::errors::{InitializeError, RaftError};
 use openraft::type_config::alias::VoteOf;
 use serde::{Deserialize, Serialize};
-use tervol_protocol::ClusterId;
 
-use super::database::{Change, Database, build_damage_error};
+use super::database::{Change, Database};
 use super::log_store::VOTE_KEY;
 use super::{Context, Raft, RuntimeError, TypeConfig, compute_member_id};
 
-const ENROLLMENT_KEY: &str = "enrollment";
+pub(super) const ENROLLMENT_KEY: &str = "enrollment";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Enrollment {
@@ -51,31 +50,25 @@ pub(super) struct Barrier {
 }
 
 impl Enrollment {
-    pub async fn load(
+    /// Writes nothing. Fails if the directory belongs to another `name` or other `members`.
+    pub fn read_or_create(
         database: &Database,
         name: &str,
         members: &BTreeMap<String, String>,
-        cluster_id: ClusterId,
     ) -> Result<Self, RuntimeError> {
         let members = members.keys().cloned().collect();
         let empty =
             Self { name: name.to_owned(), members, directory_id: rand::random(), phase: Phase::Empty, group_id: 0 };
         let recorded = database.read_json::<Self>(ENROLLMENT_KEY).map_err(|error| database.wrap_error(error))?;
-        let mut recorded = recorded.unwrap_or_else(|| empty.clone());
+        let recorded = recorded.unwrap_or_else(|| empty.clone());
         if (&recorded.name, &recorded.members) != (&empty.name, &empty.members) {
             return Err(RuntimeError::MembersChanged { recorded: recorded.describe(), configured: empty.describe() });
         }
-        // Format 2 stores no group ID, so its groups take that of their cluster.
-        if recorded.find_group_id() == Some(0) {
-            if cluster_id == ClusterId::default() {
-                return Err(database.wrap_error(build_damage_error("the log names no cluster".into())));
-            }
-            recorded.group_id = cluster_id.0;
-        }
-        // Until here, a failed upgrade leaves the directory to the previous release.
-        let changes = vec![Change::put_format_version(), Change::put_json(ENROLLMENT_KEY, &recorded)];
-        database.write(changes).await.map_err(|error| database.wrap_error(error))?;
         Ok(recorded)
+    }
+
+    pub async fn write_to(&self, database: &Database) -> Result<(), RuntimeError> {
+        database.write(vec![Change::put_json(ENROLLMENT_KEY, self)]).await.map_err(|error| database.wrap_error(error))
     }
 
     pub fn read_group_id(database: &Database) -> std::io::Result<Option<u64>> {

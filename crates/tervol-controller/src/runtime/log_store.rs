@@ -10,8 +10,8 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{LogState, RaftLogReader};
 
-use super::TypeConfig;
 use super::database::{Change, Database, build_damage_error};
+use super::format::{TypeConfig, decode_entry, encode_entry};
 
 pub(super) const VOTE_KEY: &str = "vote";
 const LAST_PURGED_KEY: &str = "last_purged";
@@ -44,8 +44,14 @@ impl LogCache {
 
 impl LogStore {
     pub fn load(database: Database) -> io::Result<Self> {
-        let entries =
-            database.read_entries()?.into_iter().map(|(index, bytes)| Ok((index, serde_json::from_slice(&bytes)?)));
+        Self::load_with_decoder(database, decode_entry)
+    }
+
+    pub fn load_with_decoder(
+        database: Database,
+        decode_entry: fn(&[u8]) -> io::Result<EntryOf<TypeConfig>>,
+    ) -> io::Result<Self> {
+        let entries = database.read_entries()?.into_iter().map(|(index, bytes)| Ok((index, decode_entry(&bytes)?)));
         let cache = LogCache {
             vote: database.read_json(VOTE_KEY)?,
             last_purged: database.read_json(LAST_PURGED_KEY)?,
@@ -64,6 +70,13 @@ impl LogStore {
         cache.entries.last_key_value().map(|(_, entry)| entry.log_id).or(cache.last_purged)
     }
 
+    pub fn list_entries(&self, range: impl RangeBounds<u64>) -> Vec<EntryOf<TypeConfig>> {
+        // `BTreeMap::range` panics if the start is beyond the end.
+        let cache = self.lock_cache();
+        let entries = cache.entries.range((range.start_bound(), Bound::Unbounded));
+        entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect()
+    }
+
     fn lock_cache(&self) -> MutexGuard<'_, LogCache> {
         self.cache.lock().expect("no task panics while it holds the log cache")
     }
@@ -74,10 +87,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
         &mut self,
         range: R,
     ) -> io::Result<Vec<EntryOf<TypeConfig>>> {
-        // `BTreeMap::range` panics if the start is beyond the end.
-        let cache = self.lock_cache();
-        let entries = cache.entries.range((range.start_bound(), Bound::Unbounded));
-        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+        Ok(self.list_entries(range))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<TypeConfig>>> {
@@ -110,7 +120,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     {
         let mut changes = Vec::new();
         for entry in entries {
-            changes.push(Change::PutEntry(entry.log_id.index, serde_json::to_vec(&entry)?));
+            changes.push(Change::PutEntry(entry.log_id.index, encode_entry(&entry)));
             self.lock_cache().entries.insert(entry.log_id.index, entry);
         }
         self.database.submit(changes, |result| callback.io_completed(result)).await

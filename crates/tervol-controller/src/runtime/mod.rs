@@ -5,11 +5,13 @@ mod database;
 mod driver;
 mod duplicates;
 mod enrollment;
+mod format;
 mod http_api;
 mod http_server;
 mod leader_transfer;
 mod leader_watch;
 mod log_store;
+mod migration;
 mod monitoring;
 mod node_network;
 mod peer_connections;
@@ -32,9 +34,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
 use futures::future::join_all;
+use openraft::SnapshotPolicy;
 use openraft::storage::RaftLogStorage;
-use openraft::{EmptyNode, SnapshotPolicy};
-use serde::{Deserialize, Serialize};
 use tervol_metrics::MetricsEndpoint;
 use tervol_protocol::{ServerId, Timestamp};
 use tervol_transport::{Credentials, Network, NetworkError, NetworkOptions};
@@ -43,6 +44,7 @@ use tokio::sync::{Notify, oneshot};
 
 use self::database::Database;
 use self::enrollment::Enrollment;
+use self::format::{Batch, TypeConfig};
 pub use self::http_api::build_openapi;
 use self::log_store::LogStore;
 use self::node_network::NodeNetwork;
@@ -52,7 +54,7 @@ use self::state_machine::StateMachine;
 pub use self::survivor::read_surviving_state;
 use self::thread_pool::ThreadPool;
 use crate::api::ApiError;
-use crate::{AdminReply, ClusterState, Command, ControllerCore, ControllerOptions};
+use crate::{AdminReply, ClusterState, ControllerCore, ControllerOptions};
 
 /// A member that lags a snapshot by more entries receives the snapshot.
 const RETAINED_ENTRY_COUNT: u64 = 256;
@@ -102,13 +104,6 @@ impl RuntimeError {
         Self::Raft(Box::new(error))
     }
 }
-
-/// One Raft log entry.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, derive_more::Display)]
-#[display("{} commands", _0.len())]
-struct Batch(Arc<[Command]>);
-
-openraft::declare_raft_types!(TypeConfig: D = Batch, R = (), Node = EmptyNode);
 
 type Raft = openraft::Raft<TypeConfig, StateMachine>;
 
@@ -179,9 +174,12 @@ pub async fn run(config: RuntimeConfig, shutdown: impl Future<Output = ()>) -> R
     let network_pool = ThreadPool::start("network", 1).map_err(RuntimeError::Thread)?;
     let directory = config.data_directory.clone();
     let database = raft_pool.run_task(async move { Database::open(&directory) }).await?;
-    let stored = stored_state::read_stored_state(&config.data_directory, &database).await?;
-    let enrollment = Enrollment::load(&database, &name, &config.members, stored.get_cluster_id()).await?;
-    stored_state::bind_snapshot(&config.data_directory, &database, enrollment.find_group_id()).await?;
+    // A configuration error must not migrate the directory.
+    Enrollment::read_or_create(&database, &name, &config.members)?;
+    let stored = stored_state::load_stored_state(&config.data_directory, &database).await;
+    let stored = stored.map_err(|error| database.wrap_error(error))?;
+    let enrollment = Enrollment::read_or_create(&database, &name, &config.members)?;
+    enrollment.write_to(&database).await?;
     // Raft applies the log only once it has a quorum, which a revoked member must not complete.
     config.credentials.restore_revocations(stored.iter_revocations());
     drop(stored);

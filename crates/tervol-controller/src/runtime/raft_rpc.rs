@@ -8,13 +8,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Bytes;
+use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
@@ -29,8 +29,8 @@ use serde::{Deserialize, Serialize};
 use tervol_protocol::NodeId;
 use tervol_transport::{Identity, Role};
 
-use super::database::FORMAT_VERSION;
 use super::enrollment::{Barrier, Enrollment};
+use super::format::FORMAT_VERSION;
 use super::leader_transfer::{can_campaign, list_standby_nodes};
 use super::peer_connections::PeerConnections;
 use super::recovery::History;
@@ -95,24 +95,6 @@ impl Peers {
         causes
             .filter_map(|cause| cause.downcast_ref::<io::Error>())
             .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
-    }
-
-    /// Must precede a command that earlier builds of this format cannot decode, because it would block the log otherwise.
-    /// Those builds lack the method that this calls.
-    pub async fn validate_upgraded_quorum(&self, leader_name: &str) -> Result<(), ApiError> {
-        let followers = self.members.iter().filter(|(_, (name, _))| name != leader_name);
-        let mut calls =
-            FuturesUnordered::from_iter(followers.map(|(id, _)| self.call::<u64>(*id, "revocation-version", &())));
-        let mut missing_count = self.members.len() / 2;
-        while missing_count > 0 {
-            let Some(result) = calls.next().await else {
-                return Err(ApiError::Timeout {
-                    condition: "a majority of the controllers to run this version".into(),
-                });
-            };
-            missing_count -= usize::from(result.is_ok());
-        }
-        Ok(())
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -287,8 +269,16 @@ fn get_voting_raft<'a>(context: &'a Context, request: &VoteRequest<TypeConfig>) 
 
 async fn handle_append(
     State(context): State<Arc<Context>>,
-    Json(request): Json<AppendEntriesRequest<TypeConfig>>,
+    request: Result<Json<AppendEntriesRequest<TypeConfig>>, JsonRejection>,
 ) -> HandlerResult<AppendResponse> {
+    /// The leader retries many times per second.
+    static IS_REFUSAL_LOGGED: AtomicBool = AtomicBool::new(false);
+    let Json(request) = request.map_err(|error| {
+        if matches!(error, JsonRejection::JsonDataError(_)) && !IS_REFUSAL_LOGGED.swap(true, Ordering::Relaxed) {
+            tracing::error!(error = error.body_text(), "refusing a log entry that this version cannot decode");
+        }
+        error.status()
+    })?;
     Ok(Json(match get_raft(&context)?.append_entries(request).await.map_err(|_| UNAVAILABLE)? {
         Ok(log_id) => AppendResponse::Matched(log_id),
         Err(AppendError::Conflict { log_id, hint }) => {
@@ -354,7 +344,8 @@ async fn handle_watch(State(context): State<Arc<Context>>) {
 }
 
 async fn handle_barrier(State(context): State<Arc<Context>>, Json(()): Json<()>) -> HandlerResult<Barrier> {
-    let log_id = get_raft(&context)?.client_write(Batch::default()).await.map_err(|_| UNAVAILABLE)?.log_id;
+    let log_id =
+        get_raft(&context)?.client_write(Arc::new(Batch::Commands(Vec::new()))).await.map_err(|_| UNAVAILABLE)?.log_id;
     Ok(Json(Barrier {
         vote: Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id),
         index: log_id.index,

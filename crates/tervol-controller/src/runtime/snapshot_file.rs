@@ -24,7 +24,7 @@ pub(super) type Snapshot = SnapshotOf<TypeConfig, Vec<u8>>;
 struct Header {
     #[serde(flatten, skip_deserializing)]
     meta: SnapshotMetaOf<TypeConfig>,
-    /// `None` in format 3 and older.
+    /// `None` in format 2.
     group_id: Option<u64>,
 }
 

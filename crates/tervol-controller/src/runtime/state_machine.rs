@@ -10,24 +10,22 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::task::spawn_blocking;
 
-use super::database::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
+use super::migration::ReplayedState;
 use super::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
 use super::{Batch, SharedCore, TypeConfig};
-use crate::ClusterState;
 
 /// Commands between snapshots, which bounds both the log's memory and the replay after a restart.
 const MIN_SNAPSHOT_COMMAND_COUNT: usize = 4000;
 /// A snapshot costs time in proportion to the volumes, so its interval grows with them.
 const SNAPSHOT_COMMANDS_PER_VOLUME: usize = 2;
-/// The version of a snapshot in which the timeline checks of a controller recovery follow a state of format 5.
-const TIMELINE_CHECKS_VERSION: u32 = 6;
-const _: () = assert!(FORMAT_VERSION < TIMELINE_CHECKS_VERSION, "store `timeline_checks` in the state of format 6");
 
 pub(super) struct StateMachine {
     shared: Arc<SharedCore>,
     applied: SnapshotMetaOf<TypeConfig>,
+    /// Set until the first `Batch::Commands` is applied. Meanwhile the core has a converted copy, for reads.
+    legacy_state: Option<ReplayedState>,
     /// The log index and the content of each batch. Includes every applied batch that the stored snapshot lacks.
-    recent_batches: Vec<(u64, Batch)>,
+    recent_batches: Vec<(u64, Arc<Batch>)>,
     /// The number of commands since the last `snapshot_signal`.
     command_count: usize,
     file: Arc<SnapshotFile>,
@@ -37,20 +35,20 @@ pub(super) struct StateMachine {
 #[derive(Clone)]
 pub(super) struct SnapshotBuilder {
     meta: SnapshotMetaOf<TypeConfig>,
-    batches: Vec<(u64, Batch)>,
+    batches: Vec<(u64, Arc<Batch>)>,
     file: Arc<SnapshotFile>,
 }
 
 impl SnapshotBuilder {
     fn replay_batches(self) -> io::Result<Snapshot> {
-        let (mut state, first_index) = match self.file.read()? {
+        let (state, first_index) = match self.file.read()? {
             Some(stored) if stored.meta.last_log_id >= self.meta.last_log_id => return Ok(stored),
-            Some(stored) => (decode_state(&stored.snapshot)?, get_next_index(&stored)),
-            None => (ClusterState::default(), 0),
+            Some(stored) => (ReplayedState::decode_snapshot(&stored.snapshot)?, get_next_index(&stored)),
+            None => (ReplayedState::default(), 0),
         };
-        let batches = self.batches.iter().filter(|(index, _)| *index >= first_index);
-        batches.flat_map(|(_, batch)| batch.0.iter()).for_each(|command| drop(state.apply(command)));
-        let snapshot = Snapshot { meta: self.meta, snapshot: encode_state(&state)? };
+        let mut batches = self.batches.iter().filter(|(index, _)| *index >= first_index);
+        let state = batches.try_fold(state, |state, (_, batch)| state.apply_batch(batch))?;
+        let snapshot = Snapshot { meta: self.meta, snapshot: state.encode_snapshot() };
         self.file.save(&snapshot)?;
         Ok(snapshot)
     }
@@ -58,42 +56,51 @@ impl SnapshotBuilder {
 
 impl StateMachine {
     pub fn load(directory: &Path, group_id: Option<u64>, shared: Arc<SharedCore>) -> io::Result<Self> {
-        let mut applied = SnapshotMetaOf::<TypeConfig>::default();
         let (mut file, _) = SnapshotFile::open(directory)?;
         file.group_id = group_id;
-        if let Some(snapshot) = file.read()? {
-            shared.lock().0.core.replace_state(decode_state(&snapshot.snapshot)?);
-            applied = snapshot.meta;
-        }
-        Ok(Self { shared, applied, recent_batches: Vec::new(), command_count: 0, file: Arc::new(file) })
+        let (applied, state) = match file.read()? {
+            Some(snapshot) => (snapshot.meta, ReplayedState::decode_snapshot(&snapshot.snapshot)?),
+            None => Default::default(),
+        };
+        let file = Arc::new(file);
+        let mut machine =
+            Self { shared, applied, legacy_state: None, recent_batches: Vec::new(), command_count: 0, file };
+        machine.replace_state(state);
+        Ok(machine)
     }
-}
 
-pub(super) fn encode_state(state: &ClusterState) -> io::Result<Vec<u8>> {
-    let bytes = match state.get_timeline_checks() {
-        Some(checks) => postcard::to_stdvec(&(TIMELINE_CHECKS_VERSION, state, checks)),
-        None => postcard::to_stdvec(&(FORMAT_VERSION, state)),
-    };
-    bytes.map_err(io::Error::other)
-}
+    fn replace_state(&mut self, state: ReplayedState) {
+        self.legacy_state = state.is_legacy().then(|| state.clone());
+        let state = state.into_current();
+        self.shared.lock().0.core.replace_state(state);
+    }
 
-pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
-    let (version, state_bytes) = match postcard::take_from_bytes(bytes).map_err(io::Error::other)? {
-        // The oldest format has no prefix, and starts with the tag of `cluster_id`.
-        (0 | 1, _) => (OLDEST_FORMAT_VERSION, bytes),
-        (version, state_bytes) if version <= FORMAT_VERSION => (version, state_bytes),
-        (TIMELINE_CHECKS_VERSION, state_bytes) => {
-            let (state, checks) =
-                tervol_protocol::decode_stored(state_bytes, FORMAT_VERSION).map_err(io::Error::other)?;
-            return Ok(ClusterState::upgrade_format(state).with_timeline_checks(checks));
+    fn apply_batch(&mut self, batch: &Batch) -> io::Result<()> {
+        if let Some(state) = self.legacy_state.take() {
+            let has_legacy_entries = state != ReplayedState::default();
+            let state = state.apply_batch(batch)?;
+            if state.is_legacy() {
+                self.legacy_state = Some(state);
+                return Ok(());
+            }
+            self.replace_state(state);
+            if has_legacy_entries {
+                // No later start has to replay a legacy entry.
+                self.shared.snapshot_signal.notify_one();
+            }
+            return Ok(());
         }
-        (version, _) => {
-            return Err(io::Error::other(format!(
-                "the snapshot's format_version={version} exceeds {TIMELINE_CHECKS_VERSION}"
-            )));
+        let Batch::Commands(commands) = batch else { return Err(ReplayedState::build_order_error()) };
+        let (mut locked, now) = self.shared.lock();
+        commands.iter().for_each(|command| locked.core.apply(now, command));
+        self.command_count += commands.len();
+        let volume_count = locked.core.get_state().get_volumes().len();
+        if self.command_count >= MIN_SNAPSHOT_COMMAND_COUNT.max(volume_count * SNAPSHOT_COMMANDS_PER_VOLUME) {
+            self.command_count = 0;
+            self.shared.snapshot_signal.notify_one();
         }
-    };
-    tervol_protocol::decode_stored(state_bytes, version).map(ClusterState::upgrade_format).map_err(io::Error::other)
+        Ok(())
+    }
 }
 
 impl RaftStateMachine<TypeConfig> for StateMachine {
@@ -116,15 +123,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
                 EntryPayload::Normal(batch) => {
-                    let (mut locked, now) = self.shared.lock();
-                    batch.0.iter().for_each(|command| locked.core.apply(now, command));
-                    self.command_count += batch.0.len();
-                    let volume_count = locked.core.get_state().get_volumes().len();
-                    if self.command_count >= MIN_SNAPSHOT_COMMAND_COUNT.max(volume_count * SNAPSHOT_COMMANDS_PER_VOLUME)
-                    {
-                        self.command_count = 0;
-                        self.shared.snapshot_signal.notify_one();
-                    }
+                    self.apply_batch(&batch)?;
                     self.shared.input_signal.notify_one();
                     self.recent_batches.push((entry.log_id.index, batch));
                 }
@@ -132,6 +131,9 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
             if let Some(responder) = responder {
                 responder.send(());
             }
+        }
+        if let Some(state) = self.legacy_state.take() {
+            self.replace_state(state);
         }
         Ok(())
     }
@@ -145,10 +147,11 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<TypeConfig>, snapshot: Vec<u8>) -> io::Result<()> {
         let file = self.file.clone();
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
-        let store_snapshot =
-            move || decode_state(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state));
+        let store_snapshot = move || {
+            ReplayedState::decode_snapshot(&snapshot.snapshot).and_then(|state| file.save(&snapshot).map(|()| state))
+        };
         let state = spawn_blocking(store_snapshot).await??;
-        self.shared.lock().0.core.replace_state(state);
+        self.replace_state(state);
         self.applied = meta.clone();
         self.recent_batches.clear();
         Ok(())
@@ -178,6 +181,7 @@ mod tests {
 
     use super::*;
     use crate::runtime::database::Database;
+    use crate::runtime::format::encode_state;
     use crate::runtime::log_store::LogStore;
     use crate::{Command, ControllerOptions};
 
@@ -203,25 +207,15 @@ mod tests {
             ];
             let entry = Entry {
                 log_id: openraft::testing::log_id::<TypeConfig>(1, 1, index),
-                payload: EntryPayload::Normal(Batch(commands.into())),
+                payload: EntryPayload::Normal(Arc::new(Batch::Commands(commands.into()))),
             };
             machine.apply(futures::stream::iter([Ok((entry, None))])).await.unwrap();
             if index % 2 == 1 {
                 let snapshot = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
-                assert_eq!(snapshot.snapshot, encode_state(machine.shared.lock().0.core.get_state()).unwrap());
+                assert_eq!(snapshot.snapshot, encode_state(machine.shared.lock().0.core.get_state()));
                 assert_eq!(machine.recent_batches.len(), 2);
             }
         }
-    }
-
-    #[test]
-    fn raise_snapshot_version_only_after_a_recovery() {
-        let mut state = ClusterState::default();
-        assert_eq!(encode_state(&state).unwrap()[0], 5);
-        let start = crate::RecoveryCommand::Start { cluster_id: ClusterId(1), generation: 2, server_count: 3 };
-        state.apply(&Command::Recover(start));
-        let bytes = encode_state(&state).unwrap();
-        assert_eq!((bytes[0], decode_state(&bytes).unwrap()), (6, state));
     }
 
     #[tokio::test]

@@ -7,18 +7,19 @@ use std::path::Path;
 use tempfile::TempDir;
 
 use super::database::Database;
-use super::state_machine::encode_state;
-use super::stored_state::read_stored_state;
+use super::format::encode_state;
+use super::stored_state::load_stored_state;
 use super::{RuntimeError, database, snapshot_file};
 
 /// Returns the encoded state after the directory's last log entry, which need not have been committed.
 pub async fn read_surviving_state(directory: &Path) -> Result<Vec<u8>, RuntimeError> {
     let wrap_error = |error| RuntimeError::Storage { path: directory.join(database::FILE_NAME), error };
     let copy = copy_directory(directory).map_err(wrap_error)?;
-    match async { read_stored_state(copy.path(), &Database::open(copy.path())?).await }.await {
-        Err(RuntimeError::Storage { error, .. }) => Err(wrap_error(error)),
-        result => encode_state(&result?).map_err(wrap_error),
-    }
+    let database = Database::open(copy.path()).map_err(|error| match error {
+        RuntimeError::Storage { error, .. } => wrap_error(error),
+        error => error,
+    })?;
+    Ok(encode_state(&load_stored_state(copy.path(), &database).await.map_err(wrap_error)?))
 }
 
 /// redb writes to a file that it opens, and `directory` may be a read-only backup.

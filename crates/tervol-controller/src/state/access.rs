@@ -2,33 +2,40 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
 
 use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate};
 use crate::api::{ApiError, EventKind};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct AccessState {
-    grants: BTreeMap<GatewayId, GatewayGrants>,
+    #[n(0)]
+    pub(super) grants: BTreeMap<GatewayId, GatewayGrants>,
     /// Keyed by `Revocation::holder`.
-    revocations: BTreeMap<String, Revocation>,
-    revocation_version: u64,
+    #[n(1)]
+    pub(super) revocations: BTreeMap<String, Revocation>,
+    #[n(2)]
+    pub(super) revocation_version: u64,
     /// The holders that have called the API.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
-    api_clients: BTreeSet<String>,
+    #[n(3)]
+    pub(super) api_clients: BTreeSet<String>,
     /// The highest serial that each holder has shown to a leader.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
-    used_serials: BTreeMap<String, u64>,
+    #[n(4)]
+    pub(super) used_serials: BTreeMap<String, u64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct GatewayGrants {
-    gateway: String,
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub(super) struct GatewayGrants {
+    #[n(0)]
+    pub(super) gateway: String,
     /// Each ends with the deletion of its volume, so a later volume of the same name does not inherit it.
-    names: BTreeSet<String>,
+    #[n(1)]
+    pub(super) names: BTreeSet<String>,
     /// Patterns that end with `*`.
-    wildcards: BTreeSet<String>,
+    #[n(2)]
+    pub(super) wildcards: BTreeSet<String>,
 }
 
 impl GatewayGrants {
@@ -144,7 +151,6 @@ impl ClusterState {
             previous_token: record.update_token,
             token,
             update: VolumeUpdate::ReleaseGateway { gateway: gateway.into() },
-            requires_grant: false,
         };
         records.map(build_command).collect()
     }

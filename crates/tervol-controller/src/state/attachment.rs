@@ -1,5 +1,6 @@
 //! Which gateway may use a volume.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, GatewayInstance, Takeover, VolumeId, WriterRecord,
@@ -12,24 +13,35 @@ use crate::api::EventKind;
 const REQUEST_HISTORY_CAPACITY: usize = 8;
 
 /// The latest attach request of one gateway boot. A replay of it, or of an earlier one, must not fence the holder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct AttachRequest {
-    gateway_id: GatewayId,
-    boot_id: BootId,
-    request_id: u64,
-    granted: Option<Attachment>,
+    #[n(0)]
+    pub(super) gateway_id: GatewayId,
+    #[n(1)]
+    pub(super) boot_id: BootId,
+    #[n(2)]
+    pub(super) request_id: u64,
+    #[n(3)]
+    pub(super) granted: Option<Attachment>,
 }
 
 /// A gateway's [`tervol_protocol::ControlRequest::Attach`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AttachCommand {
+    #[n(0)]
     pub gateway_id: GatewayId,
+    #[n(1)]
     pub boot_id: BootId,
+    #[n(2)]
     pub request_id: u64,
+    #[n(3)]
     pub name: String,
+    #[n(4)]
     pub is_forced: bool,
     /// `None` only in log entries of format 2.
+    #[n(5)]
     pub instance: Option<GatewayInstance>,
+    #[n(6)]
     pub lock_token: Option<u64>,
 }
 
@@ -118,7 +130,6 @@ impl Transaction<'_> {
             return None;
         };
         if let Some(instance) = instance {
-            self.state.has_fences = true;
             if record.fences.has_format_2_attachment(&record.config, gateway_id) {
                 let writers = vec![tervol_protocol::Writer::UNRECORDED];
                 record.config.writer.get_or_insert(WriterRecord { writers, boot_id: BootId::default() });
@@ -160,8 +171,7 @@ impl Transaction<'_> {
     /// attachment, and a handoff without a standby only beside that attachment or a reservation.
     pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
         record.config.standby_writer.take_if(|_| record.config.standby.is_none());
-        // Log entries of format 2 precede `has_fences`, and their replay must allocate the same IDs as before.
-        if !self.state.has_fences || !record.is_handoff_source_detached() {
+        if !record.is_handoff_source_detached() {
             return;
         }
         if record.config.standby.is_some() {
@@ -172,13 +182,6 @@ impl Transaction<'_> {
             let detail = format!("cancelled for gateway={gateway}, because the source has detached");
             self.log_event(EventKind::Handoff, Some(&record.config.name), None, detail);
         }
-    }
-
-    /// Also resolves the handoffs of a state of format 2.
-    pub(super) fn enable_fences(&mut self) -> Option<()> {
-        (!std::mem::replace(&mut self.state.has_fences, true)).then_some(())?;
-        let records = self.state.volumes.values().filter(|record| record.is_handoff_source_detached());
-        Vec::from_iter(records.cloned()).into_iter().try_for_each(|record| self.publish_volume(record))
     }
 
     /// The standby gets a generation above the source's, however often the source has attached since.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Sharing, VolumeConfig, VolumeId};
 
@@ -9,10 +10,13 @@ use super::{Command, Transaction, VolumeUpdate};
 use crate::api::EventKind;
 
 /// A request whose event is logged by a later command, once the servers have executed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 pub(super) enum DeferredRequest {
+    #[n(0)]
     Snapshot,
+    #[n(1)]
     Resize,
+    #[n(2)]
     Flatten,
 }
 
@@ -104,7 +108,6 @@ impl Transaction<'_> {
         result
     }
 
-    /// Only a command with an actor gets this event, because the replay of a format 2 entry must not add one.
     fn log_limits(&mut self, command: &Command) {
         let detail = match command {
             Command::SetRebuildLimits { limits, .. } => format!("rebuild {}", describe_limits(limits)),

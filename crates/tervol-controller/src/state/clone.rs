@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     CloneOrigin, CloneReport, Learner, REPLICA_COUNT, Revision, ServerId, Sharing, SnapshotAction, SnapshotId, VolumeId,
@@ -13,16 +14,22 @@ use crate::api::EventKind;
 /// Bounds the size of a config. The oldest ancestors are kept, because the most volumes share them.
 const MAX_ANCESTOR_COUNT: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct CloneCommand {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub token: u64,
+    #[n(2)]
     pub origin: CloneOrigin,
     /// Servers of the source's replicas. The first `member_count` of them are in sync.
+    #[n(3)]
     pub servers: Vec<ServerId>,
+    #[n(4)]
     pub member_count: usize,
+    #[n(5)]
     pub revision: Revision,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(6)]
     pub sharing: Sharing,
 }
 
@@ -74,12 +81,6 @@ impl ClusterState {
 
     pub(crate) fn iter_clone_ids(&self) -> impl Iterator<Item = VolumeId> {
         self.clone_links.iter().map(|(_, clone_id)| *clone_id)
-    }
-
-    /// A stored state of format 2 lacks the index.
-    pub(crate) fn index_clones(mut self) -> Self {
-        self.clone_links = self.volumes.values().filter_map(VolumeRecord::find_clone_link).collect();
-        self
     }
 }
 

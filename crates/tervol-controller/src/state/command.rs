@@ -1,5 +1,6 @@
 //! Entries of the replicated log.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     AttachmentGeneration, BootId, ClusterId, ConfigVersion, Epoch, GatewayId, MembershipProposal, Registration,
@@ -9,324 +10,533 @@ use tervol_protocol::{
 use crate::api::{RebuildLimits, ServerMode, SpaceLevel, SpaceLimits};
 
 /// Each command names the state that it was based on, so a stale or duplicate one has no effect.
-///
-/// The encoding is part of the on-disk format: append new variants at the end.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Command {
     /// Sets the time of the following events. No decision depends on it.
+    #[n(0)]
     SetClock {
+        #[n(0)]
         unix_milliseconds: u64,
     },
+    #[n(1)]
     Register {
+        #[n(0)]
         registration: Box<Registration>,
+        #[n(1)]
         previous_boot_id: Option<BootId>,
         /// The highest WAL positions that the leader heard from the previous boot.
-        #[serde(alias = "previous_wal_position")]
+        #[n(2)]
         previous_wal_positions: tervol_protocol::WalPositions,
-        /// False only in entries of format version 2, whose replay must not restore a vote.
-        #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
-        tracks_absent_disks: bool,
     },
-    RecordWalPositions(Vec<(ServerId, BootId, tervol_protocol::WalPositions)>),
+    #[n(2)]
+    RecordWalPositions(#[n(0)] Vec<(ServerId, BootId, tervol_protocol::WalPositions)>),
+    #[n(3)]
     CreateVolume {
+        #[n(0)]
         name: String,
+        #[n(1)]
         size_bytes: u64,
+        #[n(2)]
         token: u64,
+        #[n(3)]
         servers: Vec<ServerId>,
+        #[n(4)]
         revision: Revision,
-        #[serde(default)]
+        #[n(5)]
         import_token: Option<u64>,
     },
     /// Retains nothing.
+    #[n(4)]
     DeleteVolume {
+        #[n(0)]
         volume_id: VolumeId,
-        #[serde(default)]
+        #[n(1)]
         with_snapshots: bool,
     },
+    #[n(5)]
     StartElection {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         epoch: Epoch,
+        #[n(2)]
         cause: ElectionCause,
     },
+    #[n(6)]
     Elect {
+        #[n(0)]
         winner: SealReport,
+        #[n(1)]
         reports: Vec<SealReport>,
     },
+    #[n(7)]
     SurrenderVote {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_id: ReplicaId,
+        #[n(2)]
         revision: Revision,
     },
+    #[n(8)]
     ProposeMembers {
+        #[n(0)]
         sender: ServerId,
+        #[n(1)]
         proposal: MembershipProposal,
     },
+    #[n(9)]
     PlaceLearner {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         config_version: ConfigVersion,
+        #[n(2)]
         server_id: ServerId,
     },
+    #[n(10)]
     RemoveLearner {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         config_version: ConfigVersion,
+        #[n(2)]
         replica_id: ReplicaId,
     },
     /// Also ends any other session of the volume.
+    #[n(11)]
     StartSession {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         config_version: ConfigVersion,
+        #[n(2)]
         replica_id: ReplicaId,
+        #[n(3)]
         source: Option<ReplicaId>,
     },
+    #[n(12)]
     EndSession {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_id: ReplicaId,
+        #[n(2)]
         session: Session,
+        #[n(3)]
         reason: SessionEndReason,
+        #[n(4)]
         has_progressed: bool,
     },
-    Attach(super::AttachCommand),
+    #[n(13)]
+    Attach(#[n(0)] super::AttachCommand),
+    #[n(14)]
     Detach {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         generation: AttachmentGeneration,
     },
+    #[n(15)]
     TakeOver {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         standby_generation: AttachmentGeneration,
     },
     /// `token` identifies the request, and `previous_token` the last one that the volume has applied.
+    #[n(16)]
     UpdateVolume {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         previous_token: u64,
+        #[n(2)]
         token: u64,
+        #[n(3)]
         update: super::VolumeUpdate,
-        /// Whether a gateway that `update` admits must have a grant. False in entries before format version 5.
-        #[serde(default)]
-        requires_grant: bool,
     },
+    #[n(17)]
     FinishResize {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         size_bytes: u64,
     },
+    #[n(18)]
     SetRebuildLimits {
+        #[n(0)]
         previous_version: u64,
+        #[n(1)]
         limits: RebuildLimits,
     },
     /// Every leader starts with this command. Only the first one has an effect.
+    #[n(19)]
     InitializeCluster {
+        #[n(0)]
         cluster_id: ClusterId,
     },
+    #[n(20)]
     SetServerMode {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         previous_mode_revision: Revision,
+        #[n(2)]
         mode: ServerMode,
     },
     /// Places a learner on `server_id` that will replace the member `replica_id`.
+    #[n(21)]
     StartMove {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         config_version: ConfigVersion,
+        #[n(2)]
         replica_id: ReplicaId,
+        #[n(3)]
         server_id: ServerId,
+        #[n(4)]
         cause: MoveCause,
     },
+    #[n(22)]
     StartSnapshotOperation {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         previous_operation_id: Revision,
+        #[n(2)]
         command: super::SnapshotCommand,
     },
-    FinishSnapshotOperation(tervol_protocol::SnapshotReport),
-    CloneVolume(super::CloneCommand),
+    #[n(23)]
+    FinishSnapshotOperation(#[n(0)] tervol_protocol::SnapshotReport),
+    #[n(24)]
+    CloneVolume(#[n(0)] super::CloneCommand),
     /// Deletes a clone unless it has had a primary.
+    #[n(25)]
     AbandonClone {
+        #[n(0)]
         volume_id: VolumeId,
     },
+    #[n(26)]
     AddReader {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         gateway_id: GatewayId,
     },
     /// Only logs an event.
+    #[n(27)]
     LogRefusal {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         report: tervol_protocol::StaleSessionReport,
     },
+    #[n(28)]
     AddGrant {
+        #[n(0)]
         gateway_id: GatewayId,
+        #[n(1)]
         gateway: String,
+        #[n(2)]
         pattern: String,
     },
+    #[n(29)]
     RemoveGrant {
+        #[n(0)]
         gateway_id: GatewayId,
+        #[n(1)]
         pattern: String,
     },
+    #[n(30)]
     RevokeCredentials {
+        #[n(0)]
         holder: String,
+        #[n(1)]
         min_serial: u64,
     },
-    /// Every leader starts with this command, so that fences also cover the attachments of format 2.
-    EnableFences,
+    /// Every leader starts with this command.
+    #[n(31)]
+    ChooseFirstRevision,
     /// `holder` has called the API.
+    #[n(32)]
     RecordApiClient {
+        #[n(0)]
         holder: String,
     },
+    #[n(33)]
     SetSpaceLimits {
+        #[n(0)]
         previous_version: u64,
+        #[n(1)]
         limits: SpaceLimits,
     },
     /// Only logs an event.
+    #[n(34)]
     LogSpaceLevel {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         level: SpaceLevel,
+        #[n(2)]
         free_bytes: u64,
     },
     /// A hint for the next leader. The leader corrects the effect of a stale one.
-    SetPendingBalance(Option<BalanceScope>),
+    #[n(35)]
+    SetPendingBalance(#[n(0)] Option<BalanceScope>),
+    #[n(36)]
     RecordCloneReport {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         report: tervol_protocol::CloneReport,
     },
     /// Without `delay`, the server's flag is cleared. The leader corrects the effect of a stale one.
+    #[n(37)]
     SetSlowFlag {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         delay: Option<super::SlowDelay>,
     },
     /// The gateway corrects the effect of a stale one.
+    #[n(38)]
     RecordWriter {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         generation: AttachmentGeneration,
+        #[n(2)]
         writer: Option<tervol_protocol::WriterRecord>,
     },
     /// Deletes a volume reversibly.
+    #[n(39)]
     RetainVolume {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         config_revision: Revision,
+        #[n(2)]
         with_snapshots: bool,
     },
+    #[n(40)]
     RestoreVolume {
+        #[n(0)]
         retention_id: u64,
+        #[n(1)]
         name: String,
     },
+    #[n(41)]
     Purge {
+        #[n(0)]
         retention_id: u64,
+        #[n(1)]
         cause: super::PurgeCause,
     },
+    #[n(42)]
     AdvanceRetentionClock {
+        #[n(0)]
         clock_seconds: u64,
     },
+    #[n(43)]
     SetRetention {
+        #[n(0)]
         previous_version: u64,
+        #[n(1)]
         settings: crate::api::RetentionSettings,
     },
     /// Only logs an event.
+    #[n(44)]
     LogThrottle {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         throttle: tervol_protocol::Throttle,
     },
-    Recover(super::RecoveryCommand),
+    #[n(45)]
+    Recover(#[n(0)] super::RecoveryCommand),
     /// `command`, on behalf of the API client `actor`.
+    #[n(46)]
     Attributed {
+        #[n(0)]
         actor: String,
+        #[n(1)]
         command: Box<Command>,
     },
     /// Only logs an event.
+    #[n(47)]
     LogRepair {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         report: tervol_protocol::RepairReport,
     },
+    #[n(48)]
     Release {
+        #[n(0)]
         gateway_id: GatewayId,
+        #[n(1)]
         release: tervol_protocol::Release,
     },
     /// A controller has seen this certificate.
+    #[n(49)]
     RecordSerial {
+        #[n(0)]
         holder: String,
+        #[n(1)]
         serial: u64,
     },
-    /// Only in entries of format version 4.
-    #[serde(rename = "StartTimeline")]
-    StartTimelineWithoutGap {
-        timeline_id: tervol_protocol::TimelineId,
-    },
     /// How long each lost server has been lost, for the next leader. The leader corrects the effect of a stale one.
-    RecordOutages(Vec<(ServerId, std::time::Duration)>),
+    #[n(50)]
+    RecordOutages(#[n(0)] Vec<(ServerId, std::time::Duration)>),
     /// Executes `command` unless the request with the idempotency token `token` is completed. Its effect completes it.
+    #[n(51)]
     ExecuteOnce {
+        #[n(0)]
         token: u64,
+        #[n(1)]
         command: Box<Command>,
     },
     /// Completes a request that has nothing left to change.
+    #[n(52)]
     RecordToken {
+        #[n(0)]
         token: u64,
     },
     /// Every leader starts with this command, and with a random `timeline_id`.
-    #[serde(rename = "StartTimelineWithGap")]
+    #[n(53)]
     StartTimeline {
+        #[n(0)]
         timeline_id: tervol_protocol::TimelineId,
     },
+    #[n(54)]
     SetDisputes {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         revision: Revision,
+        #[n(2)]
         disputes: Vec<tervol_protocol::Dispute>,
     },
     /// Like `RemoveGrant`, but also for the deleted volumes that were called `name`.
+    #[n(55)]
     RemoveRetainedGrants {
+        #[n(0)]
         gateway: String,
+        #[n(1)]
         name: String,
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, strum::EnumDiscriminants)]
-#[strum_discriminants(name(ElectionKind), derive(PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray))]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+    strum::EnumDiscriminants,
+    Encode,
+    Decode,
+)]
+#[strum_discriminants(
+    name(ElectionKind),
+    derive(PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray, Encode, Decode)
+)]
 #[strum_discriminants(serde(rename_all = "snake_case"))]
 pub enum ElectionCause {
     #[display("the primary resigned")]
+    #[strum_discriminants(n(0))]
+    #[n(0)]
     Resigned,
     #[display("the primary's server restarted")]
+    #[strum_discriminants(n(1))]
+    #[n(1)]
     Restarted,
     #[display("the primary lost its vote")]
+    #[strum_discriminants(n(2))]
+    #[n(2)]
     VoteLost,
     #[display("the gateway suspects the primary")]
+    #[strum_discriminants(n(3))]
+    #[n(3)]
     SuspectedByGateway,
     #[display("all backups suspect the primary")]
+    #[strum_discriminants(n(4))]
+    #[n(4)]
     SuspectedByBackups,
     #[display("a peer suspects the primary, and the controller has lost its server")]
+    #[strum_discriminants(n(5))]
+    #[n(5)]
     SuspectedAndLost,
     #[display("the primary's server is silent")]
+    #[strum_discriminants(n(6))]
+    #[n(6)]
     Silent,
     #[display("forced recovery")]
+    #[strum_discriminants(n(7))]
+    #[n(7)]
     ForcedRecovery,
     #[display("handover to replica_id={target}")]
-    Handover { target: ReplicaId },
+    #[strum_discriminants(n(8))]
+    #[n(8)]
+    Handover {
+        #[n(0)]
+        target: ReplicaId,
+    },
     #[display("a guest waits, and the primary's server does not answer the controller's pings")]
+    #[strum_discriminants(n(9))]
+    #[n(9)]
     Unresponsive,
     #[display("the primary's server is much slower than its peers: cause={cause}")]
-    Slow { cause: tervol_protocol::DelayCause },
+    #[strum_discriminants(n(10))]
+    #[n(10)]
+    Slow {
+        #[n(0)]
+        cause: tervol_protocol::DelayCause,
+    },
     #[display("a guest waits, and the primary is cut off from its gateway or from all backups")]
+    #[strum_discriminants(n(11))]
+    #[n(11)]
     PathCut,
     #[display("a guest waits, and the primary's disk has stalled")]
+    #[strum_discriminants(n(12))]
+    #[n(12)]
     DiskStalled,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]
 pub enum MoveCause {
     #[display("the server is drained")]
+    #[n(0)]
     Drain,
     #[display("capacity is rebalanced")]
+    #[n(1)]
     Rebalance,
     #[display("the server stays slow")]
-    #[serde(alias = "SlowBackup")]
+    #[n(2)]
     SlowServer,
     #[display("the server is filling up")]
+    #[n(3)]
     Filling,
     #[display("the server has many clones of the same image")]
+    #[n(4)]
     Crowded,
     #[display("another replica is on the same host")]
+    #[n(5)]
     SharedHost,
 }
 
 /// What balancing moves. Each scope includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 pub enum BalanceScope {
+    #[n(0)]
     FillingServers,
+    #[n(1)]
     Primaries,
+    #[n(2)]
     Replicas,
 }

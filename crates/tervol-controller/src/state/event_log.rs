@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
@@ -10,13 +11,14 @@ use crate::api::{ApiError, Event, EventQuery, MAX_EVENT_PAGE_SIZE};
 const EVENT_CAPACITY: usize = 10_000;
 
 /// One failed rack logs thousands of events, so administrative ones move on to a queue of their own.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct EventLog {
     /// Has consecutive sequence numbers.
-    recent_events: VecDeque<Event>,
+    #[n(0)]
+    pub(super) recent_events: VecDeque<Event>,
     /// The administrative events that precede `recent_events`.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
-    archived_events: VecDeque<Event>,
+    #[n(1)]
+    pub(super) archived_events: VecDeque<Event>,
 }
 
 /// Returns the event that no longer fits.

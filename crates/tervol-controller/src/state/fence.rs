@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{AttachError, GatewayId, GatewayInstance, VolumeConfig};
 
@@ -16,8 +17,9 @@ const DISPLACED_INSTANCE_CAPACITY: usize = 64;
 const RELEASED_NAME_CAPACITY: usize = 16_384;
 
 /// The fenced gateways of deleted volumes by volume name, newest first. A client reconnects by that name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct NameFences(VecDeque<(String, BTreeSet<GatewayId>)>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub(super) struct NameFences(pub(super) VecDeque<(String, BTreeSet<GatewayId>)>);
 
 impl NameFences {
     pub fn save_fences(&mut self, record: &VolumeRecord) {
@@ -50,16 +52,20 @@ impl NameFences {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Fences {
-    fenced_gateways: BTreeSet<GatewayId>,
+    #[n(0)]
+    pub(super) fenced_gateways: BTreeSet<GatewayId>,
     /// Set if the fences were lost with the controllers: the gateways that are known to have none from before that.
-    cleared_gateways: Option<BTreeSet<GatewayId>>,
+    #[n(1)]
+    pub(super) cleared_gateways: Option<BTreeSet<GatewayId>>,
     /// The machine behind each attachment. An entry may outlive its attachment.
-    instances: BTreeMap<GatewayId, GatewayInstance>,
+    #[n(2)]
+    pub(super) instances: BTreeMap<GatewayId, GatewayInstance>,
     /// A clone of a machine looks like its reboot, so it takes over the attachment. But no boot of a kernel returns after a
     /// reboot. One that attaches again is therefore another machine, whose clients are stale. Newest first.
-    displaced_instances: VecDeque<GatewayInstance>,
+    #[n(3)]
+    pub(super) displaced_instances: VecDeque<GatewayInstance>,
 }
 
 fn has_gateway(config: &VolumeConfig, gateway_id: GatewayId) -> bool {
@@ -149,11 +155,9 @@ impl Fences {
 impl Transaction<'_> {
     /// Publishes `record`, and fences each gateway that thereby loses its attachment.
     pub(super) fn publish_with_fences(&mut self, mut record: VolumeRecord) -> Option<()> {
-        if self.state.has_fences {
-            let previous = self.state.volumes[&record.config.volume_id].config.iter_attachments();
-            let lost_ids = previous.map(|holder| holder.gateway_id).filter(|id| !has_gateway(&record.config, *id));
-            record.fences.fenced_gateways.extend(lost_ids);
-        }
+        let previous = self.state.volumes[&record.config.volume_id].config.iter_attachments();
+        let lost_ids = previous.map(|holder| holder.gateway_id).filter(|id| !has_gateway(&record.config, *id));
+        record.fences.fenced_gateways.extend(lost_ids);
         self.publish_volume(record)
     }
 }

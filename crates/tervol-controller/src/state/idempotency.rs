@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ReplicaId, VolumeId};
 
@@ -11,12 +12,14 @@ use super::{ClusterState, Command, ElectionCause, Transaction};
 
 const TOKEN_CAPACITY: usize = 8192;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct TokenHistory {
     /// Newest first.
-    completed_tokens: VecDeque<u64>,
+    #[n(0)]
+    pub(super) completed_tokens: VecDeque<u64>,
     /// The target and the token of each requested handover whose election is running. Another replica may win it.
-    pending_handovers: BTreeMap<VolumeId, (ReplicaId, u64)>,
+    #[n(1)]
+    pub(super) pending_handovers: BTreeMap<VolumeId, (ReplicaId, u64)>,
 }
 
 impl Command {

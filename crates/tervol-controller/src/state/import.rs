@@ -3,6 +3,7 @@
 //! An import holds its volume while `VolumeRecord::import_token` is its token. Each step checks that and makes all its
 //! changes in one command, so a late step never affects a later volume, import or guest.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{AttachmentGeneration, MAX_SNAPSHOT_COUNT};
 
@@ -12,17 +13,22 @@ use super::{
 };
 use crate::api::{AbortImportQuery, ApiError, EventKind, FinishImportRequest, StartImportRequest};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ImportCommand {
+    #[n(0)]
     pub import_token: u64,
+    #[n(1)]
     pub step: ImportStep,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum ImportStep {
-    Start(StartImportRequest),
-    Finish(FinishImportRequest),
-    Abort(AbortImportQuery),
+    #[n(0)]
+    Start(#[n(0)] StartImportRequest),
+    #[n(1)]
+    Finish(#[n(0)] FinishImportRequest),
+    #[n(2)]
+    Abort(#[n(0)] AbortImportQuery),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -243,12 +243,7 @@ impl Transaction<'_> {
             }
         }
         if reason.is_failed_proof() {
-            if self.state.has_fences {
-                record.config.has_failed_proof = true;
-            } else {
-                // An entry of format 2 must have the effect that another member's snapshot includes.
-                record.config.origin = None;
-            }
+            record.config.has_failed_proof = true;
             let replica = record.replicas.get_mut(&replica_id)?;
             if let SessionEndReason::DisputedMismatch { .. } = reason {
                 replica.mismatch_count = MAX_MISMATCH_COUNT;

@@ -12,6 +12,7 @@ mod first_revision;
 mod idempotency;
 mod import;
 mod membership;
+mod migration;
 mod reconstruction;
 mod record;
 mod recovery;
@@ -34,8 +35,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{ClusterId, Revision, ServerId, VolumeId};
+use tervol_protocol::{ClusterId, ClusterVersion, Revision, ServerId, VolumeId};
 
 pub use self::attachment::AttachCommand;
 pub use self::clone::CloneCommand;
@@ -44,6 +46,7 @@ pub(crate) use self::election::compute_seal_quorum;
 pub(crate) use self::import::ImportProgress;
 pub use self::import::{ImportCommand, ImportStep};
 pub(crate) use self::membership::is_proposal_resolved;
+pub(crate) use self::migration::convert_legacy_state;
 pub use self::reconstruction::RecoveryCommand;
 pub(crate) use self::record::ReplicaRecord;
 pub use self::record::{ServerLoad, ServerRecord, VolumeRecord};
@@ -60,52 +63,65 @@ pub(crate) use self::volume::validate_volume;
 use crate::api::{Event, EventKind, RebuildLimits, SpaceLimits};
 pub(crate) use crate::api::{validate_grant, validate_name, validate_snapshot_name};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterState {
+    /// No node uses a message, a command or a stored format of a later version.
+    #[n(0)]
+    cluster_version: ClusterVersion,
+    #[n(1)]
     cluster_id: Option<ClusterId>,
+    #[n(2)]
     revision: Revision,
     /// A `CreateVolume` based on an earlier revision could be a duplicate that revives a deleted volume.
+    #[n(3)]
     last_deletion_revision: Revision,
+    #[n(4)]
     servers: BTreeMap<ServerId, ServerRecord>,
+    #[n(5)]
     volumes: BTreeMap<VolumeId, VolumeRecord>,
+    #[n(6)]
     volume_ids_by_name: BTreeMap<String, VolumeId>,
     /// Volumes in an election, with learners, or without exactly three voting members.
+    #[n(7)]
     unsettled_volumes: BTreeSet<VolumeId>,
     /// The IDs of a source and of its clone, for each config with an origin.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(8)]
     clone_links: BTreeSet<(VolumeId, VolumeId)>,
+    #[n(9)]
     limits: RebuildLimits,
+    #[n(10)]
     limits_version: u64,
+    #[n(11)]
     access: access::AccessState,
+    #[n(12)]
     unix_milliseconds: u64,
+    #[n(13)]
     event_log: event_log::EventLog,
+    #[n(14)]
     event_counts: BTreeMap<EventKind, u64>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(15)]
     election_counts: BTreeMap<ElectionKind, u64>,
-    /// False while log entries of format 2 are replayed, which fenced only open connections.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
-    has_fences: bool,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(16)]
     first_revision: Revision,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(17)]
     space_limits: SpaceLimits,
     /// What faults have left uneven.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(18)]
     pending_balance: Option<BalanceScope>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(19)]
     retention: retention::RetentionState,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(20)]
     reconstruction: reconstruction::Reconstruction,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(21)]
     deferred_actors: attribution::DeferredActors,
     /// The `report_id` of the last repair that was logged for each replica.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(22)]
     logged_repairs: BTreeMap<(ServerId, VolumeId), u64>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(23)]
     timelines: timeline::Timelines,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(24)]
     outages: Vec<(ServerId, Duration)>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    #[n(25)]
     token_history: idempotency::TokenHistory,
 }
 
@@ -119,14 +135,8 @@ impl ClusterState {
         transaction.applied
     }
 
-    /// Derives the fields that a stored state of format 2 lacks.
-    pub(crate) fn upgrade_format(mut self) -> Self {
-        let max_id = tervol_protocol::ReplicaId(self.revision.0);
-        for server in self.servers.values_mut().filter(|server| server.last_replica_id.is_none()) {
-            server.last_replica_id = Some(max_id);
-            server.removed_replicas = tervol_protocol::RemovedReplicas::new(max_id);
-        }
-        self.index_clones()
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {

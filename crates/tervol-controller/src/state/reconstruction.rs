@@ -6,12 +6,14 @@
 
 mod divergence;
 mod membership;
+mod migration;
 mod names;
 mod resolution;
 mod survivor;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     ClusterId, GatewayId, Holdings, Inventory, InventoryEntry, MAX_GENERATION, Position, ReplicaId, Revision, ServerId,
@@ -24,106 +26,146 @@ use super::{ClusterState, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind, ServerMode, UnclaimedState, UnclaimedVolume};
 
 /// The encoding is part of the on-disk format: append new variants at the end.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum RecoveryCommand {
-    ImportSettings(Box<SurvivingSettings>),
-    ImportVolumes(Vec<VolumeRecord>),
+    #[n(0)]
+    ImportSettings(#[n(0)] Box<SurvivingSettings>),
+    #[n(1)]
+    ImportVolumes(#[n(0)] Vec<VolumeRecord>),
     /// Only in entries of earlier builds.
     #[serde(rename = "Start")]
+    #[n(2)]
     StartWithoutTimelineChecks {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         generation: u64,
+        #[n(2)]
         server_count: usize,
     },
     /// A server has seen the generation that is being started.
+    #[n(3)]
     RaiseGeneration {
+        #[n(0)]
         generation: u64,
     },
+    #[n(4)]
     RecordInventory {
+        #[n(0)]
         server_id: ServerId,
+        #[n(1)]
         inventory: Inventory,
     },
     /// Only in entries of earlier builds.
     #[serde(rename = "AcceptVolume")]
+    #[n(5)]
     AcceptVolumeWithoutFences {
+        #[n(0)]
         volume_id: VolumeId,
     },
     /// Only in entries of earlier builds.
     #[serde(rename = "DiscardReplicas")]
+    #[n(6)]
     DiscardReplicasWithoutFences {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_ids: Vec<ReplicaId>,
     },
+    #[n(7)]
     AdmitGateway {
+        #[n(0)]
         gateway: String,
     },
-    ImportPurgedVolumes(Vec<VolumeId>),
+    #[n(8)]
+    ImportPurgedVolumes(#[n(0)] Vec<VolumeId>),
     /// Collects inventories until `server_count` servers have reported. A repetition may change that number.
     #[serde(rename = "StartWithTimelineChecks")]
+    #[n(9)]
     Start {
+        #[n(0)]
         cluster_id: ClusterId,
+        #[n(1)]
         generation: u64,
+        #[n(2)]
         server_count: usize,
     },
     /// No field of `ImportSettings`, because a follower of an earlier build stores that command without unknown fields.
-    ImportTimelineEnds(Vec<(tervol_protocol::TimelineId, Revision)>),
+    #[n(10)]
+    ImportTimelineEnds(#[n(0)] Vec<(tervol_protocol::TimelineId, Revision)>),
     /// Reconstructs a volume from its best replica, although that may lack saved writes.
     #[serde(rename = "AcceptVolumeWithFences")]
+    #[n(11)]
     AcceptVolume {
+        #[n(0)]
         volume_id: VolumeId,
     },
     #[serde(rename = "DiscardReplicasWithFences")]
+    #[n(12)]
     DiscardReplicas {
+        #[n(0)]
         volume_id: VolumeId,
+        #[n(1)]
         replica_ids: Vec<ReplicaId>,
     },
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct Reconstruction {
     /// Set while inventories are collected. No volume exists meanwhile.
+    #[n(0)]
     required_server_count: Option<usize>,
     /// The unclaimed replicas of each server whose current disk has reported.
+    #[n(1)]
     reported_servers: BTreeMap<ServerId, BTreeSet<ReplicaId>>,
+    #[n(2)]
     unclaimed_replicas: BTreeMap<VolumeId, Vec<ReportedReplica>>,
     /// The record from which each reconstructed volume has continued.
+    #[n(3)]
     resolved_positions: BTreeMap<VolumeId, Position>,
     /// From a surviving controller, until the volume is reconstructed or discarded.
+    #[n(4)]
     surviving_volumes: BTreeMap<VolumeId, VolumeRecord>,
     /// From a surviving controller, until the server has reported.
+    #[n(5)]
     surviving_modes: BTreeMap<String, ServerMode>,
     /// The gateways that may attach volumes whose fences are lost.
+    #[n(6)]
     admitted_gateways: BTreeSet<GatewayId>,
     /// From a surviving controller. Only the operator may revive these volumes.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(7)]
     purged_volume_ids: BTreeSet<VolumeId>,
     /// A later volume with one of these names would have inherited fences that are lost.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(8)]
     fenced_names: BTreeSet<String>,
     /// The unresolved volume to which the grants of each name belong.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(9)]
     granted_volume_ids: BTreeMap<String, VolumeId>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    #[n(10)]
     surviving_timeline_ids: BTreeSet<tervol_protocol::TimelineId>,
     /// `None` without a recovery, and in one of an earlier build, whose log entries must keep their effect.
-    /// A snapshot stores it after the state, so that earlier builds can read each snapshot without it.
-    #[serde(skip)]
+    #[n(11)]
     timeline_checks: Option<TimelineChecks>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct TimelineChecks {
     /// The volumes that must not get their names, because another volume may have had that name later.
+    #[n(0)]
     ambiguous_volume_ids: BTreeSet<VolumeId>,
     /// The last revision that a surviving controller has of each timeline. A copy of running controllers lacks the rest.
+    #[n(1)]
     surviving_timeline_ends: BTreeMap<tervol_protocol::TimelineId, Revision>,
     /// The history from which each reconstructed volume has continued.
+    #[n(2)]
     resolved_histories: BTreeMap<VolumeId, VolumeHistory>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 struct ReportedReplica {
+    #[n(0)]
     server_id: ServerId,
+    #[n(1)]
     entry: InventoryEntry,
 }
 
@@ -135,11 +177,6 @@ impl ClusterState {
 
     pub(crate) fn get_timeline_checks(&self) -> Option<&TimelineChecks> {
         self.reconstruction.timeline_checks.as_ref()
-    }
-
-    pub(crate) fn with_timeline_checks(mut self, checks: TimelineChecks) -> Self {
-        self.reconstruction.timeline_checks = Some(checks);
-        self
     }
 
     pub(crate) fn is_collecting_inventories(&self) -> bool {
@@ -342,8 +379,7 @@ impl Transaction<'_> {
         server.mode = reconstruction.surviving_modes.remove(&server.registration.name).unwrap_or(server.mode);
         let is_unclaimed = |entry: &&InventoryEntry| {
             // A returning disk reports again the replicas that were claimed and have been replaced since.
-            let is_removed = state.timelines.has_format_5_rules
-                && server.removed_replicas.contains_replica(entry.replica_id, entry.volume_id);
+            let is_removed = server.removed_replicas.contains_replica(entry.replica_id, entry.volume_id);
             !is_removed
                 && state
                     .volumes

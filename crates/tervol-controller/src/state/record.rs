@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
     BootId, ConfigVersion, DiskId, Epoch, Primary, REPLICA_COUNT, Registration, ReplicaId, Revision, ServerId,
@@ -12,33 +13,37 @@ use super::attachment::AttachRequest;
 use super::{ElectionCause, SnapshotRegistry};
 use crate::api::ServerMode;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ServerRecord {
     /// The current boot's registration. Heartbeats advance its `wal_positions`.
+    #[n(0)]
     pub registration: Registration,
+    #[n(1)]
     pub load: ServerLoad,
+    #[n(2)]
     pub mode: ServerMode,
     /// When `mode` was set.
+    #[n(3)]
     pub mode_revision: Revision,
     /// The last registration of each replaced disk that is the `absent_disk` of a replica.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(4)]
     pub(crate) absent_disks: Vec<Registration>,
     /// The boot that was registered before the current one.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(5)]
     pub(crate) previous_boot_id: Option<BootId>,
     /// The current boot was displaced and has registered again, so two processes have the server's name.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(6)]
     pub(crate) is_name_contested: bool,
     /// That of the last event. No decision depends on it.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(7)]
     pub(crate) logged_space_level: crate::api::SpaceLevel,
     /// The delay for which a leader has flagged the server as slow.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(8)]
     pub(crate) slow_flag: Option<super::SlowDelay>,
     /// This state has placed no replica with a greater ID on the server. `None` only while format 2 is decoded.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(9)]
     pub(super) last_replica_id: Option<ReplicaId>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(10)]
     pub(crate) removed_replicas: tervol_protocol::RemovedReplicas,
 }
 
@@ -61,79 +66,104 @@ impl ServerRecord {
 }
 
 /// An index over the configs that name a server.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ServerLoad {
+    #[n(0)]
     pub volumes: BTreeSet<VolumeId>,
+    #[n(1)]
     pub config_fingerprint: u64,
+    #[n(2)]
     pub provisioned_bytes: u64,
+    #[n(3)]
     pub primary_count: u64,
+    #[n(4)]
     pub learner_count: u64,
     /// Admitted rebuilds that the server sends.
+    #[n(5)]
     pub source_count: u64,
     /// Admitted rebuilds that the server receives.
+    #[n(6)]
     pub target_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct VolumeRecord {
+    #[n(0)]
     pub config: VolumeConfig,
+    #[n(1)]
     pub registry: SnapshotRegistry,
+    #[n(2)]
     pub(crate) creation_token: u64,
     /// The primary of the last epoch that had one.
+    #[n(3)]
     pub(crate) last_elected: Option<Primary>,
     /// The cause of the current or last election. `None` for the first.
+    #[n(4)]
     pub(crate) election_cause: Option<ElectionCause>,
+    #[n(5)]
     pub(crate) replicas: BTreeMap<ReplicaId, ReplicaRecord>,
     /// The latest proposal that was accepted or refused, so that its retransmissions log no event.
+    #[n(6)]
     pub(crate) last_proposal: Option<(Epoch, ConfigVersion)>,
+    #[n(7)]
     pub(super) attach_requests: VecDeque<AttachRequest>,
     /// The only gateway that may attach without force.
+    #[n(8)]
     pub(crate) reserved_gateway: Option<String>,
     /// The gateway whose attach makes it the standby.
+    #[n(9)]
     pub(crate) handoff_gateway: Option<String>,
     /// The token of the last `Command::UpdateVolume`.
+    #[n(10)]
     pub(crate) update_token: u64,
     /// The latest stale sessions that have an event, each with the server that refused it.
+    #[n(11)]
     pub(super) logged_refusals: VecDeque<(ServerId, tervol_protocol::Session)>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(12)]
     pub(crate) fences: super::fence::Fences,
     /// Set while an import has left the content incomplete. Only a client with this lock token may attach.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(13)]
     pub(crate) import_token: Option<u64>,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(14)]
     pub(super) deletion: Option<super::retention::Deletion>,
     /// The volume refuses deletion and rollback.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(15)]
     pub(crate) is_protected: bool,
     /// The destination of the last handoff, if that ended without a takeover and the gateway has not attached since.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(16)]
     pub(super) cancelled_destination_id: Option<tervol_protocol::GatewayId>,
     /// The latest values of `update_token`, newest first.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(17)]
     pub(crate) recent_update_tokens: VecDeque<u64>,
     /// The gateway that held the volume when the last handoff started.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
+    #[n(18)]
     pub(super) handoff_source_id: Option<tervol_protocol::GatewayId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct ReplicaRecord {
     /// The revision at which the replica last became a member.
+    #[n(0)]
     pub joined_revision: Option<Revision>,
+    #[n(1)]
     pub is_disk_replaced: bool,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(2)]
     pub absent_disk: Option<AbsentDisk>,
+    #[n(3)]
     pub mismatch_count: u32,
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(4)]
     pub is_flattened: bool,
     /// The proof of the replica's last promotion. It outlives the event.
+    #[n(5)]
     pub proof: Option<tervol_protocol::Proof>,
 }
 
 /// The disk that held a replica when its server started with another one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct AbsentDisk {
+    #[n(0)]
     pub disk_id: DiskId,
+    #[n(1)]
     pub had_vote: bool,
 }
 

@@ -4,6 +4,7 @@
 //! watermarks mean nothing any more. No config names them again: a server that returns deletes its replica, and gets
 //! a new replica ID if it is chosen as a target.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{ConfigVersion, Damage, Epoch, ForcedRecovery, Member, Position, ReplicaId, Revision};
 
@@ -11,13 +12,19 @@ use super::{ElectionCause, ReplicaRecord, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind};
 
 /// A plan that the operator has confirmed, with the state that it describes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RecoveryOrder {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub config_version: ConfigVersion,
+    #[n(2)]
     pub members: Vec<Member>,
+    #[n(3)]
     pub survivor_id: ReplicaId,
+    #[n(4)]
     pub position: Position,
+    #[n(5)]
     pub damage: Damage,
 }
 

@@ -86,7 +86,6 @@ impl Transaction<'_> {
         registration: &Registration,
         previous_boot_id: Option<BootId>,
         previous_wal_positions: &WalPositions,
-        tracks_absent_disks: bool,
     ) -> Option<()> {
         let server_id = ServerId::from_name(&registration.name);
         let recorded = self.state.servers.get(&server_id).map(|server| &server.registration);
@@ -108,7 +107,7 @@ impl Transaction<'_> {
                 disk_state = DiskState::Returned;
             }
         }
-        let absent_disk_id = (tracks_absent_disks && disk_state.is_other_disk()).then_some(previous.disk_id);
+        let absent_disk_id = disk_state.is_other_disk().then_some(previous.disk_id);
         if absent_disk_id.is_some() {
             previous.wal_positions.advance_to(previous_wal_positions);
             server.absent_disks.push(previous);

@@ -4,48 +4,63 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{DELETED_NAME_SEPARATOR, GatewayId, Revision, VolumeId, parse_retention_id};
 
 use super::{ClusterState, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, Transaction, VolumeRecord};
 use crate::api::{ApiError, EventKind, RetentionSettings};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct RetentionState {
+    #[n(0)]
     pub settings: RetentionSettings,
     /// Counts only the time during which a leader runs, so neither an outage nor a wrong wall clock causes a purge.
-    clock_seconds: u64,
+    #[n(1)]
+    pub(super) clock_seconds: u64,
     /// By retention ID, and therefore oldest first.
-    volume_ids: BTreeMap<u64, VolumeId>,
+    #[n(2)]
+    pub(super) volume_ids: BTreeMap<u64, VolumeId>,
     /// The names and creation tokens of the last deleted volumes, newest first. They outlast a purge.
+    #[n(3)]
     pub deleted_creations: VecDeque<(String, u64)>,
+    #[n(4)]
     pub name_fences: super::fence::NameFences,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Retention {
+    #[n(0)]
     pub id: u64,
     /// On the retention clock. `None` if only the operator may purge the item.
+    #[n(1)]
     pub start_seconds: Option<u64>,
+    #[n(2)]
     pub unix_milliseconds: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Deletion {
-    retention: Retention,
+    #[n(0)]
+    pub(super) retention: Retention,
     /// The gateways that had a grant for exactly this volume.
+    #[n(1)]
     pub(super) gateways: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]
 pub enum PurgeCause {
     #[display("requested by the operator")]
+    #[n(0)]
     Requested,
     #[display("the retention period has ended")]
+    #[n(1)]
     Expired,
     #[display("a server needs the space")]
+    #[n(2)]
     LowSpace,
     #[display("the volume needs room for another snapshot")]
+    #[n(3)]
     SnapshotLimit,
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{DelayCause, ServerId, Throttle, VolumeId};
 
@@ -9,11 +10,14 @@ use super::Transaction;
 use crate::api::EventKind;
 
 /// A mean delay of a server, and that of its peers at the same time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]
 #[display("cause={cause} delay={delay:.1?} peer_delay={peer_delay:.1?}")]
 pub struct SlowDelay {
+    #[n(0)]
     pub cause: DelayCause,
+    #[n(1)]
     pub delay: Duration,
+    #[n(2)]
     pub peer_delay: Duration,
 }
 

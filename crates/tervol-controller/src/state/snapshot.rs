@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
@@ -20,61 +21,80 @@ const TOKEN_HISTORY_CAPACITY: usize = 64;
 /// A gateway that is dropped from a full list asks again at its next read.
 const MAX_READER_COUNT: usize = 128;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotRegistry {
     /// Oldest first.
+    #[n(0)]
     pub snapshots: Vec<SnapshotRecord>,
     /// The ID of the operation in the config, or else of the last one.
+    #[n(1)]
     pub(crate) last_operation_id: Revision,
     /// The request behind the operation in the config.
-    pending: Option<SnapshotCommand>,
+    #[n(2)]
+    pub(super) pending: Option<SnapshotCommand>,
     /// The tokens of the last requests that took effect.
-    completed_tokens: VecDeque<u64>,
+    #[n(3)]
+    pub(super) completed_tokens: VecDeque<u64>,
     /// The last creation that the replicas refused.
-    refused_token: Option<u64>,
+    #[n(4)]
+    pub(super) refused_token: Option<u64>,
     /// The hidden snapshot of the last rollback, if that has one.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(5)]
     pub(crate) undo_snapshot_id: Option<SnapshotId>,
     /// Whether no attachment was granted since an import has made the volume incomplete.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(6)]
     pub(super) is_unwritten_by_import: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotRecord {
+    #[n(0)]
     pub id: SnapshotId,
+    #[n(1)]
     pub content_id: u64,
+    #[n(2)]
     pub name: String,
+    #[n(3)]
     pub lsn: Lsn,
+    #[n(4)]
     pub size_bytes: u64,
+    #[n(5)]
     pub unix_milliseconds: u64,
     /// Set for the hidden snapshot that a reversible rollback leaves.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(6)]
     pub retention: Option<Retention>,
     /// The token of the request that created it, unless that was logged in format 2.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_3")]
+    #[n(7)]
     pub(crate) creation_token: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SnapshotCommand {
+    #[n(0)]
     pub kind: SnapshotCommandKind,
+    #[n(1)]
     pub snapshot_name: String,
+    #[n(2)]
     pub content_id: Option<u64>,
     /// Equal for all attempts of one request.
+    #[n(3)]
     pub token: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display, Encode, Decode)]
 pub enum SnapshotCommandKind {
     #[display("creation of")]
+    #[n(0)]
     Create,
     #[display("deletion of")]
+    #[n(1)]
     Delete,
     #[display("rollback to")]
+    #[n(2)]
     Rollback,
     /// Two operations: the creation of a hidden snapshot, then the rollback.
     #[display("rollback to")]
+    #[n(3)]
     ReversibleRollback,
 }
 
@@ -143,10 +163,6 @@ impl VolumeRecord {
 impl ClusterState {
     /// For a snapshot without a requested value. The time keeps it apart from the snapshots of other clusters.
     fn derive_content_id(&self, snapshot_id: SnapshotId) -> u64 {
-        // The replay of a format 2 entry must give the same value again.
-        if self.revision.get_generation() == 0 {
-            return self.unix_milliseconds.rotate_right(24) ^ snapshot_id.0;
-        }
         ((self.unix_milliseconds << 16) ^ snapshot_id.0) % EXACT_INTEGER_LIMIT
     }
 
@@ -253,9 +269,7 @@ impl Transaction<'_> {
     pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
         record.import_token =
             record.import_token.map(|token| token.wrapping_add(1)).filter(|_| !record.registry.is_unwritten_by_import);
-        // The replay of a format 2 entry must cancel nothing.
-        let is_cancelled =
-            |command: &mut SnapshotCommand| self.state.has_fences && command.kind != SnapshotCommandKind::Delete;
+        let is_cancelled = |command: &mut SnapshotCommand| command.kind != SnapshotCommandKind::Delete;
         if record.registry.pending.take_if(is_cancelled).is_some() {
             record.config.snapshot_operation = None;
         }
@@ -318,7 +332,7 @@ impl Transaction<'_> {
                     size_bytes: saved.size_bytes,
                     unix_milliseconds,
                     retention: None,
-                    creation_token: creation.map(|command| command.token).filter(|_| self.state.has_fences),
+                    creation_token: creation.map(|command| command.token),
                 }
             }));
         }

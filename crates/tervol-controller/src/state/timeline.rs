@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Revision, TimelineId, TimelinePosition};
 
@@ -12,15 +13,13 @@ const MAX_TIMELINE_COUNT: usize = 1 << 16;
 /// A gap skips at most this part of a generation's spare revisions: at first, at least 2^23.
 const GAP_DIVISOR: u64 = 2048;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct Timelines {
-    ids_by_first_revision: BTreeMap<Revision, TimelineId>,
+    #[n(0)]
+    pub(super) ids_by_first_revision: BTreeMap<Revision, TimelineId>,
     /// The current timeline, until it has skipped its gap.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
-    pending_gap_id: Option<TimelineId>,
-    /// False while log entries of format 4 or older are replayed, which must keep their effect.
-    #[serde(default, deserialize_with = "tervol_protocol::decode_since_version_5")]
-    pub has_format_5_rules: bool,
+    #[n(1)]
+    pub(super) pending_gap_id: Option<TimelineId>,
 }
 
 impl ClusterState {
@@ -52,12 +51,6 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
-    pub(super) fn start_timeline_with_gap(&mut self, timeline_id: TimelineId) -> Option<()> {
-        self.state.timelines.pending_gap_id = Some(timeline_id);
-        self.state.timelines.has_format_5_rules = true;
-        self.start_timeline(timeline_id)
-    }
-
     /// Allocates the ID of a volume or a snapshot, which must also differ from those of timelines that a restore has lost.
     /// The first one of each timeline therefore follows a random gap. No gap reaches the last quarter of a generation.
     pub(super) fn allocate_global_id(&mut self) -> u64 {
@@ -74,7 +67,6 @@ impl Transaction<'_> {
     pub(super) fn publish_grant_removal(&mut self, pattern: &str) {
         let state = &*self.state;
         let candidates = match pattern.ends_with('*') {
-            _ if !state.timelines.has_format_5_rules => return,
             true => Vec::from_iter(state.volumes.values()),
             false => Vec::from_iter(state.find_volume(pattern)),
         };
@@ -90,6 +82,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn start_timeline(&mut self, timeline_id: TimelineId) -> Option<()> {
+        self.state.timelines.pending_gap_id = Some(timeline_id);
         let timeline_ids = &mut self.state.timelines.ids_by_first_revision;
         timeline_ids.insert(Revision(self.state.revision.0 + 1), timeline_id);
         if timeline_ids.len() > MAX_TIMELINE_COUNT {

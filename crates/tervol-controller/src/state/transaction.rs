@@ -49,8 +49,8 @@ impl Transaction<'_> {
                 self.state.unix_milliseconds = *unix_milliseconds;
                 Some(())
             }
-            Command::Register { registration, previous_boot_id, previous_wal_positions, tracks_absent_disks } => {
-                self.register_server(registration, *previous_boot_id, previous_wal_positions, *tracks_absent_disks)
+            Command::Register { registration, previous_boot_id, previous_wal_positions } => {
+                self.register_server(registration, *previous_boot_id, previous_wal_positions)
             }
             Command::RecordWalPositions(positions) => self.record_wal_positions(positions),
             Command::CreateVolume { name, size_bytes, token, servers, revision, import_token } => {
@@ -101,21 +101,18 @@ impl Transaction<'_> {
                 self.set_disputes(*volume_id, *revision, disputes)
             }
             Command::Attach(command) => self.attach_volume(command),
-            Command::EnableFences => {
+            Command::ChooseFirstRevision => {
                 self.choose_first_revision();
-                self.enable_fences()
+                Some(())
             }
-            Command::StartTimeline { timeline_id } => self.start_timeline_with_gap(*timeline_id),
-            Command::StartTimelineWithoutGap { timeline_id } => self.start_timeline(*timeline_id),
+            Command::StartTimeline { timeline_id } => self.start_timeline(*timeline_id),
             Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
             Command::RecordApiClient { holder } => self.record_api_client(holder),
             Command::TakeOver { volume_id, standby_generation } => {
                 self.take_over_volume(*volume_id, *standby_generation)
             }
-            Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant } => {
-                if *requires_grant {
-                    self.state.validate_gateway(&self.state.volumes.get(volume_id)?.config.name, update).ok()?;
-                }
+            Command::UpdateVolume { volume_id, previous_token, token, update } => {
+                self.state.validate_gateway(&self.state.volumes.get(volume_id)?.config.name, update).ok()?;
                 self.update_volume(*volume_id, [*previous_token, *token], update)
             }
             Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),
@@ -169,7 +166,7 @@ impl Transaction<'_> {
         let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
         record.config.revision = Revision(self.allocate_id());
         record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
-        record.config.has_unfinished_import = record.import_token.is_some() && self.state.has_timeline();
+        record.config.has_unfinished_import = record.import_token.is_some();
         self.inherit_recovered_name(&mut record);
         let config = &record.config;
         record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));

@@ -1,5 +1,6 @@
 //! An operator's changes to one volume: its size, its limits, the gateways that may use it, and forced recovery.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, IoLimits, VolumeId};
 
@@ -9,39 +10,58 @@ use crate::api::{ApiError, EventKind};
 
 const UPDATE_HISTORY_CAPACITY: usize = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum VolumeUpdate {
     /// Gateways get the size once the primary has saved it.
+    #[n(0)]
     Resize {
+        #[n(0)]
         size_bytes: u64,
     },
-    SetLimits(IoLimits),
+    #[n(1)]
+    SetLimits(#[n(0)] IoLimits),
     /// Reserves the volume for `gateway`, and lifts its fence. `is_forced` fences another one.
+    #[n(2)]
     Attach {
+        #[n(0)]
         gateway: String,
+        #[n(1)]
         is_forced: bool,
     },
     /// Ends the reservation and any handoff. `is_forced` fences the connected gateways.
+    #[n(3)]
     Detach {
+        #[n(0)]
         is_forced: bool,
     },
     /// Lets `gateway` read the volume, and take it over with its first write. `None` cancels that.
+    #[n(4)]
     SetHandoff {
+        #[n(0)]
         gateway: Option<String>,
     },
-    Recover(RecoveryOrder),
-    Import(super::ImportCommand),
+    #[n(5)]
+    Recover(#[n(0)] RecoveryOrder),
+    #[n(6)]
+    Import(#[n(0)] super::ImportCommand),
     /// Whether several clients of the holding gateway may write at once.
-    SetMultiWriter(bool),
-    SetRebuildPriority(bool),
+    #[n(7)]
+    SetMultiWriter(#[n(0)] bool),
+    #[n(8)]
+    SetRebuildPriority(#[n(0)] bool),
     /// Makes a clone independent of its source. Has no effect on any other volume.
+    #[n(9)]
     Flatten,
     /// Whether the volume refuses deletion and rollback.
-    SetProtection(bool),
+    #[n(10)]
+    SetProtection(#[n(0)] bool),
     /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
+    #[n(11)]
     CancelHandoff,
     /// Has no effect unless `gateway` holds the volume without credentials or grant.
+    #[n(12)]
     ReleaseGateway {
+        #[n(0)]
         gateway: String,
     },
 }
@@ -192,8 +212,7 @@ impl Transaction<'_> {
             }
             VolumeUpdate::Attach { gateway, is_forced } => {
                 let gateway_id = GatewayId::from_name(gateway);
-                // In log entries of format 2, a forced reservation for a handoff's source kept the standby.
-                if record.is_held_by_other(gateway_id) || *is_forced && self.state.has_fences {
+                if record.is_held_by_other(gateway_id) || *is_forced {
                     record.revoke_gateways(Some(gateway_id));
                 }
                 record.fences.lift_fence(gateway_id);

@@ -120,8 +120,8 @@ impl Transaction<'_> {
     pub(super) fn release_name(&mut self, name: &str) -> Vec<String> {
         if let Some(record) = self.state.volume_ids_by_name.remove(name).and_then(|id| self.state.volumes.get(&id)) {
             self.state.retention.name_fences.save_fences(record);
-            // The request of an abandoned clone starts again, and the replay of a format 2 entry must record nothing.
-            if record.find_pending_origin().is_none() && self.state.has_fences {
+            // The request of an abandoned clone starts again.
+            if record.find_pending_origin().is_none() {
                 self.state.retention.deleted_creations.push_front((name.to_owned(), record.creation_token));
                 self.state.retention.deleted_creations.truncate(DELETED_CREATION_CAPACITY);
             }

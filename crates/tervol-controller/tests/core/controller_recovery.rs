@@ -45,7 +45,6 @@ fn recover_fixture(mut fixture: Fixture, entries: &[InventoryEntry], imports: Ve
             registration: Registration { boot_id, boot_generation: 2, ..server.registration.clone() }.into(),
             previous_boot_id: Some(server.registration.boot_id),
             previous_wal_positions: Default::default(),
-            tracks_absent_disks: true,
         });
         let replicas = vec![InventoryEntry { replica_id: ReplicaId(id), ..entry.clone() }];
         let inventory = Inventory { boot_id, generation: GENERATION, replicas };
@@ -132,7 +131,8 @@ fn allocate_other_ids_after_reinitialization() {
     let (fixture, _) = Fixture::with_volume(3);
     let [first_ids, second_ids] = [0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321].map(|cluster_id| {
         let mut state = tervol_controller::ClusterState::default();
-        let first_batch = [Command::InitializeCluster { cluster_id: ClusterId(cluster_id) }, Command::EnableFences];
+        let first_batch =
+            [Command::InitializeCluster { cluster_id: ClusterId(cluster_id) }, Command::ChooseFirstRevision];
         first_batch.iter().chain(&fixture.log).for_each(|command| drop(state.apply(command)));
         Vec::from_iter(state.find_volume("db").unwrap().config.iter_locations().map(|location| location.replica_id))
     });

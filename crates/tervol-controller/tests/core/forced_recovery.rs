@@ -140,7 +140,6 @@ fn refuse_plan_that_omits_pending_rollback() {
 #[test]
 fn cancel_pending_rollback() {
     let mut fixture = Fixture::new(3);
-    fixture.commit(tervol_controller::Command::EnableFences);
     fixture.create_volume("db").unwrap();
     change_snapshots(&mut fixture, Kind::Create, "first").unwrap();
     submit_change(&mut fixture, Kind::Rollback, "first");

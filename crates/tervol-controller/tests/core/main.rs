@@ -10,7 +10,6 @@ mod events;
 mod failover;
 mod fixture;
 mod forced_recovery;
-mod format_2;
 mod grants;
 mod imports;
 mod membership;

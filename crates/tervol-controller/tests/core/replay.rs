@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tervol_controller::api::{Health, ReplicaState, VolumeStatus};
 use tervol_controller::{AdminRequest, ClusterState};
+use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
 use tervol_protocol::*;
 
 use crate::fixture::*;
@@ -85,10 +86,10 @@ proptest! {
             check_indexes(fixture.core.get_state());
             check_status(&fixture);
         }
-        let mut state: ClusterState = postcard::from_bytes(&postcard::to_stdvec(fixture.core.get_state()).unwrap()).unwrap();
+        let mut state: ClusterState = decode_tagged_exact(&encode_tagged(fixture.core.get_state())).unwrap();
         prop_assert_eq!(&state, fixture.core.get_state());
         for command in &fixture.log {
-            let command = serde_json::from_slice(&serde_json::to_vec(command).unwrap()).unwrap();
+            let command = decode_tagged_exact(&encode_tagged(command)).unwrap();
             prop_assert!(state.apply(&command).changes.is_empty(), "command={command:?}");
         }
         prop_assert_eq!(state.get_servers(), fixture.core.get_state().get_servers());

@@ -31,7 +31,8 @@ fn lose_rack(server_count: usize, volume_count: usize) {
     let replica_counts = || fixture.core.get_state().get_servers().values().map(|server| server.load.volumes.len());
     println!("replicas per server: {} to {}", replica_counts().min().unwrap(), replica_counts().max().unwrap());
     measure_step("10 s idle", || fixture.run_for(TIMEOUT * 10));
-    let snapshot = measure_step("encode a snapshot", || postcard::to_stdvec(fixture.core.get_state()).unwrap());
+    let snapshot =
+        measure_step("encode a snapshot", || tervol_protocol::encoding::encode_tagged(fixture.core.get_state()));
     println!("snapshot_bytes={}", snapshot.len());
     measure_step("first heartbeats to a new leader", || {
         fixture.replace_leader();

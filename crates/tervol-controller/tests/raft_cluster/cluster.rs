@@ -38,6 +38,21 @@ pub fn allocate_address() -> SocketAddr {
 
 impl Cluster {
     pub fn start() -> Self {
+        let mut cluster = Self::create_stopped();
+        NAMES.into_iter().for_each(|name| cluster.start_controller(name));
+        cluster
+    }
+
+    /// Gives a stopped controller its directory from the archive of a released version.
+    pub fn extract_fixture(&self, name: &str, fixture_name: &str) {
+        let archive_path = format!("../../verification/tervol-harness/tests/fixtures/{fixture_name}.tar.gz");
+        let mut tar = std::process::Command::new("tar");
+        tar.args(["--extract", "--strip-components=1", "--file", &archive_path, "--directory"]);
+        tar.arg(self.get_directory(name).parent().unwrap()).arg(format!("data/{name}"));
+        assert!(tar.status().unwrap().success());
+    }
+
+    pub fn create_stopped() -> Self {
         let (directory, authority) = (TempDir::new().unwrap(), CertificateAuthority::generate().unwrap());
         let addresses = BTreeMap::from(NAMES.map(|name| (name.to_owned(), allocate_address())));
         let build_config = |name: &str| RuntimeConfig {
@@ -50,9 +65,7 @@ impl Cluster {
             members: addresses.iter().map(|(name, address)| (name.clone(), address.to_string())).collect(),
         };
         let configs = NAMES.map(|name| (name.to_owned(), build_config(name))).into();
-        let mut cluster = Self { authority, configs, running: BTreeMap::new(), _directory: directory };
-        NAMES.into_iter().for_each(|name| cluster.start_controller(name));
-        cluster
+        Self { authority, configs, running: BTreeMap::new(), _directory: directory }
     }
 
     pub fn start_controller(&mut self, name: &str) {

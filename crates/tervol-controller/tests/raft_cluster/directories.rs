@@ -20,20 +20,6 @@ fn read_value<T: serde::de::DeserializeOwned>(directory: &Path, key: &str) -> T 
     serde_json::from_slice(table.get(key).unwrap().unwrap().value()).unwrap()
 }
 
-/// Removes what format 3 has added to the enrollment.
-fn convert_to_format_2(directory: &Path) {
-    let mut enrollment: serde_json::Map<_, _> = read_value(directory, "enrollment");
-    enrollment.remove("group_id").unwrap();
-    let database = open_database(directory);
-    let transaction = database.begin_write().unwrap();
-    {
-        let mut table = transaction.open_table(VALUE_TABLE).unwrap();
-        table.insert("enrollment", serde_json::to_vec(&enrollment).unwrap().as_slice()).unwrap();
-        table.insert("format_version", b"2".as_slice()).unwrap();
-    }
-    transaction.commit().unwrap();
-}
-
 /// Returns the stopped cluster and its last leader, whose log has a grant for `gateway-2` and one later entry.
 async fn build_stopped_cluster() -> (Cluster, String) {
     let mut cluster = Cluster::start();
@@ -55,7 +41,7 @@ async fn refuse_log_with_flipped_bit() {
     let (cluster, leader) = build_stopped_cluster().await;
     let mut content = cluster.read_database(&leader);
     let offsets: Vec<_> = (0..content.len()).filter(|offset| content[..=*offset].ends_with(b"gateway-2")).collect();
-    assert!(!offsets.is_empty(), "the log has no JSON of the grant");
+    assert!(!offsets.is_empty(), "the log does not contain the grant");
     offsets.into_iter().for_each(|offset| content[offset] ^= 1);
     cluster.restore_database(&leader, &content);
     check_start_refused(&cluster, &leader, "the data directory is damaged").await;
@@ -78,6 +64,15 @@ async fn read_surviving_state_without_writing_to_the_directory() {
 #[tokio::test]
 async fn refuse_log_with_missing_entry() {
     let (cluster, leader) = build_stopped_cluster().await;
+    check_missing_entry_refused(&cluster, leader, 7).await;
+    for (fixture_name, format_version) in [("stored-data-0.1.0", 2), ("stored-data-ca7fcc2", 5)] {
+        let cluster = Cluster::create_stopped();
+        cluster.extract_fixture(NAMES[0], fixture_name);
+        check_missing_entry_refused(&cluster, NAMES[0].into(), format_version).await;
+    }
+}
+
+async fn check_missing_entry_refused(cluster: &Cluster, leader: String, format_version: u32) {
     let database = open_database(cluster.get_directory(&leader));
     let transaction = database.begin_write().unwrap();
     let mut table = transaction.open_table(LOG_TABLE).unwrap();
@@ -86,12 +81,15 @@ async fn refuse_log_with_missing_entry() {
     drop(table);
     transaction.commit().unwrap();
     drop(database);
-    convert_to_format_2(cluster.get_directory(&leader));
-    check_start_refused(&cluster, &leader, &format!("expected_index={index}")).await;
+    check_start_refused(cluster, &leader, &format!("expected_index={index}")).await;
     // The refused process may not have released its lock yet.
     let copy = tempfile::tempdir().unwrap();
     std::fs::write(copy.path().join("controller.redb"), cluster.read_database(&leader)).unwrap();
-    assert_eq!(read_value::<u32>(copy.path(), "format_version"), 2, "a failed upgrade must permit a downgrade");
+    assert_eq!(
+        read_value::<u32>(copy.path(), "format_version"),
+        format_version,
+        "a failed upgrade must permit a downgrade"
+    );
     let error = runtime::read_surviving_state(copy.path()).await.unwrap_err();
     assert!(error.to_string().contains("expected_index"), "error={error}");
 }
@@ -99,26 +97,16 @@ async fn refuse_log_with_missing_entry() {
 #[tokio::test]
 async fn refuse_format_2_directory_of_another_cluster() {
     let [foreign, first, second] = NAMES;
-    let [mut other_cluster, mut cluster] = [Cluster::start(), Cluster::start()];
-    let other_client = other_cluster.build_admin_client();
-    wait_for_all_members(&other_client).await;
-    // This commit needs `foreign`, which therefore holds the whole log afterwards.
-    other_cluster.stop_controller(second);
-    other_client.add_grant("gateway", "*").await.unwrap();
+    let mut cluster = Cluster::create_stopped();
     let client = cluster.build_admin_client();
-    wait_for_all_members(&client).await;
-    cluster.stop_controller(foreign);
-    client.set_rebuild_limits(build_limits(7)).await.unwrap();
-    [foreign, first].into_iter().for_each(|name| other_cluster.stop_controller(name));
-    [first, second].into_iter().for_each(|name| cluster.stop_controller(name));
-    cluster.restore_database(foreign, &other_cluster.read_database(foreign));
-    NAMES.into_iter().for_each(|name| convert_to_format_2(cluster.get_directory(name)));
+    cluster.extract_fixture(foreign, "used-cluster-0.1.0");
+    [first, second].into_iter().for_each(|name| cluster.extract_fixture(name, "stored-data-0.1.0"));
 
     [foreign, first].into_iter().for_each(|name| cluster.start_controller(name));
     check_no_leader(&client, FAILURE_TIMEOUT * 6).await;
     cluster.start_controller(second);
-    assert_eq!(client.get_rebuild_limits().await.unwrap(), build_limits(7));
-    assert!(client.list_grants().await.unwrap().is_empty());
+    assert_eq!(client.get_rebuild_limits().await.unwrap().max_bytes_per_second, Some(900_000_000));
+    assert!(client.list_grants().await.unwrap().iter().any(|grants| grants.gateway == "other-gateway"));
 }
 
 #[tokio::test]

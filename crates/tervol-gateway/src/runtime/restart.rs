@@ -318,8 +318,6 @@ fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<Inh
     drop(source);
     let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
         (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
-        // Their volume configs are those of versions 2 to 4 of the controller's directory.
-        (format_version @ 1..=3, remainder) => tervol_protocol::decode_stored(remainder, format_version + 1)?,
         (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
     };
     if state.identity != *identity {

@@ -183,8 +183,7 @@ impl Goal {
                             true => (!token, VolumeUpdate::Flatten),
                             false => (token, update.clone()),
                         };
-                        let command =
-                            Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant: true };
+                        let command = Command::UpdateVolume { volume_id, previous_token, token, update };
                         Step::Propose(command, reservations)
                     }
                     VolumeUpdate::Resize { size_bytes } if record.config.size_bytes < size_bytes => Step::Wait,

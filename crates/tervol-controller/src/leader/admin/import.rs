@@ -32,7 +32,7 @@ pub(super) fn choose_import_step(
             };
             let update = VolumeUpdate::Import(command.clone());
             let previous_token = record.update_token;
-            let command = Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant: false };
+            let command = Command::UpdateVolume { volume_id, previous_token, token, update };
             Ok(Step::Propose(command, reservations))
         }
         Ok(ImportProgress::Waiting) => Ok(Step::Wait),

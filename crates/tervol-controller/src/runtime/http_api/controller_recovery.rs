@@ -10,8 +10,8 @@ use utoipa_axum::routes;
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state, read_status};
 use crate::api::{ApiError, ControllerRecoveryStatus, DiscardRequest, StartRecoveryQuery, UnclaimedState};
 use crate::runtime::driver::commit_commands;
+use crate::runtime::format::decode_state;
 use crate::runtime::raft_rpc::MAX_BODY_BYTES;
-use crate::runtime::state_machine::decode_state;
 use crate::state::validate_grant;
 use crate::{Command, RecoveryCommand};
 
@@ -62,7 +62,6 @@ async fn start_controller_recovery(
         let (locked, now) = context.shared.lock();
         locked.core.read_status(now)?.plan_controller_recovery(surviving_state.as_ref(), query.server_count)?
     };
-    context.peers.validate_upgraded_quorum(&context.name).await?;
     let mut commands = surviving_state.map(|state| state.list_import_commands()).unwrap_or_default();
     commands.push(start_command);
     commit_in_order(&context, commands).await
@@ -77,7 +76,6 @@ async fn accept_volume(State(context): SharedContext, Path(volume_id): Path<u64>
         let reason = format!("volume_id={volume_id} has state={state}, and only an unconfirmed volume can be accepted");
         return Err(ApiError::ControllerRecoveryRefused { reason });
     }
-    context.peers.validate_upgraded_quorum(&context.name).await?;
     commit_in_order(&context, [RecoveryCommand::AcceptVolume { volume_id }]).await
 }
 
@@ -90,7 +88,6 @@ async fn discard_replicas(
 ) -> ApiResult {
     let volume_id = VolumeId(volume_id);
     read_state(&context, |state| state.describe_unclaimed_volume(volume_id)).await??;
-    context.peers.validate_upgraded_quorum(&context.name).await?;
     commit_in_order(&context, [RecoveryCommand::DiscardReplicas { volume_id, replica_ids: request.replica_ids }]).await
 }
 

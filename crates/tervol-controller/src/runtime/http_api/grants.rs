@@ -83,7 +83,6 @@ async fn remove_grant(
     }
     let is_retained = |state: &ClusterState| !is_repeated && !state.list_retained_grants(&gateway, &pattern).is_empty();
     let remove_retained_grants = async |token| {
-        context.peers.validate_upgraded_quorum(&context.name).await?;
         let command = Command::RemoveRetainedGrants { gateway: gateway.clone(), name: pattern.clone() };
         commit_once(&context, token, Some(command)).await
     };

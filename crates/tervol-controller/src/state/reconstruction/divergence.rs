@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{InventoryEntry, ReplicaId, Revision, TimelineId};
 
@@ -21,11 +22,14 @@ fn is_removed_from_config(entry: &InventoryEntry, replica_id: ReplicaId) -> bool
 }
 
 /// The config of a volume's best replica, and the replicas that have not continued apart from it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct VolumeHistory {
-    timeline_id: TimelineId,
-    config_revision: Revision,
-    replica_ids: Vec<ReplicaId>,
+    #[n(0)]
+    pub(super) timeline_id: TimelineId,
+    #[n(1)]
+    pub(super) config_revision: Revision,
+    #[n(2)]
+    pub(super) replica_ids: Vec<ReplicaId>,
 }
 
 impl VolumeHistory {

@@ -38,7 +38,7 @@ impl ClusterState {
             let evidence = self.collect_evidence(volume_id);
             let name = evidence.find_name()?;
             // Restored controllers that lack a purge go on raising the revision of that volume.
-            let may_have_data = !self.timelines.has_format_5_rules || evidence.may_have_data(self);
+            let may_have_data = evidence.may_have_data(self);
             let revision = evidence.find_name_revision(name).max(volume_id.get_revision());
             // A timeline that the survivor lacks either follows all of its own, or was lost by a restore. In the second
             // case their revisions are not comparable. For `deleted_names`, it may instead be that of restored controllers

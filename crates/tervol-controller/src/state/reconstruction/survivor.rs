@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{Revision, TimelineId, VolumeId};
 
@@ -14,16 +15,23 @@ use crate::state::{ClusterState, Transaction, VolumeRecord};
 const VOLUMES_PER_COMMAND: usize = 512;
 const VOLUME_IDS_PER_COMMAND: usize = 1 << 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SurvivingSettings {
+    #[n(0)]
     access: AccessState,
+    #[n(1)]
     limits: RebuildLimits,
+    #[n(2)]
     space_limits: SpaceLimits,
+    #[n(3)]
     retention: RetentionSettings,
+    #[n(4)]
     server_modes: BTreeMap<String, ServerMode>,
     #[serde(default)]
+    #[n(5)]
     fenced_names: BTreeSet<String>,
     #[serde(default)]
+    #[n(6)]
     timeline_ids: BTreeSet<TimelineId>,
 }
 

@@ -196,18 +196,6 @@ fn record_writer_when_attachment_of_format_2_is_replaced() {
     assert_eq!(fixture.get_config().writer.map(|record| record.writers), Some(vec![Writer::UNRECORDED]));
 }
 
-/// The replay of a log of format 2 must allocate the same IDs as the version that wrote it.
-#[test]
-fn complete_handoff_of_format_2_only_after_its_log() {
-    let mut fixture = create_fixture();
-    reserve_volume(&mut fixture, 1, false);
-    set_handoff(&mut fixture, Some(2)).unwrap();
-    attach_in_format_2(&mut fixture, 2);
-    assert_eq!(fixture.get_config().attachment, None);
-    fixture.commit(Command::EnableFences);
-    assert_destination_is_holder(&mut fixture);
-}
-
 #[test]
 fn fence_destination_of_cancelled_handoff() {
     let preceding_steps: [fn(&mut Fixture); 3] =

@@ -61,7 +61,6 @@ fn attach_volume(state: &mut ClusterState) -> Result<VolumeConfig, AttachError> 
 
 fn build_survivor() -> (ClusterState, VolumeId) {
     let mut state = Fixture::new(3).core.get_state().clone();
-    state.apply(&Command::EnableFences);
     let volume_id = create_volume(&mut state);
     (state, volume_id)
 }

@@ -63,15 +63,6 @@ fn keep_a_quarter_of_the_generation_after_many_gaps() {
 }
 
 #[test]
-fn replay_timeline_of_format_4() {
-    let mut state = Fixture::new(3).core.get_state().clone();
-    state.apply(&serde_json::from_str(r#"{"StartTimeline":{"timeline_id":101}}"#).unwrap());
-    let expected = Revision(state.get_revision().0 + 1);
-    assert_eq!(create_volume(&mut state, "db".into()).get_revision(), expected);
-    assert!(state.apply(&Command::RemoveGrant { gateway_id: GatewayId(2), pattern: "*".into() }).changes.is_empty());
-}
-
-#[test]
 fn refuse_controllers_that_lack_the_removal_of_an_unused_grant() {
     for pattern in ["db", "*", "other*"] {
         let gateway_id = GatewayId::from_name("tenant");

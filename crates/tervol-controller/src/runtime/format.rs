@@ -1,0 +1,133 @@
+//! The encodings of Raft log entries and of the state, on disk and between controllers.
+//!
+//! Decoding drops nothing: a controller that ignored an unknown field would compute another state than its peers.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use minicbor::{Decode, Encode};
+use openraft::type_config::alias::{EntryOf, LeaderIdOf};
+use openraft::{Entry, EntryPayload, LogId, Membership};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tervol_protocol::encoding::{decode_tagged, decode_tagged_exact, encode_tagged};
+use tervol_protocol::{ClusterVersion, VersionRange};
+
+use crate::{ClusterState, Command};
+
+/// Covers the directory's files and the RPCs between controllers. A new field or command raises only the `ClusterVersion`.
+pub(super) const FORMAT_VERSION: u32 = 7;
+/// The first byte of an encoded state.
+const STATE_PREFIX: [u8; 1] = [FORMAT_VERSION as u8];
+
+openraft::declare_raft_types!(pub(super) TypeConfig: D = Arc<Batch>, R = (), Node = openraft::EmptyNode);
+
+/// The content of one Raft log entry.
+#[derive(Clone, Debug, PartialEq, Encode, Decode, derive_more::Display)]
+pub(super) enum Batch {
+    #[display("{} commands", _0.len())]
+    #[n(0)]
+    Commands(#[n(0)] Vec<Command>),
+    /// A JSON array of commands of format 2 or 5. In a log, all such entries precede the first `Commands`.
+    #[display("legacy commands")]
+    #[n(1)]
+    Legacy(#[n(0)] String),
+}
+
+/// The RPCs are JSON, and carry a batch in its stored encoding.
+impl Serialize for Batch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BASE64.encode(encode_tagged(self)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Batch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = BASE64.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)?;
+        decode_tagged_exact(&bytes).map_err(serde::de::Error::custom)
+    }
+}
+
+#[derive(Encode, Decode)]
+struct StoredEntry {
+    #[n(0)]
+    term: u64,
+    #[n(1)]
+    leader_id: u64,
+    #[n(2)]
+    index: u64,
+    #[n(3)]
+    payload: StoredPayload,
+}
+
+#[derive(Encode, Decode)]
+enum StoredPayload {
+    #[n(0)]
+    Blank,
+    #[n(1)]
+    Batch(#[n(0)] Batch),
+    #[n(2)]
+    Membership {
+        #[n(0)]
+        voter_sets: Vec<BTreeSet<u64>>,
+        #[n(1)]
+        member_ids: Vec<u64>,
+    },
+}
+
+pub(super) fn encode_entry(entry: &EntryOf<TypeConfig>) -> Vec<u8> {
+    let payload = match &entry.payload {
+        EntryPayload::Blank => StoredPayload::Blank,
+        EntryPayload::Normal(batch) => StoredPayload::Batch(Batch::clone(batch)),
+        EntryPayload::Membership(membership) => StoredPayload::Membership {
+            voter_sets: membership.get_joint_config().clone(),
+            member_ids: membership.nodes().map(|(member_id, _)| *member_id).collect(),
+        },
+    };
+    let LogId { leader_id, index } = entry.log_id;
+    encode_tagged(&StoredEntry { term: leader_id.term, leader_id: leader_id.node_id, index, payload })
+}
+
+pub(super) fn decode_entry(bytes: &[u8]) -> io::Result<EntryOf<TypeConfig>> {
+    let StoredEntry { term, leader_id, index, payload } =
+        decode_tagged_exact(bytes).map_err(|error| io::Error::other(format!("cannot decode a log entry: {error}")))?;
+    let payload = match payload {
+        StoredPayload::Blank => EntryPayload::Blank,
+        StoredPayload::Batch(batch) => EntryPayload::Normal(Arc::new(batch)),
+        StoredPayload::Membership { voter_sets, member_ids } => {
+            EntryPayload::Membership(Membership::new_with_defaults(voter_sets, member_ids))
+        }
+    };
+    Ok(Entry { log_id: LogId::new(LeaderIdOf::<TypeConfig> { term, node_id: leader_id }, index), payload })
+}
+
+/// The first field of `ClusterState`, which every version can decode.
+#[derive(Decode)]
+struct StateVersion(#[n(0)] ClusterVersion);
+
+pub(super) fn is_current_state(bytes: &[u8]) -> bool {
+    bytes.starts_with(&STATE_PREFIX)
+}
+
+pub(super) fn encode_state(state: &ClusterState) -> Vec<u8> {
+    let mut bytes = STATE_PREFIX.to_vec();
+    minicbor::encode(state, &mut bytes).expect("writing to a vector cannot fail");
+    bytes
+}
+
+pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
+    let Some(body) = bytes.strip_prefix(&STATE_PREFIX) else {
+        return Err(io::Error::other(format!("the state does not have format_version={FORMAT_VERSION}")));
+    };
+    let wrap_error = |error| io::Error::other(format!("cannot decode the state: {error}"));
+    let StateVersion(version) = decode_tagged(body).map_err(wrap_error)?;
+    if !VersionRange::SUPPORTED.contains_version(version) {
+        return Err(io::Error::other(format!(
+            "the state has cluster_version={version}, but this build has supported_versions={}",
+            VersionRange::SUPPORTED
+        )));
+    }
+    decode_tagged_exact(body).map_err(wrap_error)
+}

@@ -1,0 +1,98 @@
+//! Migrates the controller directories of the released fixtures.
+
+use std::process::Command as Process;
+use std::sync::Arc;
+
+use openraft::storage::RaftStateMachine;
+use openraft::type_config::alias::EntryOf;
+use openraft::{Entry, EntryPayload, LogId, RaftSnapshotBuilder};
+use tempfile::TempDir;
+use tervol_protocol::TimelineId;
+
+use super::*;
+use crate::runtime::SharedCore;
+use crate::runtime::database::Database;
+use crate::runtime::format::{Batch, TypeConfig, is_current_state};
+use crate::runtime::log_store::LogStore;
+use crate::runtime::snapshot_file::{Snapshot, SnapshotFile, get_next_index};
+use crate::runtime::state_machine::StateMachine;
+use crate::{ClusterState, Command, ControllerOptions};
+
+const FIXTURE_NAMES: [&str; 3] = ["stored-data-0.1.0", "used-cluster-0.1.0", "stored-data-ca7fcc2"];
+
+/// Returns the snapshot of a migrated directory, its later entries, and the first entry of an upgraded leader.
+async fn load_history(fixture_name: &str) -> (Snapshot, Vec<EntryOf<TypeConfig>>) {
+    let directory = TempDir::new().unwrap();
+    let archive_path = format!("../../verification/tervol-harness/tests/fixtures/{fixture_name}.tar.gz");
+    let mut tar = Process::new("tar");
+    tar.args(["--extract", "--strip-components=2", "--file", &archive_path, "--directory"]).arg(directory.path());
+    assert!(tar.arg("data/controller-1").status().unwrap().success());
+    let database = Database::open(directory.path()).unwrap();
+    migrate_directory(directory.path(), &database).await.unwrap();
+    let snapshot = SnapshotFile::open(directory.path()).unwrap().1.unwrap();
+    let mut entries = LogStore::load(database).unwrap().list_entries(get_next_index(&snapshot)..);
+    let LogId { leader_id, index } = entries.last().unwrap().log_id;
+    let batch = Batch::Commands(vec![Command::StartTimeline { timeline_id: TimelineId(7) }]);
+    entries.push(Entry { log_id: LogId::new(leader_id, index + 1), payload: EntryPayload::Normal(batch.into()) });
+    (snapshot, entries)
+}
+
+struct TestMachine {
+    directory: TempDir,
+    shared: Arc<SharedCore>,
+    machine: StateMachine,
+}
+
+impl TestMachine {
+    fn open_directory(directory: TempDir) -> Self {
+        let shared = Arc::new(SharedCore::new(ControllerOptions::default()));
+        let machine = StateMachine::load(directory.path(), Some(1), shared.clone()).unwrap();
+        Self { directory, shared, machine }
+    }
+
+    async fn from_snapshot(snapshot: &Snapshot) -> Self {
+        let mut follower = Self::open_directory(TempDir::new().unwrap());
+        follower.machine.install_snapshot(&snapshot.meta, snapshot.snapshot.clone()).await.unwrap();
+        follower
+    }
+
+    async fn apply_entries(&mut self, entries: &[EntryOf<TypeConfig>]) -> std::io::Result<ClusterState> {
+        self.machine.apply(futures::stream::iter(entries.iter().map(|entry| Ok((entry.clone(), None))))).await?;
+        Ok(self.shared.lock().0.core.get_state().clone())
+    }
+
+    async fn build_snapshot(&mut self) -> Snapshot {
+        self.machine.get_snapshot_builder().await.build_snapshot().await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn reach_equal_states_from_different_snapshot_indexes() {
+    for fixture_name in FIXTURE_NAMES {
+        let (snapshot, entries) = load_history(fixture_name).await;
+        let expected = TestMachine::from_snapshot(&snapshot).await.apply_entries(&entries).await.unwrap();
+        assert!(expected.get_volumes().len() > 1, "fixture_name={fixture_name}");
+        let mut leader = TestMachine::from_snapshot(&snapshot).await;
+        for index in 0..entries.len() {
+            let (applied, remaining) = (&entries[index..=index], &entries[index + 1..]);
+            let state = leader.apply_entries(applied).await.unwrap();
+            let snapshot = leader.build_snapshot().await;
+            assert_eq!(is_current_state(&snapshot.snapshot), remaining.is_empty());
+            let mut follower = TestMachine::from_snapshot(&snapshot).await;
+            assert!(follower.apply_entries(&[]).await.unwrap() == state, "fixture_name={fixture_name} index={index}");
+            assert!(
+                follower.apply_entries(remaining).await.unwrap() == expected,
+                "fixture_name={fixture_name} index={index}"
+            );
+            leader = TestMachine::open_directory(leader.directory);
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuse_legacy_entry_after_conversion() {
+    let (snapshot, entries) = load_history(FIXTURE_NAMES[0]).await;
+    let mut machine = TestMachine::from_snapshot(&snapshot).await;
+    machine.apply_entries(&entries).await.unwrap();
+    assert!(machine.apply_entries(&entries).await.unwrap_err().to_string().contains("a legacy log entry follows"));
+}

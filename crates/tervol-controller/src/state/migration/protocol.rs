@@ -1,0 +1,105 @@
+//! Conversions of the protocol types in the state.
+
+use tervol_legacy_state as legacy;
+use tervol_protocol::*;
+
+use super::convert::*;
+
+convert_newtypes! {
+    AttachmentGeneration, BootId, ClusterId, ConfigVersion, Digest, DiskId, Epoch, GatewayId, Lsn, ReplicaId, Revision,
+    ServerId, SessionId, SnapshotId, TimelineId, VolumeId,
+}
+
+convert_structs! {
+    Attachment { gateway_id, generation };
+
+    CloneOrigin { volume_id, snapshot_id };
+
+    Damage { blocks, snapshot_ids };
+
+    Dispute { regions, majority_ids, minority_ids, is_decided };
+
+    ForcedRecovery { epoch, position, damage };
+
+    GatewayInstance { installation_id, kernel_boot_id };
+
+    InventoryEntry {
+        replica_id, volume_id, volume_name, sealed_epoch, can_vote, applied, last_position, size_bytes,
+        attachment_generation, has_image, config, config_revision, has_unfinished_import, membership, timeline_id,
+    };
+
+    IoLimits { max_iops, max_bytes_per_second, is_sharing_disabled };
+
+    Learner { location, session_id, source, recopy_regions };
+
+    Member { location, has_vote };
+
+    Position { epoch, lsn };
+
+    Primary { replica_id, boot_id };
+
+    Proof { replica_id, session, base_lsn, target_lsn, digest };
+
+    Registration {
+        nonce, boot_id, name, address, host, rack, disk_id, boot_generation, recent_boot_ids, wal_positions,
+        capacity_bytes, free_bytes, shards,
+    };
+
+    ReplicaLocation { replica_id, server_id, address };
+
+    Revocation { holder, min_serial, version };
+
+    Session { epoch, id };
+
+    ShardBoots { boot_generation, recent_boot_ids };
+
+    ShardOptions { count, min_replica_count };
+
+    ShardRegistration { options, further_boots };
+
+    SnapshotOperation { id, action };
+
+    StoredMembership { epoch, primary_id, member_ids, learner_ids };
+
+    Takeover { standby_generation, generation };
+
+    VolumeConfig {
+        cluster_id, volume_id, name, size_bytes, pending_size_bytes, limits, revision, epoch, config_version, primary,
+        is_new, members, learners, retiring_member, attachment, standby, takeover, recovery, snapshot_operation,
+        readers, origin, ancestor_ids, sharing, has_failed_proof, is_multi_writer, has_rebuild_priority, writer,
+        standby_writer, timeline_id, has_unfinished_import, disputes,
+    };
+
+    Writer { peer, lock_token };
+
+    WriterRecord { writers, boot_id };
+}
+
+convert_enums! {
+    DelayCause { DiskWrite, DiskRead, Link, PacketLoss, Processor };
+
+    NbdPeer {
+        Process { pid, start_id }, Host(value), Unknown, Unrecorded, ForeignProcess { kernel_boot_id, pidfd_inode },
+        LocalProcess { kernel_boot_id, namespace_inode, pid, start_id }, UnidentifiedProcess { kernel_boot_id },
+    };
+
+    Sharing { Image, OrphanedImage, NoImage, Flattened };
+
+    SnapshotAction { Create(value), Delete(value), Rollback(value), Synchronize };
+}
+
+impl Convert<WalPositions> for legacy::WalPositions {
+    fn convert(self) -> WalPositions {
+        std::iter::once(self.first).chain(self.further).collect()
+    }
+}
+
+impl Convert<RemovedReplicas> for legacy::RemovedReplicas {
+    fn convert(self) -> RemovedReplicas {
+        let mut removed = RemovedReplicas::new(self.max_unlisted_id.convert());
+        for (replica_id, volume_id) in self.volume_ids {
+            removed.insert_replica(replica_id.convert(), volume_id.convert());
+        }
+        removed
+    }
+}

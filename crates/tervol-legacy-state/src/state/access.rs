@@ -1,0 +1,202 @@
+//! Which volumes each gateway may use, and which credentials are revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::protocol::{GatewayId, Revocation, matches_volume_pattern};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Transaction, VolumeRecord, VolumeUpdate};
+use crate::api::{ApiError, EventKind};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessState {
+    pub grants: BTreeMap<GatewayId, GatewayGrants>,
+    /// Keyed by `Revocation::holder`.
+    pub revocations: BTreeMap<String, Revocation>,
+    pub revocation_version: u64,
+    /// The holders that have called the API.
+    #[serde(default)]
+    pub api_clients: BTreeSet<String>,
+    /// The highest serial that each holder has shown to a leader.
+    #[serde(default)]
+    pub used_serials: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayGrants {
+    pub gateway: String,
+    /// Each ends with the deletion of its volume, so a later volume of the same name does not inherit it.
+    pub names: BTreeSet<String>,
+    /// Patterns that end with `*`.
+    pub wildcards: BTreeSet<String>,
+}
+
+impl GatewayGrants {
+    fn covers_volume(&self, name: &str) -> bool {
+        self.names.contains(name) || self.wildcards.iter().any(|pattern| matches_volume_pattern(pattern, name))
+    }
+
+    fn select_set(&mut self, pattern: &str) -> &mut BTreeSet<String> {
+        if pattern.ends_with('*') { &mut self.wildcards } else { &mut self.names }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.wildcards.is_empty()
+    }
+}
+
+impl VolumeRecord {
+    /// Ends the gateway's attachment and reservation, and a handoff to it.
+    fn release_gateway(&mut self, gateway_id: GatewayId) {
+        if self.config.attachment.take_if(|attachment| attachment.gateway_id == gateway_id).is_some() {
+            self.config.writer = None;
+        }
+        self.config.standby.take_if(|standby| standby.gateway_id == gateway_id);
+        if self.is_reserved_for(gateway_id) {
+            self.reserved_gateway = None;
+        }
+        if self.is_handoff_destination(gateway_id) {
+            self.cancel_handoff();
+        }
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn is_granted(&self, gateway_id: GatewayId, volume_name: &str) -> bool {
+        self.access.grants.get(&gateway_id).is_some_and(|grants| grants.covers_volume(volume_name))
+    }
+
+    /// A mistyped gateway name would otherwise lock the guest out of its volume, and with force fence it.
+    pub(crate) fn validate_gateway(&self, name: &str, update: &VolumeUpdate) -> Result<(), ApiError> {
+        match update {
+            VolumeUpdate::Attach { gateway, .. } | VolumeUpdate::SetHandoff { gateway: Some(gateway) }
+                if !self.is_granted(GatewayId::from_name(gateway), name) =>
+            {
+                Err(ApiError::NotGranted { name: name.into(), gateway: gateway.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `None` if the gateway has no grant.
+    pub(crate) fn find_gateway_name(&self, gateway_id: GatewayId) -> Option<&str> {
+        self.access.grants.get(&gateway_id).map(|grants| grants.gateway.as_str())
+    }
+
+    pub(crate) fn get_used_serial(&self, holder: &str) -> u64 {
+        self.access.used_serials.get(holder).copied().unwrap_or(0)
+    }
+
+    /// Returns whether all credentials that `holder` has shown to a leader are revoked.
+    pub(crate) fn is_holder_revoked(&self, holder: &str) -> bool {
+        self.access
+            .revocations
+            .get(holder)
+            .is_some_and(|revocation| revocation.min_serial > self.get_used_serial(holder))
+    }
+
+    /// A revoked gateway keeps a reservation without an attachment, because its name keeps the grant.
+    fn is_held_without_access(&self, record: &VolumeRecord, gateway: &str) -> bool {
+        let gateway_id = GatewayId::from_name(gateway);
+        let is_attached = record.config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id);
+        let is_reserved = record.is_reserved_for(gateway_id) || record.is_handoff_destination(gateway_id);
+        is_attached && self.is_holder_revoked(&format!("{gateway}.gateway"))
+            || is_reserved && !self.is_granted(gateway_id, &record.config.name)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn add_grant(&mut self, gateway_id: GatewayId, gateway: &str, pattern: &str) -> Option<()> {
+        let volume = (!pattern.ends_with('*')).then_some(pattern);
+        if let Some(name) = volume {
+            self.state.find_volume(name)?;
+        }
+        let grants = self.state.access.grants.entry(gateway_id).or_default();
+        gateway.clone_into(&mut grants.gateway);
+        grants.select_set(pattern).insert(pattern.to_owned()).then_some(())?;
+        self.log_event(EventKind::GrantAdded, volume, None, format!("gateway={gateway} pattern={pattern}"));
+        Some(())
+    }
+
+    /// Also ends the attachments that no remaining grant covers, which makes their primaries refuse the gateway.
+    pub(super) fn remove_grant(&mut self, gateway_id: GatewayId, pattern: &str) -> Option<()> {
+        let grants = self.state.access.grants.get_mut(&gateway_id)?;
+        grants.select_set(pattern).remove(pattern).then_some(())?;
+        let gateway = grants.gateway.clone();
+        let volume = (!pattern.ends_with('*')).then_some(pattern);
+        self.log_event(EventKind::GrantRemoved, volume, None, format!("gateway={gateway} pattern={pattern}"));
+        let attachments: Vec<_> = (self.state.volumes.values())
+            .flat_map(|record| record.config.iter_attachments().map(|attachment| (&record.config, attachment)))
+            .filter(|(config, attachment)| {
+                attachment.gateway_id == gateway_id && !self.state.is_granted(gateway_id, &config.name)
+            })
+            .map(|(config, attachment)| (config.volume_id, attachment.generation))
+            .collect();
+        for (volume_id, generation) in attachments {
+            let record = self.end_attachment(volume_id, generation).expect("the attachment was just listed");
+            self.publish_with_fences(record);
+        }
+        // Until here the entry has provided the name for the events.
+        self.state.access.grants.retain(|_, grants| !grants.is_empty());
+        self.remove_ungranted_reader(gateway_id);
+        self.publish_grant_removal(pattern);
+        Some(())
+    }
+
+    pub(super) fn release_gateway(&mut self, mut record: VolumeRecord, gateway: &str) -> Option<()> {
+        self.state.is_held_without_access(&record, gateway).then_some(())?;
+        record.release_gateway(GatewayId::from_name(gateway));
+        let detail = format!("gateway={gateway} has lost its grant or its credentials");
+        self.log_event(EventKind::Detached, Some(&record.config.name), None, detail);
+        self.publish_with_fences(record)
+    }
+
+    /// Returns the gateways that had such a grant.
+    pub(super) fn remove_volume_grants(&mut self, volume_name: &str) -> Vec<String> {
+        let mut gateways = Vec::new();
+        for grants in self.state.access.grants.values_mut() {
+            gateways.extend(grants.names.take(volume_name).map(|_| grants.gateway.clone()));
+        }
+        self.state.access.grants.retain(|_, grants| !grants.is_empty());
+        gateways
+    }
+
+    /// Adds the grants and revocations of another state.
+    pub(super) fn import_access(&mut self, other: &AccessState) {
+        self.state.access.grants.extend(other.grants.clone());
+        self.state.access.api_clients.extend(other.api_clients.iter().cloned());
+        for (holder, serial) in &other.used_serials {
+            self.record_serial(holder, *serial);
+        }
+        for revocation in other.revocations.values() {
+            self.revoke_credentials(&revocation.holder, revocation.min_serial);
+        }
+    }
+
+    /// `version` must exceed any that a node has from lost controllers, or the node would skip revocations.
+    pub(super) fn renumber_revocations(&mut self, version: u64) {
+        self.state.access.revocation_version = version;
+        self.state.access.revocations.values_mut().for_each(|revocation| revocation.version = version);
+    }
+
+    pub(super) fn record_serial(&mut self, holder: &str, serial: u64) -> Option<()> {
+        let used_serial = self.state.access.used_serials.entry(holder.to_owned()).or_default();
+        (serial > *used_serial).then(|| *used_serial = serial)
+    }
+
+    pub(super) fn record_api_client(&mut self, holder: &str) -> Option<()> {
+        self.state.access.api_clients.insert(holder.to_owned()).then_some(())
+    }
+
+    pub(super) fn revoke_credentials(&mut self, holder: &str, min_serial: u64) -> Option<()> {
+        let access = &mut self.state.access;
+        if access.revocations.get(holder).is_some_and(|revocation| revocation.min_serial >= min_serial) {
+            return None;
+        }
+        access.revocation_version += 1;
+        let revocation = Revocation { holder: holder.to_owned(), min_serial, version: access.revocation_version };
+        access.revocations.insert(holder.to_owned(), revocation);
+        self.log_event(EventKind::CredentialsRevoked, None, None, format!("holder={holder} min_serial={min_serial}"));
+        Some(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Keeps a gateway off a volume that was taken from it.
+//!
+//! An NBD client can reconnect by itself and resend old writes, and a restarted gateway cannot tell it from a new
+//! client. So only an operator may readmit the gateway.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::protocol::{AttachError, GatewayId, GatewayInstance, VolumeConfig};
+use serde::{Deserialize, Serialize};
+
+use super::{Transaction, VolumeRecord};
+
+/// Each reboot that leaves a volume attached adds an entry.
+const DISPLACED_INSTANCE_CAPACITY: usize = 64;
+/// Each deletion of a volume with a fence adds an entry, which the next volume of that name removes.
+const RELEASED_NAME_CAPACITY: usize = 16_384;
+
+/// The fenced gateways of deleted volumes by volume name, newest first. A client reconnects by that name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameFences(pub VecDeque<(String, BTreeSet<GatewayId>)>);
+
+impl NameFences {
+    pub(crate) fn save_fences(&mut self, record: &VolumeRecord) {
+        self.insert_entry(&record.config.name, &record.fences.fenced_gateways);
+    }
+
+    fn insert_entry(&mut self, name: &str, gateway_ids: &BTreeSet<GatewayId>) {
+        if !gateway_ids.is_empty() {
+            self.0.push_front((name.to_owned(), gateway_ids.clone()));
+            self.0.truncate(RELEASED_NAME_CAPACITY);
+        }
+    }
+
+    pub(crate) fn add_fences(&mut self, name: &str, gateway_ids: &BTreeSet<GatewayId>) {
+        match self.0.iter_mut().find(|(other, _)| other == name) {
+            Some((_, fenced_ids)) => fenced_ids.extend(gateway_ids),
+            None => self.insert_entry(name, gateway_ids),
+        }
+    }
+
+    pub(crate) fn transfer_fences(&mut self, record: &mut VolumeRecord) {
+        let index = self.0.iter().position(|(name, _)| *name == record.config.name);
+        if let Some((_, gateway_ids)) = index.and_then(|index| self.0.remove(index)) {
+            record.fences.fenced_gateways.extend(gateway_ids);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fences {
+    pub fenced_gateways: BTreeSet<GatewayId>,
+    /// Set if the fences were lost with the controllers: the gateways that are known to have none from before that.
+    pub cleared_gateways: Option<BTreeSet<GatewayId>>,
+    /// The machine behind each attachment. An entry may outlive its attachment.
+    pub instances: BTreeMap<GatewayId, GatewayInstance>,
+    /// A clone of a machine looks like its reboot, so it takes over the attachment. But no boot of a kernel returns after a
+    /// reboot. One that attaches again is therefore another machine, whose clients are stale. Newest first.
+    pub displaced_instances: VecDeque<GatewayInstance>,
+}
+
+fn has_gateway(config: &VolumeConfig, gateway_id: GatewayId) -> bool {
+    config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id)
+}
+
+impl Fences {
+    pub(super) fn check_gateway(
+        &self,
+        config: &VolumeConfig,
+        gateway_id: GatewayId,
+        instance: Option<GatewayInstance>,
+    ) -> Result<(), AttachError> {
+        let name = config.name.clone();
+        if self.fenced_gateways.contains(&gateway_id) {
+            return Err(AttachError::Fenced { name });
+        }
+        let installation_id = instance.map(|instance| instance.installation_id);
+        let is_other_installation =
+            self.find_holder(config, gateway_id).is_some_and(|holder| Some(holder.installation_id) != installation_id);
+        if is_other_installation || instance.is_some_and(|instance| self.displaced_instances.contains(&instance)) {
+            return Err(AttachError::OtherInstance { name });
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_fence(&mut self, gateway_id: GatewayId) {
+        self.fenced_gateways.insert(gateway_id);
+    }
+
+    pub(super) fn lift_fence(&mut self, gateway_id: GatewayId) {
+        self.fenced_gateways.remove(&gateway_id);
+        if let Some(cleared_gateways) = &mut self.cleared_gateways {
+            cleared_gateways.insert(gateway_id);
+        }
+    }
+
+    pub(super) fn fence_all_gateways(&mut self, holder_id: Option<GatewayId>) {
+        self.cleared_gateways = Some(holder_id.into_iter().collect());
+    }
+
+    /// Like [`Self::fence_all_gateways`], but a cleared gateway stays cleared.
+    pub(super) fn mark_lost(&mut self) {
+        self.cleared_gateways.get_or_insert_default();
+    }
+
+    pub(super) fn may_have_lost_fence(&self, gateway_id: GatewayId) -> bool {
+        self.cleared_gateways.as_ref().is_some_and(|cleared_gateways| !cleared_gateways.contains(&gateway_id))
+    }
+
+    pub(super) fn readmit_displaced_machines(&mut self) {
+        self.displaced_instances.clear();
+    }
+
+    /// `config` precedes the new attachment of `gateway_id`.
+    pub(super) fn record_attachment(
+        &mut self,
+        config: &VolumeConfig,
+        gateway_id: GatewayId,
+        instance: GatewayInstance,
+    ) {
+        if let Some(holder) = self.find_holder(config, gateway_id) {
+            self.displaced_instances.push_front(holder);
+        }
+        self.displaced_instances.retain(|displaced| *displaced != instance);
+        self.displaced_instances.truncate(DISPLACED_INSTANCE_CAPACITY);
+        self.instances.retain(|other_id, _| has_gateway(config, *other_id));
+        self.instances.insert(gateway_id, instance);
+    }
+
+    /// Format 2 recorded no instances. A controller recovery loses them too, but sets `cleared_gateways`.
+    pub(super) fn has_format_2_attachment(&self, config: &VolumeConfig, gateway_id: GatewayId) -> bool {
+        config.attachment.is_some_and(|holder| holder.gateway_id == gateway_id)
+            && !self.instances.contains_key(&gateway_id)
+            && self.cleared_gateways.is_none()
+    }
+
+    fn find_holder(&self, config: &VolumeConfig, gateway_id: GatewayId) -> Option<GatewayInstance> {
+        self.instances.get(&gateway_id).copied().filter(|_| has_gateway(config, gateway_id))
+    }
+}
+
+impl Transaction<'_> {
+    /// Publishes `record`, and fences each gateway that thereby loses its attachment.
+    pub(super) fn publish_with_fences(&mut self, mut record: VolumeRecord) -> Option<()> {
+        if self.state.has_fences {
+            let previous = self.state.volumes[&record.config.volume_id].config.iter_attachments();
+            let lost_ids = previous.map(|holder| holder.gateway_id).filter(|id| !has_gateway(&record.config, *id));
+            record.fences.fenced_gateways.extend(lost_ids);
+        }
+        self.publish_volume(record)
+    }
+}

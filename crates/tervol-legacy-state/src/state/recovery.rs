@@ -1,0 +1,72 @@
+//! Forced recovery: one replica becomes the whole in-sync set.
+//!
+//! The survivor's log continues with LSNs that lost replicas have used for other records, so their stamps and
+//! watermarks mean nothing any more. No config names them again: a server that returns deletes its replica, and gets
+//! a new replica ID if it is chosen as a target.
+
+use crate::protocol::{ConfigVersion, Damage, Epoch, ForcedRecovery, Member, Position, ReplicaId, Revision};
+use serde::{Deserialize, Serialize};
+
+use super::{ElectionCause, ReplicaRecord, Transaction, VolumeRecord};
+use crate::api::{ApiError, EventKind};
+
+/// A plan that the operator has confirmed, with the state that it describes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    pub epoch: Epoch,
+    pub config_version: ConfigVersion,
+    pub members: Vec<Member>,
+    pub survivor_id: ReplicaId,
+    pub position: Position,
+    pub damage: Damage,
+}
+
+impl RecoveryOrder {
+    /// Failing rebuilds change `config_version` all the time. They matter only for a learner, which they reset.
+    pub(super) fn validate(&self, record: &VolumeRecord) -> Result<(), ApiError> {
+        let config = &record.config;
+        let reason = if config.epoch != self.epoch {
+            format!("the epoch went from {} to {}", self.epoch, config.epoch)
+        } else if config.members != self.members {
+            "the in-sync set has changed".into()
+        } else if config.find_member(self.survivor_id).is_none() && config.config_version != self.config_version {
+            "the replicas have changed".into()
+        } else {
+            return Ok(());
+        };
+        Err(ApiError::RecoveryPlanOutdated { reason })
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn recover_volume(&mut self, mut record: VolumeRecord, order: &RecoveryOrder) -> Option<()> {
+        let location = record.config.iter_locations().find(|found| found.replica_id == order.survivor_id)?.clone();
+        let dropped = record.config.iter_locations().filter(|other| **other != location);
+        let dropped_servers: Vec<_> = dropped.map(|other| self.state.get_server_name(other.server_id)).collect();
+        let detail = format!(
+            "continues after epoch={} lsn={} dropped_replicas=[{}] discarded_block_count={}",
+            order.position.epoch,
+            order.position.lsn,
+            dropped_servers.join(" "),
+            order.damage.blocks.iter().map(|blocks| blocks.end - blocks.start).sum::<u64>(),
+        );
+        self.log_replica_event(EventKind::ForcedRecovery, &record, order.survivor_id, detail);
+        self.advance_epoch(&mut record, ElectionCause::ForcedRecovery);
+        // A guest's memory, and its gateway's saved position, may be ahead of the survivor.
+        record.revoke_gateways(None);
+        self.resynchronize_snapshots(&mut record);
+        let joined_revision = Some(Revision(self.allocate_id()));
+        record.replicas.insert(order.survivor_id, ReplicaRecord { joined_revision, ..ReplicaRecord::default() });
+        let config = &mut record.config;
+        config.members = vec![Member { location, has_vote: true }];
+        config.learners = Vec::new();
+        config.retiring_member = None;
+        config.is_new = false;
+        if order.damage.snapshot_ids.iter().any(|snapshot_id| snapshot_id.is_image()) {
+            config.sharing = config.sharing.max(crate::protocol::Sharing::NoImage);
+        }
+        config.recovery =
+            Some(ForcedRecovery { epoch: config.epoch, position: order.position, damage: order.damage.clone() });
+        self.publish_with_fences(record)
+    }
+}

@@ -1,0 +1,251 @@
+//! Retention keeps what a deletion or a rollback would destroy, until it is restored or purged.
+//!
+//! A deleted volume stays replicated under a name that no user can choose. A rollback leaves a hidden snapshot.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::protocol::{DELETED_NAME_SEPARATOR, GatewayId, Revision, VolumeId, parse_retention_id};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, SnapshotCommand, SnapshotCommandKind, SnapshotRecord, Transaction, VolumeRecord};
+use crate::api::{ApiError, EventKind, RetentionSettings};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionState {
+    pub settings: RetentionSettings,
+    /// Counts only the time during which a leader runs, so neither an outage nor a wrong wall clock causes a purge.
+    pub clock_seconds: u64,
+    /// By retention ID, and therefore oldest first.
+    pub volume_ids: BTreeMap<u64, VolumeId>,
+    /// The names and creation tokens of the last deleted volumes, newest first. They outlast a purge.
+    pub deleted_creations: VecDeque<(String, u64)>,
+    pub name_fences: super::fence::NameFences,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub id: u64,
+    /// On the retention clock. `None` if only the operator may purge the item.
+    pub start_seconds: Option<u64>,
+    pub unix_milliseconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    pub retention: Retention,
+    /// The gateways that had a grant for exactly this volume.
+    pub gateways: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+pub enum PurgeCause {
+    #[display("requested by the operator")]
+    Requested,
+    #[display("the retention period has ended")]
+    Expired,
+    #[display("a server needs the space")]
+    LowSpace,
+    #[display("the volume needs room for another snapshot")]
+    SnapshotLimit,
+}
+
+/// A deleted volume, or the content of a volume before one rollback.
+#[derive(Clone, Copy)]
+pub(crate) struct RetainedItem<'a> {
+    pub retention: Retention,
+    pub record: &'a VolumeRecord,
+    /// `None` for a deleted volume.
+    pub snapshot: Option<&'a SnapshotRecord>,
+}
+
+impl RetentionState {
+    pub(super) fn index_volume(&mut self, record: &VolumeRecord) {
+        self.volume_ids.extend(record.iter_retained_items().map(|item| (item.retention.id, record.config.volume_id)));
+    }
+
+    pub(super) fn unindex_volume(&mut self, record: &VolumeRecord) {
+        for item in record.iter_retained_items() {
+            self.volume_ids.remove(&item.retention.id);
+        }
+    }
+}
+
+/// Returns the name before the deletion, if `config_name` is that of a deleted volume.
+pub(crate) fn parse_deleted_name(config_name: &str) -> Option<&str> {
+    config_name.split_once(DELETED_NAME_SEPARATOR).map(|(name, _)| name)
+}
+
+impl VolumeRecord {
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.deletion.is_some()
+    }
+
+    pub(super) fn mark_deleted(&mut self, name: &str, retention: Retention, gateways: Vec<String>) {
+        self.config.name = format!("{name}{DELETED_NAME_SEPARATOR}{}", retention.id);
+        self.config.readers.clear();
+        self.deletion = Some(Deletion { retention, gateways });
+    }
+
+    /// Iterates oldest first.
+    pub(crate) fn iter_retained_items(&self) -> impl Iterator<Item = RetainedItem<'_>> {
+        let snapshots = self.registry.snapshots.iter().filter_map(|snapshot| {
+            Some(RetainedItem { retention: snapshot.retention?, record: self, snapshot: Some(snapshot) })
+        });
+        let deletion = self.deletion.as_ref().map(|deletion| deletion.retention);
+        snapshots.chain(deletion.map(|retention| RetainedItem { retention, record: self, snapshot: None }))
+    }
+
+    pub(super) fn validate_unprotected(&self) -> Result<(), ApiError> {
+        if self.is_protected {
+            return Err(ApiError::VolumeProtected { name: self.config.name.clone() });
+        }
+        Ok(())
+    }
+}
+
+impl ClusterState {
+    /// The content of an unfinished import is not worth keeping.
+    pub(crate) fn is_retention_enabled(&self, record: &VolumeRecord) -> bool {
+        self.retention.settings.period_seconds > 0 && record.import_token.is_none()
+    }
+
+    /// Returns `None` for a deleted volume too.
+    pub(crate) fn find_live_volume(&self, volume_id: VolumeId) -> Option<&VolumeRecord> {
+        self.volumes.get(&volume_id).filter(|record| !record.is_deleted())
+    }
+
+    pub(crate) fn find_retained_item(&self, retention_id: u64) -> Option<RetainedItem<'_>> {
+        let record = &self.volumes[self.retention.volume_ids.get(&retention_id)?];
+        record.iter_retained_items().find(|item| item.retention.id == retention_id)
+    }
+
+    /// Returns the deleted volumes that were called `name`, and whose restoration would grant them to `gateway`.
+    pub(crate) fn list_retained_grants(&self, gateway: &str, name: &str) -> Vec<VolumeId> {
+        let has_grant = |record: &&VolumeRecord| {
+            record.deletion.as_ref().is_some_and(|deletion| deletion.gateways.iter().any(|other| other == gateway))
+                && parse_deleted_name(&record.config.name) == Some(name)
+        };
+        let records = self.volumes.values().chain(self.iter_surviving_volumes());
+        records.filter(has_grant).map(|record| record.config.volume_id).collect()
+    }
+
+    pub(crate) fn validate_restoration(&self, retention_id: u64, name: &str) -> Result<&VolumeRecord, ApiError> {
+        super::validate_name(name)?;
+        let item = self.find_retained_item(retention_id).filter(|item| item.snapshot.is_none());
+        let item = item.ok_or(ApiError::UnknownRetainedItem { retention_id })?;
+        if self.volume_ids_by_name.contains_key(name) {
+            return Err(ApiError::VolumeExists { name: name.to_owned() });
+        }
+        self.validate_unreserved_name(name)?;
+        Ok(item.record)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn start_retention(&mut self) -> Retention {
+        Retention {
+            id: self.allocate_id(),
+            start_seconds: Some(self.state.retention.clock_seconds),
+            unix_milliseconds: self.state.unix_milliseconds,
+        }
+    }
+
+    /// Continues the retention of a deleted volume after a controller recovery. It has no end, because the lost
+    /// controllers may have acknowledged a restoration that reached no server. Its former ID orders it among the others.
+    pub(super) fn recover_retention(&mut self, config_name: &str) -> Retention {
+        let retention = self.start_retention();
+        let former_id = parse_retention_id(config_name);
+        let is_free = |id: &u64| *id < retention.id && !self.state.retention.volume_ids.contains_key(id);
+        Retention { id: former_id.filter(is_free).unwrap_or(retention.id), start_seconds: None, ..retention }
+    }
+
+    pub(super) fn advance_retention_clock(&mut self, clock_seconds: u64) -> Option<()> {
+        self.state.retention.clock_seconds = self.state.retention.clock_seconds.max(clock_seconds);
+        Some(())
+    }
+
+    pub(super) fn set_retention_settings(&mut self, previous_version: u64, settings: RetentionSettings) -> Option<()> {
+        (previous_version == self.state.limits_version).then_some(())?;
+        self.state.retention.settings = settings;
+        self.state.limits_version += 1;
+        let detail = format!("retention period_seconds={}", settings.period_seconds);
+        self.log_event(EventKind::LimitsChanged, None, None, detail);
+        Some(())
+    }
+
+    /// `config_revision` keeps a duplicate from deleting the volume again after its restoration.
+    pub(super) fn retain_volume(
+        &mut self,
+        volume_id: VolumeId,
+        config_revision: Revision,
+        with_snapshots: bool,
+    ) -> Option<()> {
+        let mut record = self.state.find_live_volume(volume_id)?.clone();
+        record.validate_deletion(with_snapshots).ok()?;
+        if record.config.revision != config_revision || self.state.has_pending_clone(volume_id, None) {
+            return None;
+        }
+        let name = record.config.name.clone();
+        let gateways = self.release_name(&name);
+        let retention = self.start_retention();
+        record.mark_deleted(&name, retention, gateways);
+        let detail = format!("volume_id={volume_id} retention_id={}", retention.id);
+        self.log_event(EventKind::VolumeDeleted, Some(&name), None, detail);
+        self.publish_volume(record)
+    }
+
+    pub(super) fn restore_volume(&mut self, retention_id: u64, name: &str) -> Option<()> {
+        let mut record = self.state.validate_restoration(retention_id, name).ok()?.clone();
+        let deletion = record.deletion.take()?;
+        let volume_id = record.config.volume_id;
+        name.clone_into(&mut record.config.name);
+        self.state.retention.name_fences.transfer_fences(&mut record);
+        self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
+        let detail = format!("volume_id={volume_id} retention_id={retention_id}");
+        self.log_event(EventKind::VolumeRestored, Some(name), None, detail);
+        self.publish_volume(record);
+        for gateway in deletion.gateways {
+            self.add_grant(GatewayId::from_name(&gateway), &gateway, name);
+        }
+        Some(())
+    }
+
+    pub(super) fn remove_retained_grants(&mut self, gateway: &str, name: &str) -> Option<()> {
+        for volume_id in self.state.list_retained_grants(gateway, name) {
+            let surviving_record = self.state.reconstruction.find_surviving_volume_mut(volume_id);
+            let record = self.state.volumes.get_mut(&volume_id).or(surviving_record)?;
+            record.deletion.as_mut()?.gateways.retain(|other| other != gateway);
+            // Its servers then refuse restored controllers that still have the grant.
+            if let Some(record) = self.copy_volume(volume_id) {
+                self.publish_volume(record);
+            }
+            let detail = format!("gateway={gateway} deleted volume_id={volume_id}");
+            self.log_event(EventKind::GrantRemoved, Some(name), None, detail);
+        }
+        self.remove_grant(GatewayId::from_name(gateway), name);
+        Some(())
+    }
+
+    pub(super) fn purge_item(&mut self, retention_id: u64, cause: PurgeCause) -> Option<()> {
+        let RetainedItem { record, snapshot, .. } = self.state.find_retained_item(retention_id)?;
+        let volume_id = record.config.volume_id;
+        let name = parse_deleted_name(&record.config.name).unwrap_or(&record.config.name).to_owned();
+        match snapshot {
+            Some(snapshot) => {
+                let command = SnapshotCommand {
+                    kind: SnapshotCommandKind::Delete,
+                    snapshot_name: snapshot.name.clone(),
+                    content_id: None,
+                    token: !retention_id,
+                };
+                self.start_snapshot_operation(volume_id, record.registry.last_operation_id, &command)?;
+            }
+            None => {
+                self.allocate_id();
+                self.unpublish_volume(volume_id)?;
+            }
+        }
+        self.log_event(EventKind::Purged, Some(&name), None, format!("retention_id={retention_id}: {cause}"));
+        Some(())
+    }
+}

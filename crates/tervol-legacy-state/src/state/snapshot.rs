@@ -1,0 +1,353 @@
+//! The names of a volume's snapshots, and the one operation on them that may be in progress.
+//!
+//! The replicas' log decides which snapshots exist. This registry follows the report that ends each operation.
+
+use std::collections::VecDeque;
+
+use crate::protocol::{
+    CloneOrigin, GatewayId, Lsn, MAX_INTERVAL_COUNT, MAX_SNAPSHOT_COUNT, Revision, SnapshotAction, SnapshotId,
+    SnapshotOperation, SnapshotReport, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::retention::Retention;
+use super::{ClusterState, Transaction, VolumeRecord, validate_name};
+use crate::api::{ApiError, EXACT_INTEGER_LIMIT, EventKind};
+
+/// A request can be repeated safely until this many later operations of its volume have ended.
+const TOKEN_HISTORY_CAPACITY: usize = 64;
+/// A gateway that is dropped from a full list asks again at its next read.
+const MAX_READER_COUNT: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRegistry {
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotRecord>,
+    /// The ID of the operation in the config, or else of the last one.
+    pub last_operation_id: Revision,
+    /// The request behind the operation in the config.
+    pub pending: Option<SnapshotCommand>,
+    /// The tokens of the last requests that took effect.
+    pub completed_tokens: VecDeque<u64>,
+    /// The last creation that the replicas refused.
+    pub refused_token: Option<u64>,
+    /// The hidden snapshot of the last rollback, if that has one.
+    #[serde(default)]
+    pub undo_snapshot_id: Option<SnapshotId>,
+    /// Whether no attachment was granted since an import has made the volume incomplete.
+    #[serde(default)]
+    pub is_unwritten_by_import: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRecord {
+    pub id: SnapshotId,
+    pub content_id: u64,
+    pub name: String,
+    pub lsn: Lsn,
+    pub size_bytes: u64,
+    pub unix_milliseconds: u64,
+    /// Set for the hidden snapshot that a reversible rollback leaves.
+    #[serde(default)]
+    pub retention: Option<Retention>,
+    /// The token of the request that created it, unless that was logged in format 2.
+    #[serde(default)]
+    pub creation_token: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotCommand {
+    pub kind: SnapshotCommandKind,
+    pub snapshot_name: String,
+    pub content_id: Option<u64>,
+    /// Equal for all attempts of one request.
+    pub token: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+pub enum SnapshotCommandKind {
+    #[display("creation of")]
+    Create,
+    #[display("deletion of")]
+    Delete,
+    #[display("rollback to")]
+    Rollback,
+    /// Two operations: the creation of a hidden snapshot, then the rollback.
+    #[display("rollback to")]
+    ReversibleRollback,
+}
+
+impl SnapshotRegistry {
+    pub(crate) fn find_snapshot(&self, name: &str) -> Option<&SnapshotRecord> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    /// Omits the hidden snapshots, which can only be addressed by name.
+    pub(crate) fn iter_visible_snapshots(&self) -> impl Iterator<Item = &SnapshotRecord> {
+        self.snapshots.iter().filter(|snapshot| snapshot.retention.is_none())
+    }
+
+    pub(crate) fn has_completed(&self, token: u64) -> bool {
+        self.completed_tokens.contains(&token)
+    }
+
+    pub(super) fn record_completion(&mut self, token: u64) {
+        self.completed_tokens.push_front(token);
+        self.completed_tokens.truncate(TOKEN_HISTORY_CAPACITY);
+    }
+}
+
+impl VolumeRecord {
+    pub(crate) fn get_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
+        let volume = &self.config.name;
+        let create_error = || ApiError::UnknownSnapshot { volume: volume.clone(), name: name.to_owned() };
+        self.registry.find_snapshot(name).ok_or_else(create_error)
+    }
+
+    /// Checks that the request with `token` can add a snapshot.
+    fn validate_catalog_room(&self, token: u64) -> Result<(), ApiError> {
+        let volume = self.config.name.clone();
+        if self.registry.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            return Err(ApiError::TooManySnapshots { volume, snapshot_limit: MAX_SNAPSHOT_COUNT });
+        }
+        if self.registry.refused_token == Some(token) {
+            return Err(ApiError::TooManyRollbacks { volume, interval_limit: MAX_INTERVAL_COUNT });
+        }
+        Ok(())
+    }
+
+    /// Returns the origin of a clone that has had no primary yet. Its replicas may still have to copy from it.
+    pub(crate) fn find_pending_origin(&self) -> Option<CloneOrigin> {
+        self.config.origin.filter(|_| self.config.is_new)
+    }
+
+    pub(crate) fn has_pending_rollback(&self) -> bool {
+        let kind = self.registry.pending.as_ref().map(|command| command.kind);
+        matches!(kind, Some(SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback))
+    }
+
+    /// A guest must not write before a pending rollback, and a pending clone may yet be abandoned.
+    pub(crate) fn is_attachment_delayed(&self) -> bool {
+        self.find_pending_origin().is_some() || self.has_pending_rollback()
+    }
+}
+
+impl ClusterState {
+    /// For a snapshot without a requested value. The time keeps it apart from the snapshots of other clusters.
+    fn derive_content_id(&self, snapshot_id: SnapshotId) -> u64 {
+        // The replay of a format 2 entry must give the same value again.
+        if self.revision.get_generation() == 0 {
+            return self.unix_milliseconds.rotate_right(24) ^ snapshot_id.0;
+        }
+        ((self.unix_milliseconds << 16) ^ snapshot_id.0) % EXACT_INTEGER_LIMIT
+    }
+
+    /// Returns whether a pending clone needs `snapshot_id` or, without one, any snapshot of the volume.
+    pub(crate) fn has_pending_clone(&self, volume_id: VolumeId, snapshot_id: Option<SnapshotId>) -> bool {
+        let mut origins = self.unsettled_volumes.iter().filter_map(|id| self.volumes[id].find_pending_origin());
+        origins.any(|origin| origin.volume_id == volume_id && snapshot_id.is_none_or(|id| id == origin.snapshot_id))
+    }
+
+    /// Returns whether `command` can start now, or why it is refused.
+    pub(crate) fn check_snapshot_command(
+        &self,
+        record: &VolumeRecord,
+        command: &SnapshotCommand,
+    ) -> Result<bool, ApiError> {
+        let volume = &record.config.name;
+        let name = &command.snapshot_name;
+        validate_snapshot_name(name)?;
+        if record.config.snapshot_operation.is_some() || record.config.is_new {
+            return Ok(false);
+        }
+        match command.kind {
+            SnapshotCommandKind::Create if record.is_blocked_by_import(command) => {
+                Err(ApiError::VolumeIncomplete { name: volume.clone() })
+            }
+            SnapshotCommandKind::Create if record.registry.find_snapshot(name).is_some() => {
+                Err(ApiError::SnapshotExists { volume: volume.clone(), name: name.clone() })
+            }
+            SnapshotCommandKind::Create => record.validate_catalog_room(command.token).map(|()| true),
+            SnapshotCommandKind::Delete => {
+                Ok(!self.has_pending_clone(record.config.volume_id, Some(record.get_snapshot(name)?.id)))
+            }
+            SnapshotCommandKind::Rollback | SnapshotCommandKind::ReversibleRollback => {
+                record.get_snapshot(name)?;
+                // The rollback of an incomplete volume discards only an import's writes.
+                if record.import_token.is_none() {
+                    record.validate_unprotected()?;
+                }
+                if record.config.iter_attachments().next().is_some() {
+                    return Err(ApiError::VolumeAttached { name: volume.clone() });
+                }
+                if command.kind == SnapshotCommandKind::ReversibleRollback {
+                    let result = record.validate_catalog_room(command.token);
+                    result.map_err(|error| ApiError::RollbackNotReversible { reason: error.to_string() })?;
+                }
+                Ok(true)
+            }
+        }
+    }
+}
+
+pub(crate) fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
+    validate_name(name).map_err(|_| ApiError::InvalidSnapshotName { name: name.to_owned() })
+}
+
+impl Transaction<'_> {
+    pub(super) fn add_reader(&mut self, volume_id: VolumeId, gateway_id: GatewayId) -> Option<()> {
+        let mut record = self.state.find_live_volume(volume_id)?.clone();
+        let config = &mut record.config;
+        if config.readers.contains(&gateway_id) || !self.state.is_granted(gateway_id, &config.name) {
+            return None;
+        }
+        config.readers.insert(0, gateway_id);
+        config.readers.truncate(MAX_READER_COUNT);
+        self.publish_volume(record)
+    }
+
+    pub(super) fn remove_ungranted_reader(&mut self, gateway_id: GatewayId) {
+        let is_affected = |record: &&VolumeRecord| {
+            record.config.readers.contains(&gateway_id) && !self.state.is_granted(gateway_id, &record.config.name)
+        };
+        for mut record in self.state.volumes.values().filter(is_affected).cloned().collect::<Vec<_>>() {
+            record.config.readers.retain(|reader| *reader != gateway_id);
+            self.publish_volume(record);
+        }
+    }
+
+    pub(super) fn start_snapshot_operation(
+        &mut self,
+        volume_id: VolumeId,
+        previous_operation_id: Revision,
+        command: &SnapshotCommand,
+    ) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        if record.registry.last_operation_id != previous_operation_id
+            || record.registry.has_completed(command.token)
+            || self.state.check_snapshot_command(&record, command) != Ok(true)
+        {
+            return None;
+        }
+        let id = Revision(self.allocate_global_id());
+        let existing_id = record.registry.find_snapshot(&command.snapshot_name).map(|snapshot| snapshot.id);
+        let action = match command.kind {
+            SnapshotCommandKind::Create | SnapshotCommandKind::ReversibleRollback => {
+                SnapshotAction::Create(SnapshotId(id.0))
+            }
+            SnapshotCommandKind::Delete => SnapshotAction::Delete(existing_id?),
+            SnapshotCommandKind::Rollback => SnapshotAction::Rollback(existing_id?),
+        };
+        record.config.snapshot_operation = Some(SnapshotOperation { id, action });
+        record.registry.last_operation_id = id;
+        record.registry.pending = Some(command.clone());
+        self.publish_volume(record)
+    }
+
+    /// Makes the registry follow a log that may lack saved records. That cancels an import, whose writes may be lost,
+    /// and a pending creation or rollback, unless that log already has it.
+    pub(super) fn resynchronize_snapshots(&mut self, record: &mut VolumeRecord) {
+        record.import_token =
+            record.import_token.map(|token| token.wrapping_add(1)).filter(|_| !record.registry.is_unwritten_by_import);
+        // The replay of a format 2 entry must cancel nothing.
+        let is_cancelled =
+            |command: &mut SnapshotCommand| self.state.has_fences && command.kind != SnapshotCommandKind::Delete;
+        if record.registry.pending.take_if(is_cancelled).is_some() {
+            record.config.snapshot_operation = None;
+        }
+        if record.config.snapshot_operation.is_none() && record.registry.last_operation_id != Revision(0) {
+            self.start_synchronization(record);
+        }
+    }
+
+    pub(super) fn start_synchronization(&mut self, record: &mut VolumeRecord) {
+        let id = Revision(self.allocate_id());
+        record.config.snapshot_operation = Some(SnapshotOperation { id, action: SnapshotAction::Synchronize });
+        record.registry.last_operation_id = id;
+    }
+
+    /// Hides the new snapshot `id`, and starts the second operation of `command`. Fails if either snapshot is missing.
+    fn start_retained_rollback(
+        &mut self,
+        record: &mut VolumeRecord,
+        id: SnapshotId,
+        command: &SnapshotCommand,
+    ) -> Option<()> {
+        let registry = &mut record.registry;
+        let index = registry.snapshots.iter().position(|snapshot| snapshot.id == id)?;
+        let format_name = |retention: &Retention| format!("before-rollback-{}", retention.id);
+        let mut candidates = std::iter::repeat_with(|| self.start_retention());
+        let retention = candidates.find(|retention| registry.find_snapshot(&format_name(retention)).is_none())?;
+        registry.snapshots[index].name = format_name(&retention);
+        registry.snapshots[index].retention = Some(retention);
+
+        let action = SnapshotAction::Rollback(registry.find_snapshot(&command.snapshot_name)?.id);
+        registry.last_operation_id = Revision(self.allocate_id());
+        registry.pending = Some(command.clone());
+        record.config.snapshot_operation = Some(SnapshotOperation { id: registry.last_operation_id, action });
+        Some(())
+    }
+
+    pub(super) fn finish_snapshot_operation(&mut self, report: &SnapshotReport) -> Option<()> {
+        let mut record = self.copy_volume(report.volume_id)?;
+        // A later primary may already have repeated a rollback, which no attachment must overtake.
+        let is_current = record.config.epoch == report.epoch && report.snapshots.len() <= MAX_SNAPSHOT_COUNT;
+        let is_reported = |operation: &mut SnapshotOperation| is_current && operation.id == report.operation_id;
+        let action = record.config.snapshot_operation.take_if(is_reported)?.action;
+        let registry = &mut record.registry;
+        let unix_milliseconds = self.state.unix_milliseconds;
+        let command = registry.pending.take();
+        let previous = std::mem::take(&mut registry.snapshots);
+        for saved in &report.snapshots {
+            let known = previous.iter().find(|snapshot| snapshot.id == saved.id).cloned();
+            registry.snapshots.push(known.unwrap_or_else(|| {
+                let creation = command.as_ref().filter(|_| action == SnapshotAction::Create(saved.id));
+                // Forced recovery from a stale replica revives the snapshots that were deleted since.
+                let name = creation.map_or(format!("recovered-{}", saved.id), |command| command.snapshot_name.clone());
+                let content_id =
+                    creation.and_then(|command| command.content_id).unwrap_or(self.state.derive_content_id(saved.id));
+                SnapshotRecord {
+                    id: saved.id,
+                    content_id,
+                    name,
+                    lsn: saved.lsn,
+                    size_bytes: saved.size_bytes,
+                    unix_milliseconds,
+                    retention: None,
+                    creation_token: creation.map(|command| command.token).filter(|_| self.state.has_fences),
+                }
+            }));
+        }
+        let is_saved = |id| report.snapshots.iter().any(|saved| saved.id == id);
+        let rollback = command.as_ref().filter(|command| command.kind == SnapshotCommandKind::ReversibleRollback);
+        let event_kind = match action {
+            SnapshotAction::Create(id) if let Some(rollback) = rollback => {
+                let is_started = self.start_retained_rollback(&mut record, id, rollback).is_some();
+                if is_started {
+                    return self.publish_volume(record);
+                }
+                None
+            }
+            SnapshotAction::Create(id) => is_saved(id).then_some(EventKind::SnapshotCreated),
+            SnapshotAction::Delete(_) => Some(EventKind::SnapshotDeleted),
+            SnapshotAction::Rollback(id) => is_saved(id).then_some(EventKind::RolledBack),
+            SnapshotAction::Synchronize => None,
+        };
+        if let Some(command) = &command {
+            record.update_import(command, event_kind);
+        }
+        let registry = &mut record.registry;
+        if event_kind == Some(EventKind::RolledBack) {
+            let hidden_snapshot = registry.snapshots.iter().rfind(|snapshot| snapshot.retention.is_some());
+            registry.undo_snapshot_id = rollback.and(hidden_snapshot).map(|snapshot| snapshot.id);
+        }
+        registry.refused_token = command.as_ref().map(|command| command.token).filter(|_| event_kind.is_none());
+        if let Some((kind, command)) = event_kind.zip(command) {
+            registry.record_completion(command.token);
+            self.log_event(kind, Some(&record.config.name), None, format!("snapshot={}", command.snapshot_name));
+        }
+        self.publish_volume(record);
+        self.release_orphaned_images(report.volume_id);
+        Some(())
+    }
+}

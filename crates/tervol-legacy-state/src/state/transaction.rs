@@ -1,0 +1,257 @@
+//! The execution of one command, and the indexes and events that follow from it.
+
+use crate::protocol::{AttachError, ConfigVersion, ReplicaId, Revision, ServerId, VolumeConfig, VolumeId};
+
+use super::{ClusterState, Command, VolumeRecord};
+use crate::api::{Event, EventKind};
+
+/// The effects of one command that the leader must publish.
+#[derive(Debug, Default)]
+pub struct Applied {
+    pub changes: Vec<VolumeChange>,
+    pub registered_server: Option<ServerId>,
+    pub attach_result: Option<Result<VolumeConfig, AttachError>>,
+}
+
+#[derive(Debug)]
+pub struct VolumeChange {
+    pub volume_id: VolumeId,
+    pub previous_config: Option<VolumeConfig>,
+}
+
+/// Handlers edit a copy of a record and publish it, and return `None` when a
+/// precondition fails.
+pub(super) struct Transaction<'a> {
+    pub state: &'a mut ClusterState,
+    pub applied: Applied,
+}
+
+impl Transaction<'_> {
+    pub(super) fn execute(&mut self, command: &Command) -> Option<()> {
+        match command {
+            Command::Attributed { .. } => self.execute_with_actor(command),
+            Command::ExecuteOnce { token, command } => self.execute_once(*token, command),
+            Command::RecordToken { token } => self.record_token(*token),
+            Command::LogRepair { server_id, report } => self.log_repair(*server_id, report),
+            Command::Release { gateway_id, release } => self.release_attachment(*gateway_id, release),
+            Command::InitializeCluster { cluster_id } => {
+                self.state.cluster_id.get_or_insert(*cluster_id);
+                Some(())
+            }
+            Command::SetServerMode { server_id, previous_mode_revision, mode } => {
+                self.set_server_mode(*server_id, *previous_mode_revision, *mode)
+            }
+            Command::StartMove { volume_id, config_version, replica_id, server_id, cause } => {
+                self.start_move(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *server_id, *cause)
+            }
+            Command::LogRefusal { server_id, report } => self.log_refusal(*server_id, report),
+            Command::SetClock { unix_milliseconds } => {
+                self.state.unix_milliseconds = *unix_milliseconds;
+                Some(())
+            }
+            Command::Register { registration, previous_boot_id, previous_wal_positions, tracks_absent_disks } => {
+                self.register_server(registration, *previous_boot_id, previous_wal_positions, *tracks_absent_disks)
+            }
+            Command::RecordWalPositions(positions) => self.record_wal_positions(positions),
+            Command::CreateVolume { name, size_bytes, token, servers, revision, import_token } => {
+                self.create_volume(name, *size_bytes, *token, servers, *revision, *import_token)
+            }
+            Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
+            Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
+            Command::RemoveRetainedGrants { gateway, name } => self.remove_retained_grants(gateway, name),
+            Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
+            Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {
+                self.start_snapshot_operation(*volume_id, *previous_operation_id, command)
+            }
+            Command::FinishSnapshotOperation(report) => self.finish_snapshot_operation(report),
+            Command::AddReader { volume_id, gateway_id } => self.add_reader(*volume_id, *gateway_id),
+            Command::CloneVolume(command) => self.clone_volume(command),
+            Command::RecordCloneReport { volume_id, report } => self.record_clone_report(*volume_id, *report),
+            Command::AbandonClone { volume_id } => self.abandon_clone(*volume_id),
+            Command::DeleteVolume { volume_id, with_snapshots } => self.delete_volume(*volume_id, *with_snapshots),
+            Command::RetainVolume { volume_id, config_revision, with_snapshots } => {
+                self.retain_volume(*volume_id, *config_revision, *with_snapshots)
+            }
+            Command::RestoreVolume { retention_id, name } => self.restore_volume(*retention_id, name),
+            Command::Purge { retention_id, cause } => self.purge_item(*retention_id, *cause),
+            Command::AdvanceRetentionClock { clock_seconds } => self.advance_retention_clock(*clock_seconds),
+            Command::SetRetention { previous_version, settings } => {
+                self.set_retention_settings(*previous_version, *settings)
+            }
+            Command::Recover(command) => self.execute_recovery_command(command),
+            Command::StartElection { volume_id, epoch, cause } => self.start_election(*volume_id, *epoch, *cause),
+            Command::Elect { winner, reports } => self.elect_primary(winner, reports),
+            Command::SurrenderVote { volume_id, replica_id, revision } => {
+                self.surrender_vote(*volume_id, *replica_id, *revision)
+            }
+            Command::ProposeMembers { sender, proposal } => self.resolve_proposal(*sender, proposal),
+            Command::PlaceLearner { volume_id, config_version, server_id } => {
+                self.place_learner(self.copy_at_version(*volume_id, *config_version)?, *server_id)
+            }
+            Command::RemoveLearner { volume_id, config_version, replica_id } => {
+                self.remove_learner(self.copy_at_version(*volume_id, *config_version)?, *replica_id, "not needed")
+            }
+            Command::StartSession { volume_id, config_version, replica_id, source } => {
+                self.start_session(self.copy_at_version(*volume_id, *config_version)?, *replica_id, *source)
+            }
+            Command::EndSession { volume_id, replica_id, session, reason, has_progressed } => {
+                self.end_session(*volume_id, *replica_id, *session, reason, *has_progressed)
+            }
+            Command::SetDisputes { volume_id, revision, disputes } => {
+                self.set_disputes(*volume_id, *revision, disputes)
+            }
+            Command::Attach(command) => self.attach_volume(command),
+            Command::EnableFences => {
+                self.choose_first_revision();
+                self.enable_fences()
+            }
+            Command::StartTimeline { timeline_id } => self.start_timeline_with_gap(*timeline_id),
+            Command::StartTimelineWithoutGap { timeline_id } => self.start_timeline(*timeline_id),
+            Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
+            Command::RecordApiClient { holder } => self.record_api_client(holder),
+            Command::TakeOver { volume_id, standby_generation } => {
+                self.take_over_volume(*volume_id, *standby_generation)
+            }
+            Command::UpdateVolume { volume_id, previous_token, token, update, requires_grant } => {
+                if *requires_grant {
+                    self.state.validate_gateway(&self.state.volumes.get(volume_id)?.config.name, update).ok()?;
+                }
+                self.update_volume(*volume_id, [*previous_token, *token], update)
+            }
+            Command::FinishResize { volume_id, size_bytes } => self.finish_resize(*volume_id, *size_bytes),
+            Command::Detach { volume_id, generation } => {
+                let record = self.end_attachment(*volume_id, *generation)?;
+                self.publish_volume(record)
+            }
+            Command::RecordWriter { volume_id, generation, writer } => {
+                self.record_writer(*volume_id, *generation, writer.clone())
+            }
+            Command::RecordOutages(outages) => {
+                self.state.outages.clone_from(outages);
+                Some(())
+            }
+            Command::SetPendingBalance(scope) => {
+                self.state.pending_balance = *scope;
+                Some(())
+            }
+            Command::SetSpaceLimits { previous_version, limits } => self.set_space_limits(*previous_version, *limits),
+            Command::SetSlowFlag { server_id, delay } => self.set_slow_flag(*server_id, *delay),
+            Command::LogThrottle { volume_id, throttle } => self.log_throttle(*volume_id, *throttle),
+            Command::LogSpaceLevel { server_id, level, free_bytes } => {
+                self.log_space_level(*server_id, *level, *free_bytes)
+            }
+            Command::SetRebuildLimits { previous_version, limits } => (*previous_version == self.state.limits_version)
+                .then(|| {
+                    self.state.limits = *limits;
+                    self.state.limits_version += 1;
+                }),
+        }
+    }
+
+    pub(super) fn copy_volume(&self, volume_id: VolumeId) -> Option<VolumeRecord> {
+        self.state.volumes.get(&volume_id).cloned()
+    }
+
+    pub(super) fn copy_at_version(&self, volume_id: VolumeId, config_version: ConfigVersion) -> Option<VolumeRecord> {
+        self.copy_volume(volume_id).filter(|record| record.config.config_version == config_version)
+    }
+
+    /// Returns a value greater than every revision that was ever published.
+    pub(super) fn allocate_id(&mut self) -> u64 {
+        self.state.revision.0 += 1;
+        self.state.revision.0
+    }
+
+    /// Stores `record` under a new revision.
+    pub(super) fn publish_volume(&mut self, mut record: VolumeRecord) -> Option<()> {
+        self.resolve_handoff(&mut record);
+        let volume_id = record.config.volume_id;
+        let previous_config = self.remove_volume(volume_id).map(|previous| previous.config);
+        record.config.revision = Revision(self.allocate_id());
+        record.config.timeline_id = self.state.find_timeline_id(record.config.revision).unwrap_or_default();
+        record.config.has_unfinished_import = record.import_token.is_some() && self.state.has_timeline();
+        self.inherit_recovered_name(&mut record);
+        let config = &record.config;
+        record.replicas.retain(|id, _| config.iter_locations().any(|location| location.replica_id == *id));
+        self.update_loads(&record, true);
+        self.state.retention.index_volume(&record);
+        self.state.clone_links.extend(record.find_clone_link());
+        if !record.is_settled() {
+            self.state.unsettled_volumes.insert(volume_id);
+        }
+        self.state.volumes.insert(volume_id, record);
+        self.applied.changes.push(VolumeChange { volume_id, previous_config });
+        Some(())
+    }
+
+    pub(super) fn remove_volume(&mut self, volume_id: VolumeId) -> Option<VolumeRecord> {
+        let record = self.state.volumes.remove(&volume_id)?;
+        self.update_loads(&record, false);
+        self.state.retention.unindex_volume(&record);
+        if let Some(link) = record.find_clone_link() {
+            self.state.clone_links.remove(&link);
+        }
+        self.state.unsettled_volumes.remove(&volume_id);
+        Some(record)
+    }
+
+    fn update_loads(&mut self, record: &VolumeRecord, is_added: bool) {
+        let config = &record.config;
+        let fingerprint = config.compute_fingerprint();
+        let active_learner = config.learners.iter().find(|learner| learner.session_id.is_some());
+        let source = active_learner.and_then(|learner| config.find_source_location(learner));
+        let adjust = |total: &mut u64, amount: u64| if is_added { *total += amount } else { *total -= amount };
+        for location in config.iter_locations() {
+            let load = &mut self.state.servers.get_mut(&location.server_id).expect("a server keeps its record").load;
+            if is_added {
+                load.volumes.insert(config.volume_id);
+            } else {
+                load.volumes.remove(&config.volume_id);
+            }
+            load.config_fingerprint ^= fingerprint;
+            adjust(&mut load.provisioned_bytes, if record.is_deleted() { 0 } else { config.size_bytes });
+            if record.is_primary(location.replica_id) {
+                adjust(&mut load.primary_count, 1);
+            }
+            adjust(&mut load.source_count, (source == Some(location)).into());
+            if let Some(learner) = config.find_learner(location.replica_id) {
+                adjust(&mut load.learner_count, 1);
+                adjust(&mut load.target_count, learner.session_id.is_some().into());
+            }
+        }
+    }
+
+    pub(super) fn log_event(
+        &mut self,
+        kind: EventKind,
+        volume: Option<&str>,
+        server: Option<ServerId>,
+        detail: String,
+    ) -> &mut Event {
+        let state = &mut *self.state;
+        *state.event_counts.entry(kind).or_default() += 1;
+        let event = Event {
+            sequence: state.event_log.get_next_sequence(),
+            revision: state.revision,
+            unix_milliseconds: state.unix_milliseconds,
+            volume: volume.map(str::to_owned),
+            kind,
+            server: server.map(|server_id| state.get_server_name(server_id).to_owned()),
+            detail,
+            proof: None,
+            actor: None,
+            is_administrative: false,
+        };
+        state.event_log.push_event(event)
+    }
+
+    pub(super) fn log_replica_event(
+        &mut self,
+        kind: EventKind,
+        record: &VolumeRecord,
+        replica_id: ReplicaId,
+        detail: String,
+    ) -> &mut Event {
+        self.log_event(kind, Some(&record.config.name), record.find_server(replica_id), detail)
+    }
+}

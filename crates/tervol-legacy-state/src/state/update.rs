@@ -1,0 +1,241 @@
+//! An operator's changes to one volume: its size, its limits, the gateways that may use it, and forced recovery.
+
+use crate::protocol::{GatewayId, IoLimits, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::RecoveryOrder;
+use super::{Transaction, VolumeRecord, validate_name, validate_volume};
+use crate::api::{ApiError, EventKind};
+
+const UPDATE_HISTORY_CAPACITY: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeUpdate {
+    /// Gateways get the size once the primary has saved it.
+    Resize {
+        size_bytes: u64,
+    },
+    SetLimits(IoLimits),
+    /// Reserves the volume for `gateway`, and lifts its fence. `is_forced` fences another one.
+    Attach {
+        gateway: String,
+        is_forced: bool,
+    },
+    /// Ends the reservation and any handoff. `is_forced` fences the connected gateways.
+    Detach {
+        is_forced: bool,
+    },
+    /// Lets `gateway` read the volume, and take it over with its first write. `None` cancels that.
+    SetHandoff {
+        gateway: Option<String>,
+    },
+    Recover(RecoveryOrder),
+    Import(super::ImportCommand),
+    /// Whether several clients of the holding gateway may write at once.
+    SetMultiWriter(bool),
+    SetRebuildPriority(bool),
+    /// Makes a clone independent of its source. Has no effect on any other volume.
+    Flatten,
+    /// Whether the volume refuses deletion and rollback.
+    SetProtection(bool),
+    /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
+    CancelHandoff,
+    /// Has no effect unless `gateway` holds the volume without credentials or grant.
+    ReleaseGateway {
+        gateway: String,
+    },
+}
+
+impl VolumeRecord {
+    /// Whether a gateway is connected, or the operator has reserved the volume for one.
+    pub(crate) fn is_attached(&self) -> bool {
+        self.config.attachment.is_some() || self.reserved_gateway.is_some() || self.handoff_gateway.is_some()
+    }
+
+    pub(super) fn is_reserved_for(&self, gateway_id: GatewayId) -> bool {
+        self.reserved_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
+    }
+
+    /// Whether a gateway other than `gateway_id` holds the volume or its reservation.
+    pub(super) fn is_held_by_other(&self, gateway_id: GatewayId) -> bool {
+        self.config.attachment.is_some_and(|holder| holder.gateway_id != gateway_id)
+            || self.reserved_gateway.as_ref().is_some_and(|name| GatewayId::from_name(name) != gateway_id)
+    }
+
+    fn validate_update(&self, update: &VolumeUpdate) -> Result<(), ApiError> {
+        let config = &self.config;
+        let name = self.config.name.clone();
+        let identify_gateway = |gateway: &String| match validate_name(gateway) {
+            Ok(()) => Ok(GatewayId::from_name(gateway)),
+            Err(_) => Err(ApiError::MalformedRequest { reason: format!("gateway={gateway:?} is not a node name") }),
+        };
+        match *update {
+            VolumeUpdate::Resize { size_bytes } => {
+                validate_volume(&name, size_bytes)?;
+                if self.import_token.is_some() {
+                    return Err(ApiError::VolumeIncomplete { name });
+                }
+                let current_bytes = config.get_target_size_bytes();
+                if size_bytes < current_bytes {
+                    return Err(ApiError::CannotShrink { name, size_bytes, current_bytes });
+                }
+            }
+            VolumeUpdate::SetLimits(limits) => {
+                let parameters = [("max_iops", limits.max_iops), ("max_bytes_per_second", limits.max_bytes_per_second)];
+                if let Some((parameter, _)) = parameters.into_iter().find(|(_, value)| *value == Some(0)) {
+                    return Err(ApiError::InvalidLimit { parameter: parameter.into() });
+                }
+            }
+            VolumeUpdate::Attach { ref gateway, is_forced } => {
+                if self.is_held_by_other(identify_gateway(gateway)?) && !is_forced {
+                    return Err(ApiError::AttachedElsewhere { name });
+                }
+            }
+            VolumeUpdate::Detach { is_forced } => {
+                if (config.attachment.is_some() || config.standby.is_some()) && !is_forced {
+                    return Err(ApiError::VolumeInUse { name });
+                }
+            }
+            VolumeUpdate::SetHandoff { gateway: Some(ref gateway) } => {
+                if !self.is_held_by_other(identify_gateway(gateway)?) {
+                    return Err(ApiError::NoHandoffSource { name, gateway: gateway.clone() });
+                }
+                if let Some(other) = self.handoff_gateway.clone().filter(|other| other != gateway) {
+                    return Err(ApiError::HandoffPending { name, gateway: other });
+                }
+            }
+            // Success tells the operator that the source may resume, which is false after a takeover.
+            VolumeUpdate::SetHandoff { gateway: None } | VolumeUpdate::CancelHandoff => {
+                if self.handoff_gateway.is_none() && self.cancelled_destination_id.is_none() {
+                    return Err(ApiError::NoHandoff { name });
+                }
+            }
+            VolumeUpdate::SetRebuildPriority(_)
+            | VolumeUpdate::SetProtection(_)
+            | VolumeUpdate::Import(_)
+            | VolumeUpdate::ReleaseGateway { .. } => {}
+            VolumeUpdate::Flatten => {
+                if self.find_pending_origin().is_some() {
+                    return Err(ApiError::MalformedRequest {
+                        reason: format!("the clone name={name} is still being created"),
+                    });
+                }
+            }
+            VolumeUpdate::Recover(ref order) => order.validate(self)?,
+            VolumeUpdate::SetMultiWriter(is_enabled) => {
+                // The gateway assigns the right to write when a connection opens.
+                if config.is_multi_writer && !is_enabled && config.iter_attachments().next().is_some() {
+                    return Err(ApiError::VolumeInUse { name });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fences every gateway but `kept_id`, and ends a handoff to another one.
+    pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
+        self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
+        self.config.writer = self.config.attachment.and(self.config.writer.take());
+        self.config.standby.take_if(|standby| Some(standby.gateway_id) != kept_id);
+        self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
+        self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn update_volume(
+        &mut self,
+        volume_id: VolumeId,
+        [previous_token, token]: [u64; 2],
+        update: &VolumeUpdate,
+    ) -> Option<()> {
+        let mut record =
+            self.state.find_live_volume(volume_id).filter(|record| record.update_token == previous_token)?.clone();
+        record.validate_update(update).ok()?;
+        record.update_token = token;
+        record.recent_update_tokens.push_front(token);
+        record.recent_update_tokens.truncate(UPDATE_HISTORY_CAPACITY);
+        let (kind, detail) = match update {
+            VolumeUpdate::Resize { size_bytes } => {
+                record.config.pending_size_bytes = Some(*size_bytes).filter(|size| *size > record.config.size_bytes);
+                return self.publish_volume(record);
+            }
+            VolumeUpdate::SetLimits(limits) => {
+                record.config.limits = *limits;
+                let [iops, rate] = [limits.max_iops, limits.max_bytes_per_second]
+                    .map(|limit| limit.map_or("unlimited".into(), |limit| limit.to_string()));
+                (
+                    EventKind::LimitsChanged,
+                    format!(
+                        "max_iops={iops} max_bytes_per_second={rate} is_sharing_disabled={}",
+                        limits.is_sharing_disabled
+                    ),
+                )
+            }
+            VolumeUpdate::Attach { gateway, is_forced } => {
+                let gateway_id = GatewayId::from_name(gateway);
+                // In log entries of format 2, a forced reservation for a handoff's source kept the standby.
+                if record.is_held_by_other(gateway_id) || *is_forced && self.state.has_fences {
+                    record.revoke_gateways(Some(gateway_id));
+                }
+                record.fences.lift_fence(gateway_id);
+                record.fences.readmit_displaced_machines();
+                record.reserved_gateway = Some(gateway.clone());
+                (EventKind::Attached, format!("reserved for gateway={gateway} is_forced={is_forced}"))
+            }
+            VolumeUpdate::Detach { is_forced } => {
+                record.revoke_gateways(None);
+                (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
+            }
+            VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
+                record.fences.lift_fence(GatewayId::from_name(gateway));
+                record.handoff_gateway = Some(gateway.clone());
+                record.cancelled_destination_id = None;
+                let holder_id = record.config.attachment.map(|holder| holder.gateway_id);
+                record.handoff_source_id = holder_id.or(record.reserved_gateway.as_deref().map(GatewayId::from_name));
+                (EventKind::Handoff, format!("gateway={gateway} may take over"))
+            }
+            VolumeUpdate::SetHandoff { gateway: None } => {
+                let Some(gateway) = record.cancel_handoff() else { return self.publish_volume(record) };
+                (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
+            }
+            VolumeUpdate::CancelHandoff => {
+                let gateway = record.cancel_handoff();
+                // The handoff may have ended by itself, and `volume attach` may have named its destination since.
+                if let Some(id) = record.cancelled_destination_id.filter(|id| !record.is_reserved_for(*id)) {
+                    record.fences.add_fence(id);
+                }
+                let Some(gateway) = gateway else { return self.publish_volume(record) };
+                (EventKind::Handoff, format!("cancelled for gateway={gateway}"))
+            }
+            VolumeUpdate::SetRebuildPriority(is_enabled) => {
+                record.config.has_rebuild_priority = *is_enabled;
+                (EventKind::LimitsChanged, format!("has_rebuild_priority={is_enabled}"))
+            }
+            VolumeUpdate::SetProtection(is_enabled) => {
+                record.is_protected = *is_enabled;
+                (EventKind::LimitsChanged, format!("is_protected={is_enabled}"))
+            }
+            VolumeUpdate::Flatten => return self.drop_image(record, crate::protocol::Sharing::Flattened),
+            VolumeUpdate::ReleaseGateway { gateway } => return self.release_gateway(record, gateway),
+            VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
+            VolumeUpdate::Import(command) => return self.execute_import_command(record, command),
+            VolumeUpdate::SetMultiWriter(is_enabled) => {
+                record.config.is_multi_writer = *is_enabled;
+                (EventKind::LimitsChanged, format!("is_multi_writer={is_enabled}"))
+            }
+        };
+        self.log_event(kind, Some(&record.config.name), None, detail);
+        // The only client of an incomplete volume is its import, which fails when it loses its attachment.
+        if record.import_token.is_some() { self.publish_volume(record) } else { self.publish_with_fences(record) }
+    }
+
+    pub(super) fn finish_resize(&mut self, volume_id: VolumeId, size_bytes: u64) -> Option<()> {
+        let mut record = self.copy_volume(volume_id)?;
+        record.config.pending_size_bytes.take_if(|pending_bytes| *pending_bytes == size_bytes)?;
+        let previous_bytes = std::mem::replace(&mut record.config.size_bytes, size_bytes);
+        let detail = format!("size_bytes={size_bytes} previous_bytes={previous_bytes}");
+        self.log_event(EventKind::VolumeResized, Some(&record.config.name), None, detail);
+        self.publish_volume(record)
+    }
+}

@@ -1,0 +1,164 @@
+//! Creation and deletion of volumes.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::protocol::{
+    BLOCK_BYTES, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, ReplicaId, ReplicaLocation, Revision, ServerId, ShardKey,
+    VolumeConfig, VolumeId,
+};
+
+use super::{ClusterState, ReplicaRecord, Transaction, VolumeChange, VolumeRecord};
+use crate::api::{ApiError, EventKind};
+
+const MAX_NAME_LENGTH: usize = 64;
+/// The retry of a creation is recognized until this many volumes were deleted after its own.
+const DELETED_CREATION_CAPACITY: usize = 1024;
+
+/// Names appear unescaped in URIs and on command lines.
+pub(crate) fn validate_name(name: &str) -> Result<(), ApiError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "._-".contains(character));
+    is_valid.then_some(()).ok_or_else(|| ApiError::InvalidName { name: name.to_owned() })
+}
+
+pub(crate) fn validate_volume(name: &str, size_bytes: u64) -> Result<(), ApiError> {
+    validate_name(name)?;
+    let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES);
+    is_valid.then_some(()).ok_or(ApiError::InvalidSize { size_bytes })
+}
+
+impl VolumeRecord {
+    /// All replicas of `config` count as members since `joined_revision`.
+    pub(super) fn new(config: VolumeConfig, creation_token: u64, joined_revision: Revision) -> Self {
+        let replica = ReplicaRecord { joined_revision: Some(joined_revision), ..ReplicaRecord::default() };
+        Self {
+            registry: Default::default(),
+            creation_token,
+            last_elected: None,
+            election_cause: None,
+            replicas: config.iter_locations().map(|location| (location.replica_id, replica)).collect(),
+            last_proposal: None,
+            logged_refusals: VecDeque::new(),
+            attach_requests: VecDeque::new(),
+            reserved_gateway: None,
+            handoff_gateway: None,
+            cancelled_destination_id: None,
+            recent_update_tokens: Default::default(),
+            handoff_source_id: None,
+            update_token: 0,
+            fences: Default::default(),
+            import_token: None,
+            deletion: None,
+            is_protected: false,
+            config,
+        }
+    }
+
+    pub(crate) fn validate_deletion(&self, with_snapshots: bool) -> Result<(), ApiError> {
+        let name = self.config.name.clone();
+        let snapshot_count = self.registry.iter_visible_snapshots().count();
+        self.validate_unprotected()?;
+        if self.is_attached() {
+            return Err(ApiError::VolumeAttached { name });
+        }
+        if snapshot_count > 0 && !with_snapshots {
+            return Err(ApiError::VolumeHasSnapshots { name, snapshot_count });
+        }
+        Ok(())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn create_volume(
+        &mut self,
+        name: &str,
+        size_bytes: u64,
+        creation_token: u64,
+        servers: &[ServerId],
+        revision: Revision,
+        import_token: Option<u64>,
+    ) -> Option<()> {
+        (servers.len() == REPLICA_COUNT).then_some(())?;
+        let shard_key = self.state.choose_shard_key(servers);
+        let record = self.build_volume(name, size_bytes, creation_token, servers, revision, shard_key)?;
+        self.publish_volume(VolumeRecord { import_token, ..record })
+    }
+
+    /// Takes the name and the IDs of a new volume. The caller must publish the record.
+    pub(super) fn build_volume(
+        &mut self,
+        name: &str,
+        size_bytes: u64,
+        creation_token: u64,
+        servers: &[ServerId],
+        revision: Revision,
+        shard_key: ShardKey,
+    ) -> Option<VolumeRecord> {
+        validate_volume(name, size_bytes).ok()?;
+        let known_servers: BTreeSet<_> = servers.iter().filter(|id| self.state.servers.contains_key(id)).collect();
+        if known_servers.len() != servers.len()
+            || revision < self.state.last_deletion_revision
+            || self.state.volume_ids_by_name.contains_key(name)
+        {
+            return None;
+        }
+        let volume_id = VolumeId::new(Revision(self.allocate_global_id()), shard_key);
+        let members: Vec<_> =
+            servers.iter().map(|id| Member { location: self.allocate_replica(*id), has_vote: true }).collect();
+        self.state.volume_ids_by_name.insert(name.to_owned(), volume_id);
+        self.log_event(EventKind::VolumeCreated, Some(name), None, format!("size_bytes={size_bytes}"));
+        let config = VolumeConfig::new(self.state.get_cluster_id(), volume_id, name.to_owned(), size_bytes, members);
+        let mut record = VolumeRecord::new(config, creation_token, self.state.revision);
+        self.state.retention.name_fences.transfer_fences(&mut record);
+        Some(record)
+    }
+
+    pub(super) fn delete_volume(&mut self, volume_id: VolumeId, with_snapshots: bool) -> Option<()> {
+        self.state.find_live_volume(volume_id)?.validate_deletion(with_snapshots).ok()?;
+        if self.state.has_pending_clone(volume_id, None) {
+            return None;
+        }
+        let name = self.state.volumes[&volume_id].config.name.clone();
+        self.release_name(&name);
+        self.log_event(EventKind::VolumeDeleted, Some(&name), None, format!("volume_id={volume_id}"));
+        self.unpublish_volume(volume_id)
+    }
+
+    /// Returns the gateways whose grants of exactly this name have ended.
+    pub(super) fn release_name(&mut self, name: &str) -> Vec<String> {
+        if let Some(record) = self.state.volume_ids_by_name.remove(name).and_then(|id| self.state.volumes.get(&id)) {
+            self.state.retention.name_fences.save_fences(record);
+            // The request of an abandoned clone starts again, and the replay of a format 2 entry must record nothing.
+            if record.find_pending_origin().is_none() && self.state.has_fences {
+                self.state.retention.deleted_creations.push_front((name.to_owned(), record.creation_token));
+                self.state.retention.deleted_creations.truncate(DELETED_CREATION_CAPACITY);
+            }
+        }
+        self.state.last_deletion_revision = Revision(self.allocate_id());
+        self.remove_volume_grants(name)
+    }
+
+    /// Makes the servers delete the volume's replicas. The revision must already exceed that of its config.
+    pub(super) fn unpublish_volume(&mut self, volume_id: VolumeId) -> Option<()> {
+        let config = self.remove_volume(volume_id)?.config;
+        let origin = config.origin;
+        self.applied.changes.push(VolumeChange { volume_id, previous_config: Some(config) });
+        for source_id in origin.map(|origin| origin.volume_id).into_iter().chain([volume_id]) {
+            self.release_orphaned_images(source_id);
+        }
+        Some(())
+    }
+
+    pub(super) fn allocate_replica(&mut self, server_id: ServerId) -> ReplicaLocation {
+        let replica_id = ReplicaId(self.allocate_id());
+        self.state.servers.entry(server_id).and_modify(|server| server.last_replica_id = Some(replica_id));
+        self.state.locate_replica(server_id, replica_id)
+    }
+}
+
+impl ClusterState {
+    pub(super) fn locate_replica(&self, server_id: ServerId, replica_id: ReplicaId) -> ReplicaLocation {
+        ReplicaLocation { replica_id, server_id, address: self.servers[&server_id].registration.address.clone() }
+    }
+}
