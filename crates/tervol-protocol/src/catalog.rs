@@ -38,17 +38,33 @@ pub const HEAD_LAYER: LayerId = LayerId(Lsn(u64::MAX));
 #[cbor(transparent)]
 pub struct SnapshotId(pub u64);
 
-impl SnapshotId {
-    const IMAGE_FLAG: u64 = 1 << 63;
-
-    /// Returns the ID of a clone's *image*: a hidden snapshot in which the clone keeps the content of this one. Every
+/// Names a snapshot in the catalog of one volume. An image precedes all others, also in this type's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+pub enum SnapshotRef {
+    /// A clone's *image*: a hidden snapshot in which it keeps the content of its origin, which has this ID. Every
     /// replica of the clone then holds all of it, and can share it with its siblings.
-    pub fn to_image_id(self) -> Self {
-        Self(self.0 | Self::IMAGE_FLAG)
+    #[n(0)]
+    CloneImage(#[n(0)] SnapshotId),
+    /// One that the controller has created in this volume.
+    #[n(1)]
+    Named(#[n(0)] SnapshotId),
+}
+
+impl SnapshotRef {
+    /// Returns the ID of the named snapshot that has, or had, the same content.
+    pub fn get_content_id(self) -> SnapshotId {
+        let (Self::CloneImage(id) | Self::Named(id)) = self;
+        id
     }
 
     pub fn is_image(self) -> bool {
-        self.0 & Self::IMAGE_FLAG != 0
+        matches!(self, Self::CloneImage(_))
+    }
+}
+
+impl From<SnapshotId> for SnapshotRef {
+    fn from(id: SnapshotId) -> Self {
+        Self::Named(id)
     }
 }
 
@@ -60,7 +76,7 @@ pub struct LayerId(pub Lsn);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Snapshot {
     #[n(0)]
-    pub id: SnapshotId,
+    pub id: SnapshotRef,
     /// The LSN of the record that created it.
     #[n(1)]
     pub lsn: Lsn,
@@ -166,9 +182,9 @@ impl SnapshotCatalog {
         self.find_layer(stamp).as_ref() == self.layers.keys().next()
     }
 
-    /// Returns the snapshot or image that has the content of the snapshot or image `id`.
+    /// Returns the snapshot or image that has the content of the snapshot `id`.
     pub fn find_content(&self, id: SnapshotId) -> Option<Snapshot> {
-        self.iter_snapshots().find(|snapshot| snapshot.id.to_image_id() == id.to_image_id())
+        self.iter_snapshots().find(|snapshot| snapshot.id.get_content_id() == id)
     }
 
     /// Iterates over the snapshots that users see.
@@ -181,7 +197,7 @@ impl SnapshotCatalog {
         self.layers.values().filter_map(|layer| layer.snapshot)
     }
 
-    pub fn find_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+    pub fn find_snapshot(&self, id: SnapshotRef) -> Option<Snapshot> {
         self.iter_snapshots().find(|snapshot| snapshot.id == id)
     }
 
@@ -232,7 +248,7 @@ impl SnapshotCatalog {
     }
 
     /// Returns the snapshots whose deletion leaves `layer_id` with one child: the one that leads to its newest descendant.
-    pub fn list_side_snapshots(&self, layer_id: LayerId) -> Vec<SnapshotId> {
+    pub fn list_side_snapshots(&self, layer_id: LayerId) -> Vec<SnapshotRef> {
         // A parent precedes its children, so one pass finds the child through which each layer descends.
         let mut branches = BTreeMap::new();
         for (&id, layer) in &self.layers {
@@ -256,14 +272,14 @@ impl SnapshotCatalog {
         self.layers.insert(layer_id, Layer { parent, snapshot: Some(snapshot) });
     }
 
-    pub fn delete_snapshot(&mut self, id: SnapshotId) {
+    pub fn delete_snapshot(&mut self, id: SnapshotRef) {
         let Some(layer_id) = self.find_snapshot(id).map(|snapshot| LayerId(snapshot.lsn)) else { return };
         self.layers.entry(layer_id).and_modify(|layer| layer.snapshot = None);
         self.prune_layer(Some(layer_id));
     }
 
     pub(crate) fn roll_back(&mut self, id: SnapshotId, lsn: Lsn) {
-        let Some(snapshot) = self.find_snapshot(id).filter(|_| self.is_in_head(lsn)) else { return };
+        let Some(snapshot) = self.find_snapshot(id.into()).filter(|_| self.is_in_head(lsn)) else { return };
         self.intervals.retain(|interval| interval.layer != HEAD_LAYER);
         let old_parent = self.start_head(lsn, LayerId(snapshot.lsn));
         self.prune_layer(old_parent);
@@ -334,15 +350,16 @@ mod tests {
     #[test]
     fn join_a_branch_point_with_the_head_by_deleting_its_side_snapshots() {
         let mut catalog = SnapshotCatalog::default();
-        let build_snapshot = |number| Snapshot { id: SnapshotId(number), lsn: Lsn(10 * number), size_bytes: 4096 };
+        let build_snapshot =
+            |number| Snapshot { id: SnapshotId(number).into(), lsn: Lsn(10 * number), size_bytes: 4096 };
         (1..=3).for_each(|number| catalog.create_snapshot(build_snapshot(number)));
         catalog.roll_back(SnapshotId(1), Lsn(35));
         catalog.create_snapshot(build_snapshot(4));
-        catalog.delete_snapshot(SnapshotId(1));
+        catalog.delete_snapshot(SnapshotId(1).into());
         assert_eq!(catalog.iter_branch_intervals().collect::<Vec<_>>(), [(LayerId(Lsn(10)), Lsn(1)..=Lsn(10))]);
 
         let side_snapshots = catalog.list_side_snapshots(LayerId(Lsn(10)));
-        assert_eq!(side_snapshots, [SnapshotId(2), SnapshotId(3)]);
+        assert_eq!(side_snapshots, [2, 3].map(SnapshotId).map(SnapshotRef::Named));
         side_snapshots.into_iter().for_each(|id| catalog.delete_snapshot(id));
         assert_eq!((catalog.iter_branch_intervals().count(), catalog.find_layer(Lsn(1))), (0, Some(LayerId(Lsn(40)))));
     }

@@ -109,8 +109,10 @@ pub enum FollowerMessage {
     CommittedRecordMissing(Position),
     /// The follower has no state for this rebuild session.
     SessionUnknown,
+    /// With the watermarks of its [`crate::Coverage`].
     RebuildStarted {
-        watermarks: Vec<Watermark>,
+        verified_watermarks: Vec<Watermark>,
+        copied_watermarks: Vec<Watermark>,
         is_suspect: bool,
     },
     /// Cumulative. It does not wait for the disk.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, ReplicaId, Session, SessionId, Snapshot,
-    SnapshotCatalog, SnapshotId, VolumeId,
+    SnapshotCatalog, SnapshotId, SnapshotRef, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub enum RecordBody {
     /// Has no effect if `id` exists, or unless [`SnapshotCatalog::can_create_snapshot`].
     CreateSnapshot { id: SnapshotId },
     /// Has no effect if `id` does not exist.
-    DeleteSnapshot { id: SnapshotId },
+    DeleteSnapshot { id: SnapshotRef },
     /// Gives the head the content of a snapshot, and keeps its size and all snapshots. No effect if `id` does not
     /// exist.
     Rollback { id: SnapshotId },
@@ -109,7 +109,7 @@ impl VolumeState {
             RecordBody::Attach { generation } => self.attachment_generation = generation,
             RecordBody::Resize { size_bytes } => self.size_bytes = size_bytes,
             RecordBody::CreateSnapshot { id } => {
-                Arc::make_mut(&mut self.catalog).create_snapshot(Snapshot { id, lsn, size_bytes });
+                Arc::make_mut(&mut self.catalog).create_snapshot(Snapshot { id: id.into(), lsn, size_bytes });
             }
             RecordBody::DeleteSnapshot { id } => Arc::make_mut(&mut self.catalog).delete_snapshot(id),
             RecordBody::Rollback { id } => Arc::make_mut(&mut self.catalog).roll_back(id, lsn),
@@ -187,9 +187,11 @@ pub struct Coverage {
     #[n(1)]
     pub verified_region: u64,
     /// Ascending by `end_region`; applies from `verified_region` on. Regions after the last entry have watermark 0.
-    /// Entries after the first that reaches `END_REGION` are a second such list, for data that is copied but not proved.
     #[n(2)]
-    pub watermarks: Vec<Watermark>,
+    pub verified_watermarks: Vec<Watermark>,
+    /// The same for data that is copied ahead of the proof. Only the base lane skips it: the next proof hashes all of it.
+    #[n(4)]
+    pub copied_watermarks: Vec<Watermark>,
     /// The replica passed its proof, or was created with the volume.
     #[n(3)]
     pub is_complete: bool,

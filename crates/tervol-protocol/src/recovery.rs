@@ -5,7 +5,7 @@ use std::ops::Range;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Position, RecordBody, ReplicaId, SnapshotId, VolumeId};
+use crate::{Epoch, Position, RecordBody, ReplicaId, SnapshotRef, VolumeId};
 
 /// An inspection ends at this many damaged ranges. A further recovery handles the rest.
 pub const MAX_DAMAGED_RANGE_COUNT: usize = 4096;
@@ -42,7 +42,7 @@ pub struct Damage {
     pub blocks: Vec<Range<u64>>,
     /// Snapshots that have a damaged block, may lack one, or keep a damaged version of a deleted snapshot alive.
     #[n(1)]
-    pub snapshot_ids: Vec<SnapshotId>,
+    pub snapshot_ids: Vec<SnapshotRef>,
 }
 
 impl Damage {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tervol_protocol::{
     BLOCKS_PER_REGION, ConfigVersion, ControlRequest, Damage, InspectionReport, Lsn, MAX_DAMAGED_RANGE_COUNT,
-    REGION_BYTES, SnapshotId, Timestamp,
+    REGION_BYTES, SnapshotRef, Timestamp,
 };
 
 use crate::local_state::LocalState;
@@ -26,12 +26,12 @@ pub(crate) struct Inspection {
     read_count: usize,
     /// They start before the next region, so this holds those of at most `MAX_READ_COUNT` regions.
     queued_reads: VecDeque<InspectionRead>,
-    damaged_snapshots: BTreeSet<SnapshotId>,
+    damaged_snapshots: BTreeSet<SnapshotRef>,
     damaged_blocks: BTreeSet<u64>,
 }
 
 /// An unfinished rebuild may have left blocks out of any snapshot after its lowest watermark.
-fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotId> {
+fn list_incomplete_snapshots(local: &LocalState) -> BTreeSet<SnapshotRef> {
     let catalog = local.log.compute_state(local.log.get_last_lsn()).catalog;
     let watermarks = freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), 0..0);
     let is_trusted = !local.header.is_suspect && !local.config.has_failed_proof;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tervol_protocol::{
     AllocationRun, BlockVersions, Coverage, Digest, DigestScope, Epoch, GatewayId, Lane, LayerId, Lsn, Message, NodeId,
-    Payload, Position, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, Timestamp, VolumeId,
-    VolumeState,
+    Payload, Position, ReaderTag, Record, ReplicaHeader, ServerId, Session, SnapshotId, SnapshotRef, Timestamp,
+    VolumeId, VolumeState,
 };
 
 /// The effects of one replica. No method blocks.
@@ -59,7 +59,7 @@ pub enum Job {
     ReadBlocks(Range<u64>),
     ReadAllocation(Range<u64>),
     ReadSnapshot {
-        snapshot_id: SnapshotId,
+        snapshot_id: SnapshotRef,
         query: SnapshotQuery,
         blocks: Range<u64>,
     },
@@ -179,7 +179,7 @@ pub enum InspectionRead {
     /// All versions of blocks within one region.
     Region(Range<u64>),
     Block(u64),
-    Snapshot(SnapshotId, Range<u64>),
+    Snapshot(SnapshotRef, Range<u64>),
     /// Versions in a layer with several children. They stay live, and so stop every rebuild, even if no snapshot reads them.
     BranchPoint {
         layer_id: LayerId,

@@ -58,7 +58,7 @@ impl SnapshotReads {
             && self.attempts.len() < MAX_STREAM_REQUESTS
             && self.byte_count < MAX_STREAM_BYTES;
         let catalog = &local.log.get_applied_state().catalog;
-        let Some(snapshot) = catalog.find_snapshot(snapshot_id).filter(|_| is_available) else {
+        let Some(snapshot) = catalog.find_snapshot(snapshot_id.into()).filter(|_| is_available) else {
             return send_reply(context, gateway, volume_id, tag, None);
         };
         let (offset, length) = operation.get_range();
@@ -82,7 +82,8 @@ impl SnapshotReads {
         context.server.counters.snapshot_reads += 1;
         self.attempts.insert(key, (tag.attempt, gateway.shard_index));
         self.byte_count += byte_count;
-        let job = Job::ReadSnapshot { snapshot_id, query, blocks: get_touched_blocks(offset, length) };
+        let job =
+            Job::ReadSnapshot { snapshot_id: snapshot_id.into(), query, blocks: get_touched_blocks(offset, length) };
         context.io.start_job(JobTag::SnapshotRead { gateway_id: gateway.gateway_id, volume_id, tag, byte_count }, job);
     }
 

@@ -30,7 +30,7 @@ impl SnapshotConfirmations {
         {
             let ReaderRequest { volume_id, snapshot_id, tag, .. } = request;
             if local.config.readers.contains(&gateway.gateway_id)
-                && local.log.get_applied_state().catalog.find_snapshot(snapshot_id).is_some()
+                && local.log.get_applied_state().catalog.find_snapshot(snapshot_id.into()).is_some()
                 && has_intact_snapshot(local, snapshot_id)
             {
                 send_reply(context, gateway, volume_id, tag, None);
@@ -41,7 +41,8 @@ impl SnapshotConfirmations {
 
 /// After a restart, the disk may be ahead of the applied LSN. Only a snapshot's own deletion frees versions that it reads.
 pub(crate) fn has_intact_snapshot(local: &LocalState, id: SnapshotId) -> bool {
-    local.can_vote() && local.log.iter_unapplied().all(|record| record.body != RecordBody::DeleteSnapshot { id })
+    local.can_vote()
+        && local.log.iter_unapplied().all(|record| record.body != RecordBody::DeleteSnapshot { id: id.into() })
 }
 
 pub(crate) fn send_reply(

@@ -330,7 +330,8 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
 fn find_max_revision(stored: &StoredReplica) -> Revision {
     let state = compute_last_state(stored);
     let max_id = stored.replica_id.0.max(stored.coverage.session.id.0).max(state.attachment_generation.0);
-    let max_id = state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.0).fold(max_id, u64::max);
+    let max_id =
+        state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.get_content_id().0).fold(max_id, u64::max);
     let max_id = max_id.max(tervol_protocol::parse_retention_id(&stored.header.volume_name).unwrap_or(0));
     let max_id = max_id.max(stored.header.config_position.revision.0);
     Revision(max_id).max(Revision::from_generation(stored.header.sealed_epoch.get_generation()))

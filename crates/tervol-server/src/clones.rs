@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tervol_protocol::{
-    CloneReport, ControlRequest, Coverage, ReplicaHeader, ReplicaId, Sharing, StoredReplica, Timestamp, VolumeConfig,
+    CloneReport, ControlRequest, Coverage, ReplicaHeader, ReplicaId, Sharing, SnapshotRef, StoredReplica, Timestamp,
+    VolumeConfig,
 };
 use tervol_replication::Replica;
 use tervol_storage::ReadError;
@@ -34,7 +35,7 @@ pub(crate) fn clone_stored_replica(
     header: ReplicaHeader,
 ) -> Option<StoredReplica> {
     let origin_id = config.origin?.snapshot_id;
-    let snapshot_id = if config.sharing.keeps_image() { origin_id.to_image_id() } else { origin_id };
+    let snapshot_id = if config.sharing.keeps_image() { SnapshotRef::CloneImage(origin_id) } else { origin_id.into() };
     let coverage = Coverage::new_complete();
     let (_, applied, state) = iter_origin_holders(set, config).find_map(|holder| {
         set.effects.store.clone_replica(replica_id, header.clone(), holder.get_id(), snapshot_id, coverage.clone()).ok()

@@ -131,7 +131,7 @@ impl ReplicaIo for ReplicaEffects<'_> {
                     self.spawn_job(tag, store.read_allocation_at(id, target, blocks), JobOutput::Allocation)
                 }
                 (SnapshotQuery::Changes { base_id }, target) => {
-                    self.spawn_job(tag, store.read_changes(id, base_id, target, blocks), JobOutput::Allocation)
+                    self.spawn_job(tag, store.read_changes(id, base_id.into(), target, blocks), JobOutput::Allocation)
                 }
             },
             Job::ComputeDigest { scope, first_unread_region } => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tervol_protocol::{
-    BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotId, StoredReplica, get_region_blocks,
+    BLOCK_SIZE, BootId, DiskId, HEAD_LAYER, Lsn, Position, ReplicaId, SnapshotRef, StoredReplica, get_region_blocks,
 };
 use tervol_storage::{DiskQueue, FileName, MemoryDisk, Recovery, Store, StoreOptions};
 
@@ -88,7 +88,7 @@ impl Audit {
     fn compare_reads(
         &mut self,
         replica_id: ReplicaId,
-        snapshot_id: Option<SnapshotId>,
+        snapshot_id: Option<SnapshotRef>,
         stored: &BTreeMap<(u64, Lsn), Bytes>,
         expected: &Image,
     ) -> Result<(), Difference> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody, SnapshotId};
+use tervol_protocol::{BLOCK_SIZE, Epoch, Lsn, Position, Record, RecordBody, SnapshotRef};
 
 /// The blocks that hold data, with the LSN that wrote each.
 pub(crate) type Image = BTreeMap<u64, (Lsn, Bytes)>;
@@ -28,7 +28,7 @@ pub(crate) struct SnapshotImage {
 #[derive(Default)]
 pub(crate) struct Model {
     pub head: Image,
-    pub snapshots: BTreeMap<SnapshotId, SnapshotImage>,
+    pub snapshots: BTreeMap<SnapshotRef, SnapshotImage>,
 }
 
 #[derive(Default)]
@@ -53,9 +53,9 @@ pub(crate) struct Ledger {
     /// What the log starts from: empty, unless the volume is a clone.
     pub origin: SnapshotImage,
     /// The hidden snapshot in which a clone starts with `origin`.
-    pub image_id: Option<SnapshotId>,
+    pub image_id: Option<SnapshotRef>,
     /// The snapshots that a recovery from an unfinished rebuild has kept, with their content before it.
-    pub kept_snapshots: BTreeMap<SnapshotId, SnapshotImage>,
+    pub kept_snapshots: BTreeMap<SnapshotRef, SnapshotImage>,
     /// Per epoch, the last record that creates, deletes or rolls back to a snapshot.
     snapshot_lsns: BTreeMap<Epoch, Lsn>,
 }
@@ -63,9 +63,9 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// Returns false if a different record has the same position.
     pub fn insert_record(&mut self, record: &Arc<Record>) -> bool {
-        if let RecordBody::CreateSnapshot { id } | RecordBody::DeleteSnapshot { id } | RecordBody::Rollback { id } =
-            record.body
-            && !id.is_image()
+        if let RecordBody::CreateSnapshot { .. }
+        | RecordBody::DeleteSnapshot { id: SnapshotRef::Named(_) }
+        | RecordBody::Rollback { .. } = record.body
         {
             let lsn = self.snapshot_lsns.entry(record.position.epoch).or_default();
             *lsn = record.position.lsn.max(*lsn);
@@ -126,10 +126,12 @@ impl Ledger {
                     blocks.iter().for_each(|range| image.extract_if(range.clone(), |_, _| true).for_each(drop));
                 }
                 RecordBody::CreateSnapshot { id } => {
-                    snapshots.entry(*id).or_insert_with(|| SnapshotImage { lsn, blocks: Arc::new(image.clone()) });
+                    snapshots
+                        .entry(SnapshotRef::Named(*id))
+                        .or_insert_with(|| SnapshotImage { lsn, blocks: Arc::new(image.clone()) });
                 }
                 RecordBody::DeleteSnapshot { id } => drop(snapshots.remove(id)),
-                RecordBody::Rollback { id } if let Some(snapshot) = snapshots.get(id) => {
+                RecordBody::Rollback { id } if let Some(snapshot) = snapshots.get(&SnapshotRef::Named(*id)) => {
                     image = Image::clone(&snapshot.blocks)
                 }
                 _ => {}

@@ -341,7 +341,7 @@ impl PlannedRecovery {
             offline_seconds: view.get_server(location).lost_since.map(|time| (view.now - time).as_secs()),
         };
         let snapshots = view.record.registry.snapshots.iter();
-        let damaged_snapshots = snapshots.filter(|snapshot| damage.snapshot_ids.contains(&snapshot.id));
+        let damaged_snapshots = snapshots.filter(|snapshot| damage.snapshot_ids.contains(&snapshot.id.into()));
         let plan = RecoveryPlan {
             server,
             epoch: report.position.epoch,

@@ -42,7 +42,7 @@ pub struct CloneOrigin {
 /// How a volume shares the content of its origin. It only ever changes to a later variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum Sharing {
-    /// The origin exists, and the clone keeps its [image](SnapshotId::to_image_id).
+    /// The origin exists, and the clone keeps its [image](crate::SnapshotRef::CloneImage).
     #[n(0)]
     Image,
     /// The origin is deleted. The clone keeps the image for its siblings until it has overwritten half of it.

@@ -65,7 +65,9 @@ impl Message {
             Message::Follower(fenced) => match &fenced.body {
                 FollowerMessage::BaseProgress { progress, .. } => progress.is_none_or(BaseProgress::is_well_formed),
                 FollowerMessage::HedgedBlocks { payload, .. } => has_whole_blocks(payload),
-                FollowerMessage::RebuildStarted { watermarks, .. } => watermarks.iter().all(is_in_bounds),
+                FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, .. } => {
+                    verified_watermarks.iter().chain(copied_watermarks).all(is_in_bounds)
+                }
                 _ => true,
             },
             Message::Repair(RepairMessage::Request { blocks, .. }) => is_within_one_region(blocks),

@@ -46,7 +46,8 @@ impl Primary {
         if is_saved && (!sequenced.is_reported || is_heartbeat) {
             sequenced.is_reported = true;
             let catalog = &local.log.get_applied_state().catalog;
-            let describe = |Snapshot { id, lsn, size_bytes }| SavedSnapshot { id, lsn, size_bytes };
+            let describe =
+                |Snapshot { id, lsn, size_bytes }| SavedSnapshot { id: id.get_content_id(), lsn, size_bytes };
             context.send_to_controller(ControlRequest::SnapshotReport(SnapshotReport {
                 volume_id: local.header.volume_id,
                 epoch: local.header.sealed_epoch,
@@ -64,7 +65,7 @@ impl Primary {
     ) {
         let body = match operation.action {
             SnapshotAction::Create(id) => Some(RecordBody::CreateSnapshot { id }),
-            SnapshotAction::Delete(id) => Some(RecordBody::DeleteSnapshot { id }),
+            SnapshotAction::Delete(id) => Some(RecordBody::DeleteSnapshot { id: id.into() }),
             SnapshotAction::Rollback(id) => {
                 // A gateway that was detached by force may still be writing.
                 if !mutation::is_enabled(Mutation::SkipRollbackFencing) {

@@ -76,14 +76,18 @@ impl Learner {
         }
         let recopy_regions = start.recopy_regions.unwrap_or_default();
         let is_copy_trusted = recopy_regions.is_empty() && !local.config.has_failed_proof;
-        let mut watermarks =
-            watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
-        if is_copy_trusted {
-            watermarks.extend(watermarks::split_watermarks(&local.coverage.watermarks).1);
-        }
-        let is_resumed = !local.coverage.is_complete && watermarks.iter().any(|watermark| watermark.lsn.0 > 0);
+        let watermarks = watermarks::freeze_watermarks(&local.coverage, local.log.get_applied_lsn(), recopy_regions);
+        let copied_watermarks = if is_copy_trusted { local.coverage.copied_watermarks.clone() } else { Vec::new() };
+        let is_resumed = !local.coverage.is_complete
+            && watermarks.iter().chain(&copied_watermarks).any(|watermark| watermark.lsn.0 > 0);
         context.server.counters.rebuilds_resumed += u64::from(is_resumed);
-        local.coverage = Coverage { session, verified_region: 0, watermarks, is_complete: false };
+        local.coverage = Coverage {
+            session,
+            verified_region: 0,
+            verified_watermarks: watermarks,
+            copied_watermarks,
+            is_complete: false,
+        };
         local.log.reset(start.base, start.state.clone());
         local.log.extend_history(&start.history);
         context.io.reset_replica(start.base, start.state, local.coverage.clone());
@@ -173,7 +177,7 @@ impl Learner {
 
     /// While no record commits, no digest matches, and so the primary requests no checkpoint.
     fn record_copied_regions(&mut self, local: &mut LocalState, context: &mut Context, regions: Range<u64>) {
-        watermarks::record_unproved_regions(&mut local.coverage, regions, self.base_lsn);
+        watermarks::record_copied_regions(&mut local.coverage, regions, self.base_lsn);
         context.io.set_coverage(local.coverage.clone());
         let commit_lsn = local.log.get_commit_lsn();
         let has_committed = std::mem::replace(&mut self.copy_commit_lsn, commit_lsn) < commit_lsn;
@@ -203,9 +207,9 @@ impl Learner {
         let message = if self.phase == Phase::Complete {
             FollowerMessage::RebuildCompleted
         } else {
-            let watermarks = local.coverage.watermarks.clone();
+            let Coverage { verified_watermarks, copied_watermarks, .. } = local.coverage.clone();
             let is_suspect = local.header.is_suspect;
-            FollowerMessage::RebuildStarted { watermarks, is_suspect }
+            FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect }
         };
         self.upstream.send(local, context, message);
     }
@@ -250,7 +254,8 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
     if local.config.has_failed_proof || local.config.sharing == Sharing::Flattened {
         return;
     }
-    let root_id = local.log.get_applied_state().catalog.find_root_snapshot().map(|snapshot| snapshot.id);
+    let root_id =
+        local.log.get_applied_state().catalog.find_root_snapshot().map(|snapshot| snapshot.id.get_content_id());
     let origin_id = local.config.origin.map(|origin| origin.snapshot_id);
     let mut snapshot_ids = root_id.into_iter().chain(origin_id).chain(local.config.ancestor_ids.iter().rev().copied());
     if let Some(lsn) = snapshot_ids.find_map(|snapshot_id| context.io.inherit_snapshot(snapshot_id)) {
@@ -259,7 +264,8 @@ fn inherit_local_snapshot(local: &mut LocalState, context: &mut Context) {
         if context.server.excluded_replica_ids.iter().any(|id| *id != local.replica_id) {
             local.mark_suspect(context);
         }
-        local.coverage.watermarks = vec![Watermark { end_region: END_REGION, lsn }];
+        local.coverage.verified_watermarks = vec![Watermark { end_region: END_REGION, lsn }];
+        local.coverage.copied_watermarks.clear();
         context.io.set_coverage(local.coverage.clone());
     }
 }

@@ -17,7 +17,7 @@ use super::mismatch::Mismatch;
 use super::proof::{Prover, Verdict};
 use super::repair_wait::RepairWait;
 use super::watchdog::Watchdog;
-use super::watermarks::{compute_copy_watermarks, find_watermark, split_watermarks};
+use super::watermarks::{compute_copy_watermarks, find_watermark};
 use crate::link::{FollowerEndpoint, FollowerLink, LinkState};
 use crate::local_state::LocalState;
 use crate::log::contradicts_history;
@@ -69,6 +69,7 @@ pub(crate) struct Rebuild {
     /// An earlier proof has failed. So the primary sends the base lane, and all members hash all data.
     is_witnessed: bool,
     learner_watermarks: Vec<Watermark>,
+    copied_watermarks: Vec<Watermark>,
     /// A member whose content the proof has shown to be wrong.
     pub wrong_member: Option<ReplicaId>,
     /// Set while the session only looks for further differences between a former member and the members.
@@ -108,6 +109,7 @@ impl Rebuild {
             prover: Prover::new(context, audience, vec![local.replica_id, learner.location.replica_id]),
             is_witnessed,
             learner_watermarks: Vec::new(),
+            copied_watermarks: Vec::new(),
             wrong_member: None,
             deferred_end_reason: None,
             initial_members: local.config.members.clone(),
@@ -187,7 +189,7 @@ impl Rebuild {
 
     /// Returns `None` unless two of the current members have confirmed all that the learner has copied so far.
     fn find_proof_tag(&self, local: &LocalState) -> Option<ProofTag> {
-        match split_watermarks(&self.prover.watermarks).0 {
+        match self.prover.watermarks[..] {
             _ if self.prover.has_unwitnessed_match || self.initial_members != local.config.members => None,
             [] | [Watermark { lsn: Lsn(0), .. }] => Some(ProofTag::AllDataWitnessed),
             [_] => Some(ProofTag::ChangesWitnessed),
@@ -228,18 +230,22 @@ impl Rebuild {
         message: FollowerMessage,
     ) {
         match (&mut self.phase, message) {
-            (Phase::Starting(_), FollowerMessage::RebuildStarted { watermarks, is_suspect }) => {
+            (
+                Phase::Starting(_),
+                FollowerMessage::RebuildStarted { verified_watermarks, copied_watermarks, is_suspect },
+            ) => {
                 if !is_suspect && !self.is_witnessed {
-                    self.prover.watermarks = watermarks.clone();
+                    self.prover.watermarks = verified_watermarks.clone();
                 }
-                self.learner_watermarks = watermarks;
+                self.learner_watermarks = verified_watermarks;
+                self.copied_watermarks = copied_watermarks;
                 // The primary may have been the source of an unproved copy.
-                if !split_watermarks(&self.learner_watermarks).1.is_empty() {
+                if !self.copied_watermarks.is_empty() {
                     self.prover.include_witnesses();
                 }
                 let watermarks = match self.is_witnessed {
-                    true => split_watermarks(&self.learner_watermarks).0.to_vec(),
-                    false => compute_copy_watermarks(&self.learner_watermarks),
+                    true => self.learner_watermarks.clone(),
+                    false => compute_copy_watermarks(&self.learner_watermarks, &self.copied_watermarks),
                 };
                 let backup = backup.filter(|_| !self.is_witnessed);
                 let image =
@@ -483,7 +489,7 @@ impl Rebuild {
         let is_primary_damaged = mismatch.answers[0].1.is_none();
         context.server.counters.digest_mismatches += u64::from(!is_primary_damaged);
         // A learner that cannot read what it has just written fails its proof. Other damage has started a repair.
-        let unproved_watermarks = split_watermarks(&self.learner_watermarks).1;
+        let unproved_watermarks = &self.copied_watermarks;
         let is_earlier_copy =
             !is_new_copy || find_watermark(unproved_watermarks, mismatch.get_regions().start).lsn > Lsn(0);
         let is_repairable =

@@ -1,7 +1,4 @@
 //! Watermarks as a step function of the region index.
-//!
-//! A learner's list can hold a second step function after the first one has reached `END_REGION`. These *unproved* watermarks
-//! describe what it has copied ahead of the proof. Only the base lane skips that data: the next proof hashes all of it.
 
 use std::ops::Range;
 
@@ -23,7 +20,7 @@ pub(crate) fn freeze_watermarks(coverage: &Coverage, applied_lsn: Lsn, recopy_re
         } else if region < coverage.verified_region {
             Watermark { end_region: coverage.verified_region, lsn: applied_lsn }
         } else {
-            find_watermark(&coverage.watermarks, region)
+            find_watermark(&coverage.verified_watermarks, region)
         };
         if region < recopy_regions.start {
             step.end_region = step.end_region.min(recopy_regions.start);
@@ -32,27 +29,18 @@ pub(crate) fn freeze_watermarks(coverage: &Coverage, applied_lsn: Lsn, recopy_re
     })
 }
 
-/// Returns the proved and the unproved watermarks.
-pub(crate) fn split_watermarks(watermarks: &[Watermark]) -> (&[Watermark], &[Watermark]) {
-    let last_index = watermarks.iter().position(|watermark| watermark.end_region >= END_REGION);
-    watermarks.split_at(last_index.map_or(watermarks.len(), |index| index + 1))
-}
-
-/// Returns the greater of the proved and the unproved watermark of each region.
-pub(crate) fn compute_copy_watermarks(watermarks: &[Watermark]) -> Vec<Watermark> {
-    let (proved, unproved) = split_watermarks(watermarks);
+/// Returns the greater of the `verified` and the `copied` watermark of each region.
+pub(crate) fn compute_copy_watermarks(verified: &[Watermark], copied: &[Watermark]) -> Vec<Watermark> {
     build_watermarks(2 * MAX_WATERMARK_COUNT, |region| {
-        let (first, second) = (find_watermark(proved, region), find_watermark(unproved, region));
+        let (first, second) = (find_watermark(verified, region), find_watermark(copied, region));
         Watermark { end_region: first.end_region.min(second.end_region), lsn: first.lsn.max(second.lsn) }
     })
 }
 
-/// Sets the unproved watermark of `regions` to `lsn`. The proved watermarks of `coverage` must reach `END_REGION`.
-pub(crate) fn record_unproved_regions(coverage: &mut Coverage, regions: Range<u64>, lsn: Lsn) {
-    let (proved, unproved) = split_watermarks(&coverage.watermarks);
-    assert_eq!(proved.last().map(|step| step.end_region), Some(END_REGION), "watermarks={proved:?} are not frozen");
-    let unproved = build_watermarks(MAX_WATERMARK_COUNT, |region| {
-        let step = find_watermark(unproved, region);
+/// Sets the copied watermark of `regions` to `lsn`.
+pub(crate) fn record_copied_regions(coverage: &mut Coverage, regions: Range<u64>, lsn: Lsn) {
+    coverage.copied_watermarks = build_watermarks(MAX_WATERMARK_COUNT, |region| {
+        let step = find_watermark(&coverage.copied_watermarks, region);
         if region < coverage.verified_region {
             Watermark { end_region: coverage.verified_region, lsn: Lsn(0) }
         } else if region < regions.start {
@@ -63,7 +51,6 @@ pub(crate) fn record_unproved_regions(coverage: &mut Coverage, regions: Range<u6
             step
         }
     });
-    coverage.watermarks = [proved, &unproved].concat();
 }
 
 /// `find_step` returns the step that starts at a region.

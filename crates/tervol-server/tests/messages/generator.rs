@@ -135,7 +135,7 @@ impl<'a> Generator<'a> {
             5 => RecordBody::EpochStart,
             6 => RecordBody::Omitted,
             7 | 8 => RecordBody::CreateSnapshot { id: self.choose_snapshot() },
-            9 => RecordBody::DeleteSnapshot { id: self.choose_snapshot() },
+            9 => RecordBody::DeleteSnapshot { id: self.choose_snapshot().into() },
             10 => RecordBody::Rollback { id: self.choose_snapshot() },
             _ => RecordBody::Digest {
                 audience: [DigestAudience::Members, DigestAudience::Learner(SessionId(self.revision))]
@@ -241,7 +241,8 @@ impl<'a> Generator<'a> {
             6 => FollowerMessage::Gap { round: self.choose_below(6), last_lsn: self.choose_lsn() },
             7 => [FollowerMessage::RebuildRequired, FollowerMessage::SessionUnknown][self.choose_index(2)].clone(),
             8 | 9 => FollowerMessage::RebuildStarted {
-                watermarks: self.generate_watermarks(),
+                verified_watermarks: self.generate_watermarks(),
+                copied_watermarks: self.generate_watermarks(),
                 is_suspect: self.choose_flag(),
             },
             10 if self.choose_flag() => FollowerMessage::ProgressSaved { end_region: self.choose_below(4) },

@@ -165,14 +165,16 @@ async fn measure_snapshots(store: &Store) {
 
     let (start_time, mut next_block) = (Instant::now(), 0);
     while next_block < BLOCK_COUNT {
-        let runs = store.read_changes(REPLICA, SnapshotId(50), Some(SnapshotId(51)), next_block..BLOCK_COUNT).await;
+        let runs = store
+            .read_changes(REPLICA, SnapshotId(50).into(), Some(SnapshotId(51).into()), next_block..BLOCK_COUNT)
+            .await;
         next_block += runs.expect("the table is intact").iter().map(|run| run.block_count).sum::<u64>();
     }
     print_time("list the changes of one snapshot", start_time);
     let start_time = Instant::now();
     for id in (2..102).map(ReplicaId) {
         store
-            .clone_replica(id, Default::default(), REPLICA, SnapshotId(99), Coverage::new_complete())
+            .clone_replica(id, Default::default(), REPLICA, SnapshotId(99).into(), Coverage::new_complete())
             .expect("the snapshot exists");
         store.read_blocks(id, 0..1).await.expect("the block is intact");
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tervol_protocol::{
     Coverage, LayerId, Lsn, Position, RecordBody, ReplicaHeader, ReplicaId, Snapshot, SnapshotCatalog, SnapshotId,
-    VolumeState,
+    SnapshotRef, VolumeState,
 };
 
 pub(crate) use self::maintenance::Pruner;
@@ -68,11 +68,12 @@ impl Cloner {
         &self,
         (replica_id, header, coverage): (ReplicaId, ReplicaHeader, Coverage),
         source: &Rc<DiskReplica>,
-        snapshot_id: SnapshotId,
+        origin: SnapshotRef,
     ) -> Result<ReplicaMetadata, ReadError> {
+        let snapshot_id = origin.get_content_id();
         let (snapshot, source) =
             self.share_snapshot(source, snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })?;
-        let image = snapshot_id.is_image().then_some(Snapshot { id: snapshot_id, ..snapshot });
+        let image = origin.is_image().then_some(Snapshot { id: origin, ..snapshot });
         let catalog = Arc::new(image.map(SnapshotCatalog::from_image).unwrap_or_default());
         Ok(ReplicaMetadata {
             replica_id,

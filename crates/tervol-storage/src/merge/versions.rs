@@ -187,7 +187,7 @@ impl ReplicaState {
         // While it shares the deltas, an insertion would copy them all.
         drop(content);
 
-        let watermark = self.metadata.coverage.watermarks.iter().find(|step| step.end_region > region.into());
+        let watermark = self.metadata.coverage.verified_watermarks.iter().find(|step| step.end_region > region.into());
         // The chunks of a catch-up omit the versions up to the watermark, so their lost blocks still need a repair.
         let is_catch_up = kind == MergeKind::BaseChunk && watermark.is_some_and(|step| step.lsn > Lsn(0));
         if kind == MergeKind::Restoration {

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use serde::Deserialize;
 use tervol_protocol::{
     self as current, AttachmentGeneration, ClusterId, Epoch, LayerId, Lsn, ReplicaHeader, ReplicaId, Revision, Session,
-    SessionId, SnapshotId, StampSet, TimelineId, TimelinePosition, VolumeId,
+    SessionId, StampSet, TimelineId, TimelinePosition, VolumeId,
 };
 
 use super::convert_elements;
-use super::records::Position;
+use super::records::{Position, convert_snapshot_id};
 use crate::metadata::{self, ReplicaCondition};
 
+const END_REGION: u64 = 1 << 24;
 /// As the only watermark of a coverage, it marks a quarantined replica.
 const QUARANTINE_WATERMARK: Watermark = Watermark { end_region: 0, lsn: Lsn(0) };
 
@@ -108,16 +109,20 @@ struct Coverage {
     session_epoch: Epoch,
     session_id: SessionId,
     verified_region: u64,
+    /// The verified watermarks through the first that reaches `END_REGION`, and then the copied ones.
     watermarks: Vec<Watermark>,
     is_complete: bool,
 }
 
 impl From<Coverage> for current::Coverage {
-    fn from(old: Coverage) -> Self {
+    fn from(mut old: Coverage) -> Self {
+        let last_index = old.watermarks.iter().position(|watermark| watermark.end_region >= END_REGION);
+        let copied_watermarks = last_index.map(|index| old.watermarks.split_off(index + 1)).unwrap_or_default();
         Self {
             session: Session { epoch: old.session_epoch, id: old.session_id },
             verified_region: old.verified_region,
-            watermarks: convert_elements(old.watermarks),
+            verified_watermarks: convert_elements(old.watermarks),
+            copied_watermarks: convert_elements(copied_watermarks),
             is_complete: old.is_complete,
         }
     }
@@ -178,7 +183,7 @@ struct Snapshot {
 
 impl From<Snapshot> for current::Snapshot {
     fn from(Snapshot { id, lsn, size_bytes }: Snapshot) -> Self {
-        Self { id: SnapshotId(id), lsn, size_bytes }
+        Self { id: convert_snapshot_id(id), lsn, size_bytes }
     }
 }
 

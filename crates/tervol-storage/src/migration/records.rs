@@ -5,10 +5,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use tervol_protocol::{self as current, AttachmentGeneration, Epoch, Lsn, SessionId, SnapshotId};
+use tervol_protocol::{self as current, AttachmentGeneration, Epoch, Lsn, SessionId, SnapshotId, SnapshotRef};
 
 use super::convert_elements;
 use crate::wal;
+
+/// Marks the ID of a clone's image.
+const IMAGE_FLAG: u64 = 1 << 63;
+
+pub(super) fn convert_snapshot_id(id: u64) -> SnapshotRef {
+    match id & IMAGE_FLAG {
+        0 => SnapshotRef::Named(SnapshotId(id)),
+        _ => SnapshotRef::CloneImage(SnapshotId(id & !IMAGE_FLAG)),
+    }
+}
 
 #[derive(Clone, Copy, Deserialize)]
 pub(super) struct Position {
@@ -70,7 +80,7 @@ impl From<Record> for Arc<current::Record> {
             // A digest record changes no state, and the process that waited for its answers has ended.
             RecordBody::Digest { .. } | RecordBody::Omitted => Body::Omitted,
             RecordBody::CreateSnapshot { id } => Body::CreateSnapshot { id: SnapshotId(id) },
-            RecordBody::DeleteSnapshot { id } => Body::DeleteSnapshot { id: SnapshotId(id) },
+            RecordBody::DeleteSnapshot { id } => Body::DeleteSnapshot { id: convert_snapshot_id(id) },
             RecordBody::Rollback { id } => Body::Rollback { id: SnapshotId(id) },
         };
         Self::new(current::Record { position: record.position.into(), body })

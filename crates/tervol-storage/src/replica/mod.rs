@@ -281,7 +281,8 @@ impl ReplicaState {
 
     /// Yields the bytes that each snapshot reads, but no later snapshot, no clone and not the head.
     pub fn iter_snapshot_bytes(&self) -> impl Iterator<Item = (SnapshotId, u64)> {
-        let snapshot_ids = self.metadata.volume_state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id);
+        let snapshot_ids =
+            self.metadata.volume_state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.get_content_id());
         snapshot_ids.map(|id| (id, self.last_census.census.get_snapshot_bytes(id, self.get_referenced_bytes())))
     }
 

@@ -53,7 +53,7 @@ impl Readers {
         if let Some(catalog) = &retention.catalog {
             let mut layers: Vec<_> = catalog
                 .iter_named_snapshots()
-                .map(|snapshot| (Owner::Snapshot(snapshot.id), LayerId(snapshot.lsn)))
+                .map(|snapshot| (Owner::Snapshot(snapshot.id.get_content_id()), LayerId(snapshot.lsn)))
                 .collect();
             layers.push((Owner::Head, HEAD_LAYER));
             layers.extend(catalog.find_image().map(|image| (Owner::Clones, LayerId(image.lsn))));

@@ -1,6 +1,6 @@
 //! The part of the public interface that concerns clones.
 
-use tervol_protocol::{Coverage, Lsn, Position, ReplicaHeader, ReplicaId, SnapshotId, VolumeState};
+use tervol_protocol::{Coverage, Lsn, Position, ReplicaHeader, ReplicaId, SnapshotId, SnapshotRef, VolumeState};
 
 use super::Store;
 use crate::error::ReadError;
@@ -15,7 +15,7 @@ impl Store {
         id: ReplicaId,
         header: ReplicaHeader,
         source_id: ReplicaId,
-        snapshot_id: SnapshotId,
+        snapshot_id: SnapshotRef,
         coverage: Coverage,
     ) -> Result<(WriteTicket, Position, VolumeState), ReadError> {
         let metadata =

@@ -169,10 +169,10 @@ impl ImageWriter<'_> {
         let snapshot = self.request.snapshot;
         let mut first_block = blocks.start;
         let mut data_bytes = 0;
-        for run in self.store.read_allocation_at(self.replica_id, snapshot, blocks).await? {
+        for run in self.store.read_allocation_at(self.replica_id, snapshot.map(Into::into), blocks).await? {
             let run_blocks = first_block..first_block + run.block_count;
             if run.has_data {
-                let payload = self.store.read_blocks_at(self.replica_id, snapshot, run_blocks).await?;
+                let payload = self.store.read_blocks_at(self.replica_id, snapshot.map(Into::into), run_blocks).await?;
                 (self.file.write_all_at(&payload.data, first_block * BLOCK_BYTES))
                     .map_err(|source| ExportError::Output { output: self.output.to_owned(), source })?;
                 data_bytes += payload.data.len() as u64;
@@ -220,11 +220,12 @@ async fn write_image(
     replica.unapplied.iter().for_each(|record| state.apply_record(record));
     let position = replica.unapplied.last().map_or(replica.applied, |record| record.position);
     store.apply_through(replica_id, position.lsn);
-    let find_size = |snapshot_id| {
-        let available_ids = state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.0).collect();
+    let find_size = |snapshot_id: SnapshotId| {
+        let available_ids =
+            state.catalog.iter_named_snapshots().map(|snapshot| snapshot.id.get_content_id().0).collect();
         state
             .catalog
-            .find_snapshot(snapshot_id)
+            .find_snapshot(snapshot_id.into())
             .map(|snapshot| snapshot.size_bytes)
             .ok_or(ExportError::UnknownSnapshot { snapshot_id, available_ids })
     };

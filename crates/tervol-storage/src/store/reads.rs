@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tervol_protocol::{AllocationRun, LayerId, Payload, ReplicaId, SnapshotId, StampSet};
+use tervol_protocol::{AllocationRun, LayerId, Payload, ReplicaId, SnapshotRef, StampSet};
 
 use super::Store;
 use crate::error::ReadError;
@@ -16,11 +16,13 @@ impl Store {
     }
 
     /// Returns the stamps that `snapshot` reads, or else the head.
-    pub(super) fn find_stamps(&self, id: ReplicaId, snapshot: Option<SnapshotId>) -> Result<Arc<StampSet>, ReadError> {
+    pub(super) fn find_stamps(&self, id: ReplicaId, snapshot: Option<SnapshotRef>) -> Result<Arc<StampSet>, ReadError> {
         let replica = self.get_replica(id)?;
         let Some(snapshot_id) = snapshot else { return Ok(replica.read_state(|state| state.head_stamps.clone())) };
         let catalog = replica.get_catalog();
-        let snapshot = catalog.find_snapshot(snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })?;
+        let snapshot = catalog
+            .find_snapshot(snapshot_id)
+            .ok_or(ReadError::UnknownSnapshot { snapshot_id: snapshot_id.get_content_id() })?;
         Ok(Arc::new(catalog.compute_visible_stamps(LayerId(snapshot.lsn))))
     }
 
@@ -37,7 +39,7 @@ impl Store {
     pub fn read_blocks_at(
         &self,
         id: ReplicaId,
-        snapshot: Option<SnapshotId>,
+        snapshot: Option<SnapshotRef>,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Payload, ReadError>> + use<> {
         self.engine.context.throttle.record_foreground_request();
@@ -62,7 +64,7 @@ impl Store {
     pub fn read_allocation_at(
         &self,
         id: ReplicaId,
-        snapshot: Option<SnapshotId>,
+        snapshot: Option<SnapshotRef>,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
         self.read_runs(id, None, snapshot, blocks)
@@ -73,8 +75,8 @@ impl Store {
     pub fn read_changes(
         &self,
         id: ReplicaId,
-        base: SnapshotId,
-        target: Option<SnapshotId>,
+        base: SnapshotRef,
+        target: Option<SnapshotRef>,
         blocks: Range<u64>,
     ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
         self.read_runs(id, Some(base), target, blocks)
@@ -83,8 +85,8 @@ impl Store {
     fn read_runs(
         &self,
         id: ReplicaId,
-        base: Option<SnapshotId>,
-        target: Option<SnapshotId>,
+        base: Option<SnapshotRef>,
+        target: Option<SnapshotRef>,
         mut blocks: Range<u64>,
     ) -> impl Future<Output = Result<Vec<AllocationRun>, ReadError>> + use<> {
         let query = self.get_replica(id).and_then(|replica| {

@@ -31,7 +31,7 @@ impl Volume {
         self.content = self.content.clone().apply_records(&[record]);
     }
 
-    fn create_clone(&self, driver: &mut Driver, id: u64, snapshot_id: SnapshotId) -> Self {
+    fn create_clone(&self, driver: &mut Driver, id: u64, snapshot_id: SnapshotRef) -> Self {
         let id = ReplicaId(id);
         let result = driver.store.clone_replica(id, create_header(0), self.id, snapshot_id, Coverage::new_complete());
         driver.wait_for_ticket(result.unwrap().0);
@@ -54,7 +54,7 @@ fn measure_files(mut driver: Driver, volumes: &[&Volume]) -> (usize, usize) {
 fn free_overwritten_generations_of_a_chain() {
     let (mut driver, mut volume) = Volume::start_source();
     for generation in 0..10 {
-        let clone = volume.create_clone(&mut driver, 100 + generation, SNAPSHOT);
+        let clone = volume.create_clone(&mut driver, 100 + generation, SNAPSHOT.into());
         driver.store.delete_replica(std::mem::replace(&mut volume, clone).id);
         volume.commit_record(&mut driver, |lsn| create_write(lsn, 0..17));
         volume.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id: SNAPSHOT }));
@@ -65,7 +65,7 @@ fn free_overwritten_generations_of_a_chain() {
 #[test]
 fn free_only_blocks_that_all_clones_have_overwritten() {
     let (mut driver, source) = Volume::start_source();
-    let [mut first, mut second] = [100, 101].map(|id| source.create_clone(&mut driver, id, SNAPSHOT));
+    let [mut first, mut second] = [100, 101].map(|id| source.create_clone(&mut driver, id, SNAPSHOT.into()));
     driver.store.delete_replica(source.id);
     first.commit_record(&mut driver, |lsn| create_write(lsn, 0..10));
     driver.run_for(4 * SECOND);
@@ -78,7 +78,7 @@ fn free_only_blocks_that_all_clones_have_overwritten() {
 #[test]
 fn share_the_image_of_a_sibling_after_the_source_is_deleted() {
     let (mut driver, source) = Volume::start_source();
-    let mut first = source.create_clone(&mut driver, 100, SNAPSHOT.to_image_id());
+    let mut first = source.create_clone(&mut driver, 100, SnapshotRef::CloneImage(SNAPSHOT));
     let learner = Volume { id: ReplicaId(101), content: first.content.clone() };
     driver.store.delete_replica(source.id);
     first.commit_record(&mut driver, |lsn| create_write(lsn, 0..5));
@@ -98,7 +98,7 @@ fn share_the_image_of_a_sibling_after_the_source_is_deleted() {
 #[test]
 fn share_the_repairs_of_a_sibling() {
     let (mut driver, source) = Volume::start_source();
-    let first = source.create_clone(&mut driver, 100, SNAPSHOT.to_image_id());
+    let first = source.create_clone(&mut driver, 100, SnapshotRef::CloneImage(SNAPSHOT));
     driver.store.delete_replica(source.id);
     driver.run_for(10 * SECOND);
     let (file, offset) = driver.resolve_future(driver.store.locate_block(first.id, 3)).unwrap();
@@ -106,7 +106,7 @@ fn share_the_repairs_of_a_sibling() {
     let versions = first.content.read_versions(3..4, ALL_STAMPS);
     driver.resolve_future(driver.store.merge_versions(first.id, versions)).unwrap();
 
-    let second = first.create_clone(&mut driver, 101, SNAPSHOT.to_image_id());
+    let second = first.create_clone(&mut driver, 101, SnapshotRef::CloneImage(SNAPSHOT));
     driver.store.delete_replica(first.id);
     measure_files(driver, &[&second]);
 }
@@ -115,10 +115,10 @@ fn share_the_repairs_of_a_sibling() {
 fn remove_the_source_of_a_flattened_clone_unless_a_descendant_reads_it() {
     for has_descendant in [false, true] {
         let (mut driver, source) = Volume::start_source();
-        let mut clone = source.create_clone(&mut driver, 100, SNAPSHOT);
+        let mut clone = source.create_clone(&mut driver, 100, SNAPSHOT.into());
         clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::CreateSnapshot { id: SNAPSHOT }));
-        let descendant = has_descendant.then(|| clone.create_clone(&mut driver, 101, SNAPSHOT));
-        clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::DeleteSnapshot { id: SNAPSHOT }));
+        let descendant = has_descendant.then(|| clone.create_clone(&mut driver, 101, SNAPSHOT.into()));
+        clone.commit_record(&mut driver, |lsn| create_record(lsn, RecordBody::DeleteSnapshot { id: SNAPSHOT.into() }));
         clone.commit_record(&mut driver, |lsn| create_write(lsn, 0..3));
         driver.store.delete_replica(source.id);
         driver.resolve_future(driver.store.clone().flatten_replica(clone.id)).unwrap();

@@ -114,22 +114,24 @@ impl Workload {
         let source_id = REPLICA_IDS[rng.random_range(0..REPLICA_IDS.len())];
         let (source, snapshot_id) = (&self.histories[&source_id], SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
         let is_deletion =
-            |record: &Arc<Record>| matches!(record.body, RecordBody::DeleteSnapshot { id } if id == snapshot_id);
+            |record: &Arc<Record>| matches!(record.body, RecordBody::DeleteSnapshot { id } if id == snapshot_id.into());
         let log = source.get_log().filter(|log| !log.records[source.applied_count..].iter().any(is_deletion));
-        let base = log.and_then(|log| log.compute_content(source.applied_count).clone_snapshot(snapshot_id));
-        let (ticket, base) =
-            match (store.clone_replica(id, header.clone(), source_id, snapshot_id, Coverage::new_complete()), base) {
-                (Ok((ticket, applied, state)), Some(base)) => {
-                    assert_eq!((applied, &state), (base.applied, &base.state));
-                    (ticket, base)
-                }
-                (Err(_), None) if rng.random_bool(0.6) => return,
-                (Err(_), None) => (
-                    store.create_replica(id, header.clone(), create_state(), Coverage::new_complete()),
-                    Content::from_records(&[]),
-                ),
-                (result, _) => panic!("unexpected result={result:?}"),
-            };
+        let base = log.and_then(|log| log.compute_content(source.applied_count).clone_snapshot(snapshot_id.into()));
+        let (ticket, base) = match (
+            store.clone_replica(id, header.clone(), source_id, snapshot_id.into(), Coverage::new_complete()),
+            base,
+        ) {
+            (Ok((ticket, applied, state)), Some(base)) => {
+                assert_eq!((applied, &state), (base.applied, &base.state));
+                (ticket, base)
+            }
+            (Err(_), None) if rng.random_bool(0.6) => return,
+            (Err(_), None) => (
+                store.create_replica(id, header.clone(), create_state(), Coverage::new_complete()),
+                Content::from_records(&[]),
+            ),
+            (result, _) => panic!("unexpected result={result:?}"),
+        };
         let log = ReplicaLog { header, base: Arc::new(base), records: Vec::new() };
         self.histories.get_mut(&id).unwrap().states.push((ticket, Some(log)));
     }
@@ -183,7 +185,7 @@ impl Workload {
         let (content, blocks) = (log.compute_content(history.applied_count), generate_range(rng, 16));
         let [base_id, snapshot_id] = [(); 2].map(|()| SnapshotId(rng.random_range(0..SNAPSHOT_ID_COUNT)));
         let snapshot = rng.random_bool(0.4).then_some(snapshot_id);
-        let image = content.find_image(snapshot);
+        let image = content.find_image(snapshot.map(Into::into));
         let expand_runs = |runs: Result<Vec<AllocationRun>, _>| {
             Ok(runs?.into_iter().flat_map(|run| vec![run.has_data; run.block_count as usize]).collect::<Vec<_>>())
         };
@@ -207,12 +209,13 @@ impl Workload {
                 )
             }
             1 => {
-                let read = store.read_allocation_at(id, snapshot, blocks.clone()).map(expand_runs);
+                let read = store.read_allocation_at(id, snapshot.map(Into::into), blocks.clone()).map(expand_runs);
                 check_read(read, image.map(|image| blocks.map(|block| image.get_version(block).1.is_some()).collect()))
             }
             2 => {
-                let read = store.read_changes(id, base_id, snapshot, blocks.clone()).map(expand_runs);
-                let expected = content.find_image(Some(base_id)).and_then(|base| {
+                let read =
+                    store.read_changes(id, base_id.into(), snapshot.map(Into::into), blocks.clone()).map(expand_runs);
+                let expected = content.find_image(Some(base_id.into())).and_then(|base| {
                     image.map(|image| {
                         blocks.map(|block| base.get_version(block).0 != image.get_version(block).0).collect()
                     })
@@ -220,7 +223,7 @@ impl Workload {
                 check_read(read, expected)
             }
             _ => check_read(
-                store.read_blocks_at(id, snapshot, blocks.clone()),
+                store.read_blocks_at(id, snapshot.map(Into::into), blocks.clone()),
                 image.map(|image| image.read_blocks(blocks)),
             ),
         };
@@ -301,7 +304,7 @@ impl Workload {
     pub fn verify_reclamation(mut self, blocks: Vec<Range<u64>>) {
         for (id, history) in &self.histories {
             let Some(log) = history.get_log() else { continue };
-            let deletions = (0..SNAPSHOT_ID_COUNT).map(|id| RecordBody::DeleteSnapshot { id: SnapshotId(id) });
+            let deletions = (0..SNAPSHOT_ID_COUNT).map(|id| RecordBody::DeleteSnapshot { id: SnapshotId(id).into() });
             for (count, body) in
                 (log.records.len() + 1..).zip(deletions.chain([RecordBody::Trim { blocks: blocks.clone() }]))
             {
@@ -325,7 +328,7 @@ fn verify_snapshots_before_replay(driver: &mut Driver, replica: &StoredReplica, 
         if replica.unapplied.iter().all(|record| record.body != RecordBody::DeleteSnapshot { id }) {
             for blocks in TESTED_RANGES {
                 let read = driver.store.read_blocks_at(replica.replica_id, Some(id), blocks.clone());
-                assert!(driver.resolve_future(read) == Ok(image.read_blocks(blocks)), "snapshot_id={id} differs");
+                assert!(driver.resolve_future(read) == Ok(image.read_blocks(blocks)), "snapshot_id={id:?} differs");
             }
         }
     }

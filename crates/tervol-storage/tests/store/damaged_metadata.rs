@@ -20,8 +20,10 @@ fn start_with_clone() -> (Driver, Content) {
     let snapshot = create_record(2, RecordBody::CreateSnapshot { id: SNAPSHOT });
     let records = [create_write(1, 0..256), snapshot, create_write(3, 7..9)];
     records.iter().for_each(|record| commit_record(&mut driver, record));
-    let (ticket, ..) =
-        driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
+    let (ticket, ..) = driver
+        .store
+        .clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete())
+        .unwrap();
     driver.wait_for_ticket(ticket);
     write_checkpoint(&mut driver);
     (driver, Content::from_records(&records))
@@ -91,7 +93,7 @@ fn truncate_the_log_before_a_damaged_redirected_write() {
     let [replica, clone] = &driver.recovery.replicas[..] else { panic!("a replica is missing") };
     assert!(replica.header.is_suspect && replica.coverage.is_complete && replica.unapplied.is_empty());
     assert!(is_intact(clone));
-    verify_content(&mut driver, CLONE, &content.clone_snapshot(SNAPSHOT).unwrap());
+    verify_content(&mut driver, CLONE, &content.clone_snapshot(SNAPSHOT.into()).unwrap());
 
     // A forced recovery continues the log with the same LSNs.
     let record = create_write(4, 3..4);
@@ -148,8 +150,8 @@ fn verify_head(driver: &mut Driver, id: ReplicaId, content: &Content) {
 /// The lost frame holds only the write with LSN 5, and only the clone still reads the snapshot. Returns what is left.
 fn start_quarantined_with_clone() -> (Driver, Content, Content) {
     let (mut driver, content) = start_with_clone();
-    let clone_content = content.clone_snapshot(SNAPSHOT).unwrap();
-    let deletion = create_record(4, RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    let clone_content = content.clone_snapshot(SNAPSHOT.into()).unwrap();
+    let deletion = create_record(4, RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     commit_record(&mut driver, &deletion);
     driver.run_for(4 * SECOND);
     write_checkpoint(&mut driver);

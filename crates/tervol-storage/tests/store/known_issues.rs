@@ -29,7 +29,7 @@ fn free_a_deleted_rollback_target_that_both_branches_have_overwritten() {
         create_record(4, RecordBody::CreateSnapshot { id: SnapshotId(2) }),
         create_record(5, RecordBody::Rollback { id }),
         create_write(6, 0..20),
-        create_record(7, RecordBody::DeleteSnapshot { id }),
+        create_record(7, RecordBody::DeleteSnapshot { id: id.into() }),
     ];
     expect_unread_pages(start_with_records(&records), &Content::from_records(&records), 40);
 }

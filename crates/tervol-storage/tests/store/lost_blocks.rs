@@ -23,7 +23,7 @@ fn start_with_damaged_table(records: &[Arc<Record>]) -> (Driver, Content) {
 /// Supplies the versions that `content` has in region 0 after `watermark`, as the base lane of a catch-up does.
 fn catch_up_region(driver: &mut Driver, content: &Content, watermark: Lsn) {
     let watermarks = vec![Watermark { end_region: END_REGION, lsn: watermark }];
-    let coverage = Coverage { watermarks, ..Coverage::default() };
+    let coverage = Coverage { verified_watermarks: watermarks, ..Coverage::default() };
     driver.store.reset_replica(REPLICA, content.applied, content.state.clone(), coverage);
     let versions = content.read_versions(0..256, watermark.next()..=content.applied.lsn);
     driver.resolve_future(driver.store.merge_base_chunk(REPLICA, versions)).unwrap();

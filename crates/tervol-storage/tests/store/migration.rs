@@ -121,9 +121,9 @@ fn read_replicas(disk: MemoryDisk) -> Vec<(String, Vec<BlockVersions>)> {
     replicas.into_iter().map(read_replica).collect()
 }
 
-fn check_crashes(archive_name: &str) {
+fn check_crashes(disks: impl IntoIterator<Item = MemoryDisk>) {
     let mut operation_count = 0;
-    for mut disk in load_fixture(archive_name).disks {
+    for mut disk in disks {
         let expected = read_replicas(disk.clone());
         let check_crash = |disk: &MemoryDisk, operation: &DiskOperation| {
             operation_count += 1;
@@ -141,23 +141,25 @@ fn check_crashes(archive_name: &str) {
         };
         run_conversion(&mut disk, check_crash).unwrap();
     }
-    println!("archive_name={archive_name} operation_count={operation_count}");
-    assert!(operation_count > 50);
+    assert!(operation_count > 50, "operation_count={operation_count}");
 }
 
 #[test]
 fn crash_at_every_operation_on_version_1() {
-    check_crashes("stored-data-0.1.0");
+    check_crashes(load_fixture("stored-data-0.1.0").disks);
 }
 
 #[test]
 fn crash_at_every_operation_on_version_1_with_clones_and_rollbacks() {
-    check_crashes("used-cluster-0.1.0");
+    // Each check reads 100 MiB, so the servers get one thread each.
+    let check_server = |index| check_crashes([load_fixture("used-cluster-0.1.0").disks.swap_remove(index)]);
+    let server_count = load_fixture("used-cluster-0.1.0").disks.len();
+    std::thread::scope(|scope| (0..server_count).for_each(|index| drop(scope.spawn(move || check_server(index)))));
 }
 
 #[test]
 fn crash_at_every_operation_on_version_5() {
-    check_crashes("stored-data-ca7fcc2");
+    check_crashes(load_fixture("stored-data-ca7fcc2").disks);
 }
 
 /// The digests are those of the guest that wrote the fixture. A retained rollback or deletion hides a volume's content in a

@@ -64,7 +64,7 @@ pub fn generate_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
         1 => create_trim(lsn, rng.random_range(0..24)..rng.random_range(244..268)),
         2..8 => create_trim(lsn, generate_range(rng, 12)),
         8..12 => create_record(lsn, RecordBody::CreateSnapshot { id }),
-        12..15 => create_record(lsn, RecordBody::DeleteSnapshot { id }),
+        12..15 => create_record(lsn, RecordBody::DeleteSnapshot { id: id.into() }),
         15 => create_record(lsn, RecordBody::Rollback { id }),
         kind => {
             // A long write gives its region a home.
@@ -94,7 +94,7 @@ impl Image {
 #[derive(Clone, Default)]
 pub struct Content {
     pub head: Image,
-    pub snapshots: BTreeMap<SnapshotId, Image>,
+    pub snapshots: BTreeMap<SnapshotRef, Image>,
     pub state: VolumeState,
     pub applied: Position,
     /// Every version ever written, by block and stamp.
@@ -107,14 +107,22 @@ impl Content {
         Self { state: create_state(), ..Self::default() }.apply_records(records)
     }
 
-    pub fn clone_snapshot(&self, id: SnapshotId) -> Option<Self> {
-        let snapshot = self.state.catalog.find_content(id)?;
+    pub fn clone_snapshot(&self, id: SnapshotRef) -> Option<Self> {
+        let snapshot = self.state.catalog.find_content(id.get_content_id())?;
         let head = self.snapshots[&snapshot.id].clone();
         let versions = head.0.iter().map(|(block, (stamp, data))| ((*block, *stamp), data.clone())).collect();
         let applied = Position { epoch: Epoch(0), lsn: snapshot.lsn };
-        let clone = Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true };
-        let creation = Arc::new(Record { position: applied, body: RecordBody::CreateSnapshot { id } });
-        Some(clone.apply_records(id.is_image().then_some(creation).as_slice()))
+        let mut clone =
+            Self { head, snapshots: BTreeMap::new(), state: create_state(), applied, versions, is_clone: true };
+        if id.is_image() {
+            clone.state.catalog = Arc::new(SnapshotCatalog::from_image(Snapshot {
+                id,
+                lsn: snapshot.lsn,
+                size_bytes: clone.state.size_bytes,
+            }));
+            clone.snapshots.insert(id, clone.head.clone());
+        }
+        Some(clone)
     }
 
     pub fn apply_records(mut self, records: &[Arc<Record>]) -> Self {
@@ -132,10 +140,12 @@ impl Content {
                     changes.extend(blocks.iter().cloned().flatten().map(|block| (block, None)))
                 }
                 RecordBody::CreateSnapshot { id } => {
-                    self.snapshots.entry(*id).or_insert_with(|| self.head.clone());
+                    self.snapshots.entry(SnapshotRef::Named(*id)).or_insert_with(|| self.head.clone());
                 }
                 RecordBody::DeleteSnapshot { id } => drop(self.snapshots.remove(id)),
-                RecordBody::Rollback { id } => self.head = self.snapshots.get(id).unwrap_or(&self.head).clone(),
+                RecordBody::Rollback { id } => {
+                    self.head = self.snapshots.get(&SnapshotRef::Named(*id)).unwrap_or(&self.head).clone()
+                }
                 _ => {}
             }
             for (block, data) in changes {
@@ -146,9 +156,11 @@ impl Content {
         self
     }
 
-    pub fn find_image(&self, snapshot: Option<SnapshotId>) -> Result<&Image, ReadError> {
+    pub fn find_image(&self, snapshot: Option<SnapshotRef>) -> Result<&Image, ReadError> {
         snapshot.map_or(Ok(&self.head), |snapshot_id| {
-            self.snapshots.get(&snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })
+            self.snapshots
+                .get(&snapshot_id)
+                .ok_or(ReadError::UnknownSnapshot { snapshot_id: snapshot_id.get_content_id() })
         })
     }
 

@@ -50,7 +50,7 @@ fn overwrite_in_place_without_reading_the_table_and_return_there_after_a_snapsho
     assert_eq!(write_block(&mut driver, 2), home);
     commit_record(&mut driver, &create_record(3, RecordBody::CreateSnapshot { id: SnapshotId(1) }));
     assert_ne!(write_block(&mut driver, 4), home);
-    commit_record(&mut driver, &create_record(5, RecordBody::DeleteSnapshot { id: SnapshotId(1) }));
+    commit_record(&mut driver, &create_record(5, RecordBody::DeleteSnapshot { id: SnapshotId(1).into() }));
     assert_eq!(write_block(&mut driver, 6), home);
 }
 

@@ -40,7 +40,7 @@ fn append_records(driver: &mut Driver, records: &mut Vec<Arc<Record>>, max_count
 fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
     let replica = driver.recovery.replicas[0].clone();
     let get_watermark = |region: u64| {
-        let watermark = replica.coverage.watermarks.iter().find(|watermark| region < watermark.end_region);
+        let watermark = replica.coverage.verified_watermarks.iter().find(|watermark| region < watermark.end_region);
         let lsn = watermark.map_or(Lsn(0), |watermark| watermark.lsn);
         if region < replica.coverage.verified_region { replica.applied.lsn } else { lsn }
     };
@@ -51,7 +51,7 @@ fn run_session(driver: &mut Driver, records: &mut Vec<Arc<Record>>) -> bool {
             Watermark { end_region: region + 1, lsn: get_watermark(region) },
         ]
     });
-    let mut coverage = Coverage { watermarks: watermarks.collect(), ..Coverage::default() };
+    let mut coverage = Coverage { verified_watermarks: watermarks.collect(), ..Coverage::default() };
     driver.store.reset_replica(REPLICA, base, image.state.clone(), coverage.clone());
     driver.resolve_future(driver.store.checkpoint(REPLICA));
 
@@ -115,12 +115,12 @@ fn keep_clones_unchanged_while_their_source_is_rebuilt() {
         for clone_id in (REPLICA.0 + 1..).take(5).map(ReplicaId) {
             append_records(&mut driver, &mut records, 40);
             let snapshot_id = SnapshotId(driver.rng.random_range(0..SNAPSHOT_ID_COUNT));
-            if let Some(content) = Content::from_records(&records).clone_snapshot(snapshot_id) {
+            if let Some(content) = Content::from_records(&records).clone_snapshot(snapshot_id.into()) {
                 let result = driver.store.clone_replica(
                     clone_id,
                     create_header(0),
                     REPLICA,
-                    snapshot_id,
+                    snapshot_id.into(),
                     Coverage::new_complete(),
                 );
                 driver.wait_for_ticket(result.unwrap().0);

@@ -104,8 +104,8 @@ fn keep_headers_that_outgrow_the_manifest_on_a_full_disk() {
 fn free_the_versions_of_the_last_clone_after_a_crash() {
     let (clone_id, id) = (ReplicaId(8), SnapshotId(1));
     let mut driver = start_with_records(&[create_write(1, 0..20), create_record(2, RecordBody::CreateSnapshot { id })]);
-    driver.store.clone_replica(clone_id, create_header(0), REPLICA, id, Coverage::new_complete()).unwrap();
-    commit_record(&mut driver, &create_record(3, RecordBody::DeleteSnapshot { id }));
+    driver.store.clone_replica(clone_id, create_header(0), REPLICA, id.into(), Coverage::new_complete()).unwrap();
+    commit_record(&mut driver, &create_record(3, RecordBody::DeleteSnapshot { id: id.into() }));
     commit_record(&mut driver, &create_write(4, 0..20));
     driver.run_for(8 * SECOND);
     assert_eq!(driver.count_data_pages(), 40);

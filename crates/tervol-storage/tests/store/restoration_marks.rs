@@ -25,7 +25,7 @@ fn start_with_lost_source_page(learner_id: ReplicaId) -> (Driver, Content, Diges
         create_snapshot(4, SNAPSHOT),
     ];
     let mut driver = start_with_records(&records);
-    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete()).unwrap();
     let clone_records = [create_snapshot(5, SnapshotId(3)), create_trim(6, 0..1), create_write(7, 100..140)];
     for record in &clone_records {
         driver.wait_for_ticket(driver.store.append(CLONE, record.clone()));
@@ -37,7 +37,7 @@ fn start_with_lost_source_page(learner_id: ReplicaId) -> (Driver, Content, Diges
     let driver = Driver::open_with_options(driver.cut_power(), 2, StoreOptions::default()).unwrap();
     let mut content = Content::from_records(&records);
     if learner_id == CLONE {
-        content = content.clone_snapshot(SNAPSHOT).unwrap().apply_records(&clone_records);
+        content = content.clone_snapshot(SNAPSHOT.into()).unwrap().apply_records(&clone_records);
     }
     driver.store.reset_replica(learner_id, content.applied, content.state.clone(), Coverage::default());
     (driver, content, digest)

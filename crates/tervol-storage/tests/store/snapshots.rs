@@ -19,12 +19,12 @@ fn create_snapshot(lsn: u64, id: u64) -> Arc<Record> {
 }
 
 fn delete_snapshot(lsn: u64, id: u64) -> Arc<Record> {
-    create_record(lsn, RecordBody::DeleteSnapshot { id: SnapshotId(id) })
+    create_record(lsn, RecordBody::DeleteSnapshot { id: SnapshotId(id).into() })
 }
 
 fn create_clone(driver: &mut Driver, id: ReplicaId) {
     let (ticket, ..) =
-        driver.store.clone_replica(id, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
+        driver.store.clone_replica(id, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete()).unwrap();
     driver.wait_for_ticket(ticket);
 }
 
@@ -35,9 +35,9 @@ fn keep_250_snapshots_and_ignore_more() {
     let mut driver = restart_driver(start_with_records(&records));
     driver.store.apply_through(REPLICA, Lsn(502));
     let mut content = Content::from_records(&records);
-    content.snapshots.remove(&SnapshotId(250));
+    content.snapshots.remove(&SnapshotId(250).into());
     verify_content(&mut driver, REPLICA, &content);
-    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SnapshotId(250)), 0..1));
+    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SnapshotId(250).into()), 0..1));
     assert_eq!(result, Err(ReadError::UnknownSnapshot { snapshot_id: SnapshotId(250) }));
 
     for (max_count, end_block) in [(1, 1), (376, 1), (377, 256)] {
@@ -59,7 +59,7 @@ fn copy_nothing_for_snapshots_and_clones_and_free_what_only_they_held() {
     driver.run_for(4 * SECOND);
     let mut driver = restart_driver(driver);
     assert_eq!((driver.count_data_pages(), driver.recovery.replicas.len()), (20, 100));
-    verify_content(&mut driver, CLONE, &Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap());
+    verify_content(&mut driver, CLONE, &Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap());
 
     for id in 8..108 {
         driver.store.delete_replica(ReplicaId(id));
@@ -81,7 +81,7 @@ fn read_only_the_table_pages_of_changed_regions() {
 
     // Loads the group of all these regions, but no table page, because region 0 is unwritten.
     driver.disk.run_until(&queue, store.read_blocks(REPLICA, 0..1)).unwrap();
-    let mut read = Box::pin(store.read_changes(REPLICA, SNAPSHOT, Some(SnapshotId(2)), 0..1 << 32));
+    let mut read = Box::pin(store.read_changes(REPLICA, SNAPSHOT.into(), Some(SnapshotId(2).into()), 0..1 << 32));
     assert!(futures::FutureExt::now_or_never(&mut read).is_none());
     let request = queue.poll_request().unwrap();
     assert_eq!((request.operation.get_transfer_bytes(), queue.poll_request().is_none()), (PAGE_SIZE, true));
@@ -102,7 +102,7 @@ fn keep_snapshot_versions_of_a_lost_page_damaged_until_repaired() {
     commit_record(&mut driver, &records[2]);
     driver.run_for(SECOND);
     assert!(read_blocks(&mut driver, 0..256).is_ok());
-    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT), 3..4));
+    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT.into()), 3..4));
     assert_eq!(result, Err(ReadError::Damaged { blocks: 3..4 }));
 
     let content = Content::from_records(&records);
@@ -115,7 +115,7 @@ fn keep_snapshot_versions_of_a_lost_page_damaged_until_repaired() {
 fn keep_a_clone_damaged_when_the_repair_of_its_source_omits_its_versions() {
     let mut records = vec![create_write(1, 0..30), create_snapshot(2, 1)];
     let (mut driver, clone_content) =
-        (start_with_records(&records), Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap());
+        (start_with_records(&records), Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap());
     create_clone(&mut driver, CLONE);
     records.extend([delete_snapshot(3, 1), create_write(4, 0..2)]);
     records[2..].iter().for_each(|record| commit_record(&mut driver, record));
@@ -242,7 +242,7 @@ fn inherit_no_lost_page_that_the_source_has_restored() {
         driver.resolve_future(driver.store.checkpoint(REPLICA));
         driver
             .store
-            .clone_replica(NEW_CLONE, create_header(0), REPLICA, SnapshotId(2), Coverage::new_complete())
+            .clone_replica(NEW_CLONE, create_header(0), REPLICA, SnapshotId(2).into(), Coverage::new_complete())
             .unwrap();
 
         let expected = Ok(Content::from_records(&records[..2]).head.read_blocks(0..256));
@@ -284,12 +284,15 @@ fn inherit_no_lost_page_through_a_repaired_clone() {
     damage_table(&mut driver);
     let mut driver = restart_driver(driver);
     assert!(driver.resolve_future(driver.store.read_blocks(CLONE, 0..256)).is_err());
-    let content = Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap();
+    let content = Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap();
     driver.resolve_future(driver.store.merge_versions(CLONE, content.read_versions(0..256, ALL_STAMPS))).unwrap();
     driver.wait_for_ticket(driver.store.append(CLONE, create_snapshot(4, 2)));
     driver.store.apply_through(CLONE, Lsn(4));
     let second_id = ReplicaId(9);
-    driver.store.clone_replica(second_id, create_header(0), CLONE, SnapshotId(2), Coverage::new_complete()).unwrap();
+    driver
+        .store
+        .clone_replica(second_id, create_header(0), CLONE, SnapshotId(2).into(), Coverage::new_complete())
+        .unwrap();
     let result = driver.resolve_future(driver.store.read_blocks(second_id, 0..256));
     assert!(result == Ok(content.head.read_blocks(0..256)), "error={:?}", result.err());
 }
@@ -303,7 +306,7 @@ fn quarantine_a_clone_whose_source_has_a_damaged_index_log() {
     assert!(disk.flip_bit(FileName::Index { replica_id: REPLICA, generation: 0 }, 24, 0));
     let driver = restart_driver(Driver::open(disk, 2).unwrap());
     let clone = &driver.recovery.replicas[1];
-    assert!(clone.header.is_suspect && !clone.coverage.is_complete && clone.coverage.watermarks.is_empty());
+    assert!(clone.header.is_suspect && !clone.coverage.is_complete && clone.coverage.verified_watermarks.is_empty());
 }
 
 #[test]
@@ -314,12 +317,12 @@ fn recover_a_clone_whose_checkpoint_precedes_the_commit_marker_of_its_snapshot()
     driver.store.apply_through(REPLICA, Lsn(2));
     driver.select_fault =
         |operation| if operation.get_file() == Some(FileName::Wal) { Fault::Hang } else { Fault::None };
-    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).unwrap();
+    driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete()).unwrap();
     driver.resolve_future(driver.store.checkpoint(CLONE));
     let mut disk = driver.disk.clone();
     disk.discard_unflushed_changes();
     let mut driver = Driver::open(disk, 2).unwrap();
-    verify_content(&mut driver, CLONE, &Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap());
+    verify_content(&mut driver, CLONE, &Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap());
 }
 
 #[test]
@@ -328,7 +331,12 @@ fn refuse_to_clone_a_rebuilt_replica_before_its_checkpoint() {
     let (mut driver, content) = (start_with_records(&records), Content::from_records(&records));
     driver.store.reset_replica(REPLICA, content.applied, content.state, Coverage::default());
     driver.store.set_coverage(REPLICA, Coverage::new_complete());
-    assert!(driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::new_complete()).is_err());
+    assert!(
+        driver
+            .store
+            .clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::new_complete())
+            .is_err()
+    );
     write_checkpoint(&mut driver);
     create_clone(&mut driver, CLONE);
 }
@@ -338,7 +346,7 @@ fn compute_equal_digests_for_a_clone_and_its_rebuilt_copy() {
     let records = [create_write(1, 250..262), create_trim(2, 0..252), create_snapshot(3, 1), create_write(4, 900..904)];
     let mut driver = start_with_records(&records);
     create_clone(&mut driver, CLONE);
-    let (copy_id, content) = (ReplicaId(9), Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap());
+    let (copy_id, content) = (ReplicaId(9), Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap());
     driver.store.create_replica(copy_id, create_header(0), content.state.clone(), Coverage::default());
     for region in 0..2 {
         let versions =
@@ -388,9 +396,9 @@ fn refuse_clone_of_snapshot_whose_deletion_is_recovered_unapplied() {
 
     let mut driver = Driver::open(driver.disk.clone(), 2).unwrap();
     assert_eq!(driver.recovery.replicas[0].applied.lsn, Lsn(2));
-    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT), 0..20));
+    let result = driver.resolve_future(driver.store.read_blocks_at(REPLICA, Some(SNAPSHOT.into()), 0..20));
     assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 0..1 }));
-    let result = driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT, Coverage::default());
+    let result = driver.store.clone_replica(CLONE, create_header(0), REPLICA, SNAPSHOT.into(), Coverage::default());
     assert_eq!(result.err(), Some(ReadError::UnknownSnapshot { snapshot_id: SNAPSHOT }));
 }
 
@@ -398,7 +406,7 @@ fn refuse_clone_of_snapshot_whose_deletion_is_recovered_unapplied() {
 fn keep_the_blocks_of_a_source_and_of_a_clone_until_their_deletion_is_durable() {
     for deleted_id in [REPLICA, CLONE] {
         let mut records = vec![create_write(1, 0..20), create_snapshot(2, 1)];
-        let clone_content = Content::from_records(&records).clone_snapshot(SNAPSHOT).unwrap();
+        let clone_content = Content::from_records(&records).clone_snapshot(SNAPSHOT.into()).unwrap();
         let mut driver = start_with_records(&records);
         create_clone(&mut driver, CLONE);
         records.extend([delete_snapshot(3, 1), create_write(4, 0..8)]);

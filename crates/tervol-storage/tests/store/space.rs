@@ -67,7 +67,7 @@ impl Fixture {
     fn create_clone(&self, snapshot_id: SnapshotId) {
         self.driver
             .store
-            .clone_replica(CLONE, create_header(0), REPLICA, snapshot_id, Coverage::new_complete())
+            .clone_replica(CLONE, create_header(0), REPLICA, snapshot_id.into(), Coverage::new_complete())
             .unwrap();
     }
 
@@ -177,7 +177,7 @@ fn compact_regions_after_the_deletion_of_their_snapshot() {
     let mut fixture = Fixture::with_filled_regions(4);
     fixture.overwrite_under_snapshot(0..4);
     assert_eq!(fixture.count_fragments(0..1024), 1024);
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     // One punch per dead block would take 2.5 s.
     fixture.driver.run_for(2 * SECOND);
     assert!(fixture.count_fragments(0..1024) <= 4);
@@ -193,7 +193,7 @@ fn compact_regions_after_the_deletion_of_their_snapshot() {
 fn keep_the_originals_of_a_compaction_until_its_checkpoint_is_durable() {
     let mut fixture = Fixture::with_filled_regions(1);
     fixture.overwrite_under_snapshot(0..1);
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.driver.wait_until(|driver| driver.count_data_pages() > 384);
     fixture.driver.select_fault = |operation| match operation {
         DiskOperation::Write { file: FileName::Manifest { .. } | TABLE_FILE, .. } => Fault::Hang,
@@ -216,7 +216,7 @@ fn keep_the_originals_of_a_compaction_until_the_deletion_of_the_replica_is_durab
     fixture.commit_body(create_trim(0, 256..512).body.clone());
     fixture.overwrite_under_snapshot(0..1);
     let page_count = fixture.driver.count_data_pages();
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.driver.wait_until(|driver| driver.count_data_pages() > page_count);
     fn hang_checkpoints_and_punches(operation: &DiskOperation) -> Fault {
         match operation {
@@ -252,12 +252,12 @@ fn start_compaction_with_clone() -> (Fixture, Content, impl Future<Output = Resu
     fixture.overwrite_under_snapshot(0..1);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SnapshotId(2) });
     fixture.create_clone(SnapshotId(2));
-    let content = Content::from_records(&fixture.records).clone_snapshot(SnapshotId(2)).unwrap();
+    let content = Content::from_records(&fixture.records).clone_snapshot(SnapshotId(2).into()).unwrap();
     fixture.write_blocks(20..21);
     write_checkpoint(&mut fixture.driver);
     let read = fixture.driver.store.read_blocks(CLONE, 0..256);
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SnapshotId(2) });
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SnapshotId(2).into() });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.driver.wait_until(|driver| driver.count_data_pages() > 385);
     (fixture, content, read)
 }
@@ -292,7 +292,7 @@ fn free_a_snapshot_without_any_free_space() {
     let mut fixture = Fixture::with_filled_regions(2);
     fixture.overwrite_under_snapshot(0..2);
     fixture.limit_free_space(0);
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.driver.wait_until(|driver| driver.count_data_pages() == 512);
     fixture.verify_after_power_loss();
 }
@@ -306,7 +306,11 @@ fn free_the_source_of_a_clone_without_any_free_space() {
     fixture.driver.store.delete_replica(REPLICA);
     fixture.driver.wait_until(|driver| driver.count_data_pages() == 512);
     let mut driver = Driver::open_with_options(fixture.driver.cut_power(), 2, create_options()).unwrap();
-    verify_content(&mut driver, CLONE, &Content::from_records(&fixture.records).clone_snapshot(SNAPSHOT).unwrap());
+    verify_content(
+        &mut driver,
+        CLONE,
+        &Content::from_records(&fixture.records).clone_snapshot(SNAPSHOT.into()).unwrap(),
+    );
 }
 
 #[test]
@@ -363,7 +367,7 @@ fn charge_a_clone_only_for_the_blocks_of_its_snapshot() {
     let (sibling_id, snapshot_id) = (ReplicaId(CLONE.0 + 1), SnapshotId(SNAPSHOT.0 + 1));
     fixture.commit_body(RecordBody::CreateSnapshot { id: snapshot_id });
     let store = &fixture.driver.store;
-    store.clone_replica(sibling_id, create_header(0), REPLICA, snapshot_id, Coverage::new_complete()).unwrap();
+    store.clone_replica(sibling_id, create_header(0), REPLICA, snapshot_id.into(), Coverage::new_complete()).unwrap();
     store.delete_replica(REPLICA);
     for seed in [2, 3] {
         fixture.driver.run_for(12 * SECOND);
@@ -382,7 +386,7 @@ fn generate_fragmenting_record(rng: &mut SmallRng, lsn: u64, _: &[Arc<Record>]) 
         0 => return create_trim(lsn, range),
         1 => return create_trim(lsn, block..block + 1),
         2..6 => return create_record(lsn, RecordBody::CreateSnapshot { id }),
-        6..10 => return create_record(lsn, RecordBody::DeleteSnapshot { id }),
+        6..10 => return create_record(lsn, RecordBody::DeleteSnapshot { id: id.into() }),
         10 => return create_record(lsn, RecordBody::Rollback { id }),
         11..14 => range,
         _ => block..block + 1,

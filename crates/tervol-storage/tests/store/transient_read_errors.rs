@@ -60,8 +60,9 @@ impl Fixture {
     }
 
     fn clone_snapshot(&mut self, clone_id: ReplicaId, id: SnapshotId) -> Option<Content> {
-        let content = self.content.clone_snapshot(id)?;
-        let result = self.driver.store.clone_replica(clone_id, create_header(0), REPLICA, id, Coverage::new_complete());
+        let content = self.content.clone_snapshot(id.into())?;
+        let result =
+            self.driver.store.clone_replica(clone_id, create_header(0), REPLICA, id.into(), Coverage::new_complete());
         self.driver.wait_for_ticket(result.unwrap().0);
         Some(content)
     }
@@ -100,7 +101,7 @@ impl Fixture {
 
     fn start_session(&self, watermark: Lsn) {
         let watermarks = vec![Watermark { end_region: END_REGION, lsn: watermark }];
-        let coverage = Coverage { watermarks, ..Coverage::default() };
+        let coverage = Coverage { verified_watermarks: watermarks, ..Coverage::default() };
         self.driver.store.reset_replica(REPLICA, self.content.applied, self.content.state.clone(), coverage);
     }
 }
@@ -227,7 +228,7 @@ fn start_with_repaired_source() -> (Fixture, Content) {
     fixture.write_blocks(0..40);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
     let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.write_blocks(0..20);
     fixture.change_faults(fail_metadata_reads);
     fixture.repair_blocks(0..256);
@@ -269,7 +270,7 @@ fn start_with_dead_deltas(clone_member_count: u64) -> (Fixture, Content) {
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
     let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
     fixture.set_member_count(CLONE, clone_member_count);
-    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT });
+    fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.write_blocks(0..20);
     fixture.change_faults(|operation| match operation {
         DiskOperation::Read { file: FileName::Table { .. }, .. } => Fault::Fail,

@@ -18,7 +18,7 @@ fn accept_snapshot_after_many_rollbacks() -> Result<()> {
         VolumeState { size_bytes: MIB, attachment_generation: Default::default(), catalog: Default::default() };
     let ids = (1..=MAX_INTERVAL_COUNT as u64).map(SnapshotId);
     let bodies = ids.flat_map(|id| {
-        [RecordBody::CreateSnapshot { id }, RecordBody::Rollback { id }, RecordBody::DeleteSnapshot { id }]
+        [RecordBody::CreateSnapshot { id }, RecordBody::Rollback { id }, RecordBody::DeleteSnapshot { id: id.into() }]
     });
     for (lsn, body) in (1..).zip(bodies) {
         state.apply_record(&Record { position: Position { epoch: Epoch(1), lsn: Lsn(lsn) }, body });

@@ -160,7 +160,10 @@ impl Simulation {
     /// Called at every commit of a recovery, and with `elected` at every election, before the election is checked.
     pub(super) fn track_recovery(&mut self, config: &VolumeConfig, elected: Option<Position>) {
         let Some(recovery) = &config.recovery else { return };
-        self.checker.snapshots.deleted_ids.extend(&recovery.damage.snapshot_ids);
+        self.checker
+            .snapshots
+            .deleted_ids
+            .extend(recovery.damage.snapshot_ids.iter().filter(|id| !id.is_image()).map(|id| id.get_content_id()));
         let ledger = self.checker.ledgers.get_mut(&config.volume_id).expect("the volume has a ledger");
         if ledger.is_loss_accepted && ledger.lost_before_epoch < recovery.epoch {
             ledger.lost_before_epoch = recovery.epoch;

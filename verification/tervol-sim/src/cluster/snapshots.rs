@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tervol_controller::api::{CloneRequest, SnapshotRequest};
 use tervol_controller::{AdminRequest, Command, SnapshotCommandKind, SnapshotRecord};
 use tervol_protocol::{
-    AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotReport,
-    VolumeConfig, VolumeId,
+    AttachmentGeneration, Epoch, Revision, Sharing, SnapshotAction, SnapshotId, SnapshotOperation, SnapshotRef,
+    SnapshotReport, VolumeConfig, VolumeId,
 };
 
 use super::{Simulation, get_volume_name, parse_volume_name};
@@ -133,7 +133,7 @@ impl Simulation {
                 self.checker.snapshots.source_ids.insert(volume_id, command.origin.volume_id);
                 self.history.record_origin(volume, origin.blocks.clone());
                 self.get_ledger(volume_id).origin = origin;
-                self.get_ledger(volume_id).image_id = Some(command.origin.snapshot_id.to_image_id());
+                self.get_ledger(volume_id).image_id = Some(SnapshotRef::CloneImage(command.origin.snapshot_id));
             }
             (Command::Elect { .. }, Some(_), _) => self.count_state("elections_during_snapshot_operations"),
             (Command::Elect { .. }, ..) if config.origin.is_some() => self.start_burst(8),
@@ -176,7 +176,7 @@ impl Simulation {
         let Some(position) = ledger.find_last_snapshot_record(report.epoch).or(epoch_start) else { return Ok(()) };
         let mut model = ledger.compute_model(position, &[]).expect("the log before a saved record was written");
         model.snapshots.retain(|id, _| !id.is_image());
-        let expected: Vec<_> = model.snapshots.iter().map(|(id, image)| (*id, image.lsn)).collect();
+        let expected: Vec<_> = model.snapshots.iter().map(|(id, image)| (id.get_content_id(), image.lsn)).collect();
         let reported: Vec<_> = report.snapshots.iter().map(|snapshot| (snapshot.id, snapshot.lsn)).collect();
         if reported != expected {
             let difference = format!("snapshots={reported:?} expected_snapshots={expected:?}");
@@ -191,7 +191,7 @@ impl Simulation {
         };
         match operation.action {
             SnapshotAction::Create(id) => {
-                let image = model.snapshots.remove(&id).expect("the report equals the model");
+                let image = model.snapshots.remove(&id.into()).expect("the report equals the model");
                 let start_tick = self.checker.snapshots.start_ticks[&operation.id];
                 let generation = find_recovery(image.lsn).unwrap_or(generation);
                 self.history.record_snapshot(volume, generation, start_tick, Arc::clone(&image.blocks));
@@ -206,7 +206,7 @@ impl Simulation {
             // A forced recovery cancels a pending creation, whose snapshot the log may already have.
             SnapshotAction::Synchronize => {
                 for (id, image) in model.snapshots {
-                    self.checker.snapshots.images.entry(id).or_insert(image);
+                    self.checker.snapshots.images.entry(id.get_content_id()).or_insert(image);
                 }
             }
             SnapshotAction::Delete(_) => {}

@@ -141,8 +141,9 @@ fn resume_copy_after_missed_changes(seed: u64) -> Outcome {
         simulation.start_server(d);
     }
     simulation.wait_for_kind(MessageKind::RebuildStarted)?;
-    let watermarks = simulation.get_replica(d).coverage.watermarks;
-    assert!(watermarks[0].lsn.0 == 0 && watermarks.iter().any(|step| step.lsn.0 > 0), "watermarks={watermarks:?}");
+    let coverage = simulation.get_replica(d).coverage;
+    assert_eq!(coverage.verified_watermarks[0].lsn.0, 0);
+    assert!(coverage.copied_watermarks.iter().any(|step| step.lsn.0 > 0), "coverage={coverage:?}");
     simulation.disable_rule(rule);
     simulation.wait_for_promotion(d)?;
     assert_eq!(simulation.get_count("server.digest_mismatches"), 0);

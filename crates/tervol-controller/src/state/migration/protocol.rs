@@ -103,3 +103,11 @@ impl Convert<RemovedReplicas> for legacy::RemovedReplicas {
         removed
     }
 }
+
+impl Convert<SnapshotRef> for legacy::SnapshotId {
+    fn convert(self) -> SnapshotRef {
+        const IMAGE_FLAG: u64 = 1 << 63;
+        let id = SnapshotId(self.0 & !IMAGE_FLAG);
+        if self.0 & IMAGE_FLAG == 0 { SnapshotRef::Named(id) } else { SnapshotRef::CloneImage(id) }
+    }
+}
