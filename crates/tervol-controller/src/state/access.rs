@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{GatewayId, Revocation, matches_volume_pattern};
 
-use super::{ClusterState, Command, Transaction, VolumeRecord, VolumeUpdate};
+use super::{ClusterState, Transaction, VolumeRecord, VolumeUpdate};
 use crate::api::{ApiError, EventKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -134,27 +134,6 @@ impl ClusterState {
             .is_some_and(|revocation| revocation.min_serial > self.get_used_serial(holder))
     }
 
-    /// A revoked gateway keeps a reservation without an attachment, because its name keeps the grant.
-    fn is_held_without_access(&self, record: &VolumeRecord, gateway: &str) -> bool {
-        let gateway_id = GatewayId::from_name(gateway);
-        let is_attached = record.config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id);
-        let is_reserved = record.is_reserved_for(gateway_id) || record.is_handoff_destination(gateway_id);
-        is_attached && self.is_holder_revoked(&format!("{gateway}.gateway"))
-            || is_reserved && !self.is_granted(gateway_id, &record.config.name)
-    }
-
-    /// Returns the commands that release the volumes which `gateway` holds without credentials or grant.
-    pub fn list_release_commands(&self, gateway: &str, token: u64) -> Vec<Command> {
-        let records = self.iter_volumes_after("").filter(|record| self.is_held_without_access(record, gateway));
-        let build_command = |record: &VolumeRecord| Command::UpdateVolume {
-            volume_id: record.config.volume_id,
-            previous_token: record.update_token,
-            token,
-            update: VolumeUpdate::ReleaseGateway { gateway: gateway.into() },
-        };
-        records.map(build_command).collect()
-    }
-
     pub fn iter_revocations(&self) -> impl Iterator<Item = &Revocation> {
         self.access.revocations.values()
     }
@@ -195,6 +174,10 @@ impl Transaction<'_> {
             let record = self.end_attachment(volume_id, generation).expect("the attachment was just listed");
             self.publish_with_fences(record);
         }
+        self.release_volumes(&gateway, |state, record| {
+            (record.is_reserved_for(gateway_id) || record.is_handoff_destination(gateway_id))
+                && !state.is_granted(gateway_id, &record.config.name)
+        });
         // Until here the entry has provided the name for the events.
         self.state.access.grants.retain(|_, grants| !grants.is_empty());
         self.remove_ungranted_reader(gateway_id);
@@ -202,12 +185,32 @@ impl Transaction<'_> {
         Some(())
     }
 
-    pub(super) fn release_gateway(&mut self, mut record: VolumeRecord, gateway: &str) -> Option<()> {
-        self.state.is_held_without_access(&record, gateway).then_some(())?;
-        record.release_gateway(GatewayId::from_name(gateway));
-        let detail = format!("gateway={gateway} has lost its grant or its credentials");
-        self.log_event(EventKind::Detached, Some(&record.config.name), None, detail);
-        self.publish_with_fences(record)
+    /// The gateway keeps a reservation without an attachment, because its name keeps the grant.
+    pub(super) fn revoke_gateway(&mut self, gateway: &str, min_serial: u64) -> Option<()> {
+        let (gateway_id, holder) = (GatewayId::from_name(gateway), format!("{gateway}.gateway"));
+        let revocation = self.revoke_credentials(&holder, min_serial);
+        let is_revoked = self.state.is_holder_revoked(&holder);
+        revocation.or(self.release_volumes(gateway, |_, record| {
+            is_revoked && record.config.iter_attachments().any(|attachment| attachment.gateway_id == gateway_id)
+        }))
+    }
+
+    /// Returns `None` if no volume matches.
+    fn release_volumes(
+        &mut self,
+        gateway: &str,
+        is_match: impl Fn(&ClusterState, &VolumeRecord) -> bool,
+    ) -> Option<()> {
+        let records =
+            Vec::from_iter(self.state.iter_volumes_after("").filter(|record| is_match(self.state, record)).cloned());
+        let has_match = !records.is_empty();
+        for mut record in records {
+            record.release_gateway(GatewayId::from_name(gateway));
+            let detail = format!("gateway={gateway} has lost its grant or its credentials");
+            self.log_event(EventKind::Detached, Some(&record.config.name), None, detail);
+            self.publish_with_fences(record);
+        }
+        has_match.then_some(())
     }
 
     /// Returns the gateways that had such a grant.

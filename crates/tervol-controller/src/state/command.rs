@@ -419,13 +419,13 @@ pub enum Command {
         #[n(2)]
         disputes: Vec<tervol_protocol::Dispute>,
     },
-    /// Like `RemoveGrant`, but also for the deleted volumes that were called `name`.
+    /// Like `RevokeCredentials`, and releases the gateway's volumes unless it has used newer credentials.
     #[n(55)]
-    RemoveRetainedGrants {
+    RevokeGateway {
         #[n(0)]
         gateway: String,
         #[n(1)]
-        name: String,
+        min_serial: u64,
     },
 }
 

@@ -162,12 +162,14 @@ impl ClusterState {
         self.retention.volume_ids.range(first_id..).filter_map(|(id, _)| self.find_retained_item(*id))
     }
 
-    /// Returns the deleted volumes that were called `name`, and whose restoration would grant them to `gateway`.
-    pub(crate) fn list_retained_grants(&self, gateway: &str, name: &str) -> Vec<VolumeId> {
-        let has_grant = |record: &&VolumeRecord| {
-            record.deletion.as_ref().is_some_and(|deletion| deletion.gateways.iter().any(|other| other == gateway))
-                && parse_deleted_name(&record.config.name) == Some(name)
-        };
+    /// Returns the deleted volumes that were called `name`, and whose restoration would grant them to `gateway_id`.
+    pub(crate) fn list_retained_grants(&self, gateway_id: GatewayId, name: &str) -> Vec<VolumeId> {
+        let has_grant =
+            |record: &&VolumeRecord| {
+                record.deletion.as_ref().is_some_and(|deletion| {
+                    deletion.gateways.iter().any(|other| GatewayId::from_name(other) == gateway_id)
+                }) && parse_deleted_name(&record.config.name) == Some(name)
+            };
         let records = self.volumes.values().chain(self.iter_surviving_volumes());
         records.filter(has_grant).map(|record| record.config.volume_id).collect()
     }
@@ -253,11 +255,13 @@ impl Transaction<'_> {
         Some(())
     }
 
-    pub(super) fn remove_retained_grants(&mut self, gateway: &str, name: &str) -> Option<()> {
-        for volume_id in self.state.list_retained_grants(gateway, name) {
+    pub(super) fn remove_retained_grants(&mut self, gateway_id: GatewayId, name: &str) -> Option<()> {
+        let volume_ids = self.state.list_retained_grants(gateway_id, name);
+        for &volume_id in &volume_ids {
             let surviving_record = self.state.reconstruction.find_surviving_volume_mut(volume_id);
             let record = self.state.volumes.get_mut(&volume_id).or(surviving_record)?;
-            record.deletion.as_mut()?.gateways.retain(|other| other != gateway);
+            let gateways = &mut record.deletion.as_mut()?.gateways;
+            let gateway = gateways.extract_if(.., |other| GatewayId::from_name(other) == gateway_id).last()?;
             // Its servers then refuse restored controllers that still have the grant.
             if let Some(record) = self.copy_volume(volume_id) {
                 self.publish_volume(record);
@@ -265,8 +269,7 @@ impl Transaction<'_> {
             let detail = format!("gateway={gateway} deleted volume_id={volume_id}");
             self.log_event(EventKind::GrantRemoved, Some(name), None, detail);
         }
-        self.remove_grant(GatewayId::from_name(gateway), name);
-        Some(())
+        (!volume_ids.is_empty()).then_some(())
     }
 
     pub(super) fn purge_item(&mut self, retention_id: u64, cause: PurgeCause) -> Option<()> {

@@ -57,8 +57,10 @@ impl Transaction<'_> {
                 self.create_volume(name, *size_bytes, *token, servers, *revision, *import_token)
             }
             Command::AddGrant { gateway_id, gateway, pattern } => self.add_grant(*gateway_id, gateway, pattern),
-            Command::RemoveGrant { gateway_id, pattern } => self.remove_grant(*gateway_id, pattern),
-            Command::RemoveRetainedGrants { gateway, name } => self.remove_retained_grants(gateway, name),
+            Command::RemoveGrant { gateway_id, pattern } => {
+                self.remove_retained_grants(*gateway_id, pattern).or(self.remove_grant(*gateway_id, pattern))
+            }
+            Command::RevokeGateway { gateway, min_serial } => self.revoke_gateway(gateway, *min_serial),
             Command::RevokeCredentials { holder, min_serial } => self.revoke_credentials(holder, *min_serial),
             Command::StartSnapshotOperation { volume_id, previous_operation_id, command } => {
                 self.start_snapshot_operation(*volume_id, *previous_operation_id, command)

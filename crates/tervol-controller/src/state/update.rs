@@ -58,12 +58,6 @@ pub enum VolumeUpdate {
     /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
     #[n(11)]
     CancelHandoff,
-    /// Has no effect unless `gateway` holds the volume without credentials or grant.
-    #[n(12)]
-    ReleaseGateway {
-        #[n(0)]
-        gateway: String,
-    },
 }
 
 impl VolumeRecord {
@@ -148,10 +142,7 @@ impl VolumeRecord {
                     return Err(ApiError::NoHandoff { name });
                 }
             }
-            VolumeUpdate::SetRebuildPriority(_)
-            | VolumeUpdate::SetProtection(_)
-            | VolumeUpdate::Import(_)
-            | VolumeUpdate::ReleaseGateway { .. } => {}
+            VolumeUpdate::SetRebuildPriority(_) | VolumeUpdate::SetProtection(_) | VolumeUpdate::Import(_) => {}
             VolumeUpdate::Flatten => {
                 if self.find_pending_origin().is_some() {
                     return Err(ApiError::MalformedRequest {
@@ -254,7 +245,6 @@ impl Transaction<'_> {
                 (EventKind::LimitsChanged, format!("is_protected={is_enabled}"))
             }
             VolumeUpdate::Flatten => return self.drop_image(record, tervol_protocol::Sharing::Flattened),
-            VolumeUpdate::ReleaseGateway { gateway } => return self.release_gateway(record, gateway),
             VolumeUpdate::Recover(order) => return self.recover_volume(record, order),
             VolumeUpdate::Import(command) => return self.execute_import_command(record, command),
             VolumeUpdate::SetMultiWriter(is_enabled) => {

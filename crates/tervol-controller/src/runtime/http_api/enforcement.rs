@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use tervol_protocol::{GatewayId, NodeId, ServerId, VolumeId};
 
-use super::{Context, read_state};
+use super::Context;
 use crate::api::ApiError;
-use crate::runtime::driver::commit_commands;
 use crate::state::parse_deleted_name;
-use crate::{ClusterState, Command, VolumeRecord};
+use crate::{ClusterState, VolumeRecord};
 
 /// The volumes, by name, whose servers must confirm a committed change.
 #[derive(Default)]
@@ -123,37 +122,6 @@ impl AffectedVolumes {
             .or_else(|| self.ungranted.first().map(|name| format!("the in-sync replicas of volume={name}")))
             .or_else(|| self.node_ids.first().map(describe_node))
             .or_else(|| self.member_ids.first().map(|id| format!("controller={}", context.peers.members[id].0)))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum ReleaseScope {
-    All,
-    /// Excludes granted volumes, because a gateway with revoked credentials may be about to use their replacement.
-    Ungranted,
-}
-
-/// Releases the volumes that `gateway` holds without credentials or grant.
-pub(super) async fn release_volumes(context: &Context, gateway: &str, scope: ReleaseScope) -> Result<(), ApiError> {
-    let list_commands = |state: &ClusterState| {
-        let is_excluded = |record: &&VolumeRecord| {
-            scope == ReleaseScope::Ungranted && state.is_granted(GatewayId::from_name(gateway), &record.config.name)
-        };
-        let excluded = state.iter_volumes_after("").filter(is_excluded);
-        let excluded_ids = BTreeSet::from_iter(excluded.map(|record| record.config.volume_id));
-        let mut commands = state.list_release_commands(gateway, rand::random());
-        commands.retain(
-            |command| !matches!(command, Command::UpdateVolume { volume_id, .. } if excluded_ids.contains(volume_id)),
-        );
-        commands
-    };
-    // A command has no effect if another update of its volume precedes it.
-    loop {
-        let commands = read_state(context, list_commands).await?;
-        if commands.is_empty() {
-            return Ok(());
-        }
-        commit_commands(context, commands).await?;
     }
 }
 

@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use tervol_protocol::{GatewayId, matches_volume_pattern};
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
+use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::idempotency::{bind_token, commit_once};
 use super::{ApiResult, Routes, SharedContext, check_volume_id, read_state};
 use crate::api::{ApiError, GatewayGrants, RETAINED_GRANT_HEADER, TokenQuery};
@@ -81,23 +81,11 @@ async fn remove_grant(
         let volumes = read_state(&context, |state| state.list_volumes_held_through(gateway_id, &pattern)).await?;
         ApiError::check_affected_guests(volumes)?;
     }
-    let is_retained = |state: &ClusterState| !is_repeated && !state.list_retained_grants(&gateway, &pattern).is_empty();
-    let remove_retained_grants = async |token| {
-        let command = Command::RemoveRetainedGrants { gateway: gateway.clone(), name: pattern.clone() };
-        commit_once(&context, token, Some(command)).await
-    };
+    let is_retained =
+        |state: &ClusterState| !is_repeated && !state.list_retained_grants(gateway_id, &pattern).is_empty();
     let has_retained_grant = read_state(&context, is_retained).await?;
-    if has_retained_grant {
-        remove_retained_grants(token).await?;
-    } else {
-        let command = has_grant.then(|| Command::RemoveGrant { gateway_id, pattern: pattern.clone() });
-        commit_once(&context, token, command).await?;
-        // A deletion may have preceded the command.
-        if read_state(&context, is_retained).await? {
-            remove_retained_grants(None).await?;
-        }
-    }
-    release_volumes(&context, &gateway, ReleaseScope::Ungranted).await?;
+    let command = Command::RemoveGrant { gateway_id, pattern: pattern.clone() };
+    commit_once(&context, token, (has_grant || has_retained_grant).then_some(command)).await?;
     // Without the grant, an attempt whose response was lost may have removed it, and with it the record of the reader.
     // The client then takes `UnknownGrant` for success.
     let may_be_reader = |record: &VolumeRecord| match has_grant {

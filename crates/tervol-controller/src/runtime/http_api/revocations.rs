@@ -12,7 +12,7 @@ use tervol_transport::{CertificateInfo, Identity, Role, SerialFields, compute_ge
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::enforcement::{AffectedVolumes, ReleaseScope, list_volume_names, may_be_attached, release_volumes};
+use super::enforcement::{AffectedVolumes, list_volume_names, may_be_attached};
 use super::{ApiResult, Context, Routes, SharedContext, confirm_leadership, read_state};
 use crate::api::{ApiError, REVOCATION_VERSION_HEADER, RevocationEntry, ServerMode};
 use crate::runtime::actor::find_actor_certificate;
@@ -225,13 +225,14 @@ async fn revoke_credentials(
     if query.is_dry_run {
         return Ok(Json(RevocationEntry { name: identity.name, role, min_serial }).into_response());
     }
-    let command = Command::RevokeCredentials { holder: identity.get_holder(), min_serial };
+    let command = if identity.role == Role::Gateway && !query.has_replacement {
+        Command::RevokeGateway { gateway: identity.name.clone(), min_serial }
+    } else {
+        Command::RevokeCredentials { holder: identity.get_holder(), min_serial }
+    };
     commit_commands(&context, vec![command]).await?;
     // The driver does the same, but possibly after the response.
     publish_revocations(&context.credentials, context.shared.lock().0.core.get_state());
-    if identity.role == Role::Gateway && !query.has_replacement {
-        release_volumes(&context, &identity.name, ReleaseScope::All).await?;
-    }
     // `read_state` would refuse a client that has just revoked its own credentials.
     let volumes = list_accessible_volumes(&context, context.shared.lock().0.core.get_state(), &identity);
     volumes.wait_for_enforcement(&context, "revocation").await?;

@@ -219,10 +219,7 @@ fn detach_gateway_only_with_its_last_credentials() {
     let holder = "hv1.gateway";
     fixture.commit(Command::RecordSerial { holder: holder.into(), serial: 10 });
     for (min_serial, expected) in [(10, Some(attachment)), (11, None)] {
-        fixture.commit(Command::RevokeCredentials { holder: holder.into(), min_serial });
-        for command in fixture.core.get_state().list_release_commands("hv1", min_serial) {
-            fixture.commit(command);
-        }
+        fixture.commit(Command::RevokeGateway { gateway: "hv1".into(), min_serial });
         assert_eq!(fixture.get_config().attachment, expected);
     }
     assert_eq!(attach_gateway(&mut fixture, 1), Err(AttachError::Fenced { name: "db".into() }));
@@ -235,9 +232,6 @@ fn cancel_handoff(fixture: &mut Fixture) {
 
 fn remove_grant(fixture: &mut Fixture, index: u64) {
     fixture.commit(Command::RemoveGrant { gateway_id: get_gateway_id(index), pattern: "*".into() });
-    for command in fixture.core.get_state().list_release_commands(&format_gateway_name(index), 1) {
-        fixture.commit(command);
-    }
 }
 
 #[test]

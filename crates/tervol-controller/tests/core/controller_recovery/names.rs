@@ -353,7 +353,10 @@ fn remove_grant_of_deleted_volume_before_its_reconstruction() {
         let entry = InventoryEntry { volume_id, volume_name: name.clone(), ..build_entry(1, 5) };
         report_entries(&mut state, 0..1, &[entry]);
         if is_removed {
-            state.apply(&Command::RemoveRetainedGrants { gateway: TENANT.into(), name: "db".into() });
+            state.apply(&Command::RemoveGrant {
+                gateway_id: tervol_protocol::GatewayId::from_name(TENANT),
+                pattern: "db".into(),
+            });
         }
         state.apply(&Command::Recover(RecoveryCommand::AcceptVolume { volume_id }));
         let retention_id = state.get_volumes()[&volume_id].config.name.strip_prefix("db~").unwrap().parse().unwrap();
@@ -366,7 +369,10 @@ fn remove_grant_of_deleted_volume_before_its_reconstruction() {
 #[test]
 fn publish_config_of_deleted_volume_after_grant_removal() {
     let (mut state, config) = build_state_with_retained_grant();
-    state.apply(&Command::RemoveRetainedGrants { gateway: TENANT.into(), name: "db".into() });
+    state.apply(&Command::RemoveGrant {
+        gateway_id: tervol_protocol::GatewayId::from_name(TENANT),
+        pattern: "db".into(),
+    });
     assert!(state.get_volumes()[&config.volume_id].config.revision > config.revision);
 }
 
