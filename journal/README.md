@@ -7,6 +7,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Revocation by generation](revocation-generations.md)
 - [Backup streams](backup-streams.md)
 - [Baseline](baseline.md)
+- [Block checksums](block-checksums.md)
 - [Block layout](block-layout.md)
 - [Control plane](control-plane.md)
 - [Controller recovery](controller-recovery.md)

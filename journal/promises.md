@@ -311,7 +311,7 @@ All are new, and on the page controller-recovery.
 | X5 | Corruption of a sole member can need a forced recovery | D7, D18 | guarantees |
 | X6 | A restored controller with two partitioned peers can lose changes | D15 | guarantees |
 | X7 | Each cluster needs its own authority | D16 | guarantees |
-| X8 | Flushes and sector writes must be reliable, and CRC32C misses one corruption in 2^32 | P1, D7 | guarantees |
+| X8 | Flushes and sector writes must be reliable, and a block of an earlier release has only a CRC32C until it is converted | P1, D7 | guarantees |
 | X9 | An unacknowledged write may apply, partly if it exceeds 1 MiB | C7 | guarantees |
 | X10 | Authenticated nodes are trusted | P4, G3 | guarantees |
 | X11 | A clock past the credentials' expiry stops a node's connections | D2 | security |

@@ -17,7 +17,7 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 const SERVER_COUNT: usize = 7;
 const USAGE: &str = "usage: null_cluster SOCKET_PATH [SHARD_COUNT]";
 
-fn answer_message(message: Message, addresses: &[String], zeros: &Payload) -> Option<Message> {
+fn answer_message(message: Message, addresses: &[String], zeros: &bytes::Bytes) -> Option<Message> {
     match message {
         Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
             let body = match body {
@@ -28,7 +28,7 @@ fn answer_message(message: Message, addresses: &[String], zeros: &Payload) -> Op
                 GuestRequestBody::Operation { sequence, operation } => GuestReplyBody::Completed {
                     reply_sequence: sequence,
                     sequence,
-                    result: Ok(build_output(operation, zeros)),
+                    result: Ok(build_output(operation, LineageId(volume_id.0), zeros)),
                 },
             };
             Some(Message::GuestReply(GuestReply { volume_id, stream_id, body }))
@@ -53,13 +53,12 @@ fn answer_message(message: Message, addresses: &[String], zeros: &Payload) -> Op
     }
 }
 
-fn build_output(operation: Operation, zeros: &Payload) -> OperationOutput {
+fn build_output(operation: Operation, lineage_id: LineageId, zeros: &bytes::Bytes) -> OperationOutput {
     match operation {
         Operation::Read { offset, length } => {
             let block_count = (offset % BLOCK_BYTES + length).div_ceil(BLOCK_BYTES) as usize;
-            let (data, checksums) =
-                (zeros.data.slice(..block_count * BLOCK_SIZE), zeros.checksums[..block_count].into());
-            OperationOutput::Blocks(Payload { data, checksums })
+            let data = zeros.slice(..block_count * BLOCK_SIZE);
+            OperationOutput::Blocks(Payload::new(data, lineage_id, offset - offset % BLOCK_BYTES))
         }
         Operation::GetAllocation { .. } | Operation::GetChanges { .. } => {
             OperationOutput::Allocation(vec![AllocationRun {
@@ -87,7 +86,7 @@ fn build_config(volume_index: u64, name: String, addresses: &[String]) -> Volume
 }
 
 async fn serve_node(mut network: Network, server_addresses: Vec<String>) {
-    let zeros = Payload::new(vec![0; MAX_TRANSFER_BYTES as usize].into());
+    let zeros = vec![0; MAX_TRANSFER_BYTES as usize].into();
     let mut events = Vec::new();
     network.set_leader_term(Some(1));
     loop {

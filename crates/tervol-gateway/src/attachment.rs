@@ -153,7 +153,7 @@ impl AttachedVolume {
         }
         self.detector.record_activity();
         outputs.counters.restricted_requests += u64::from(self.flow.is_window_full());
-        self.queue.push_request(client_id, tag, request, range, outputs);
+        self.queue.push_request(client_id, tag, request, range, self.config.lineage_id, outputs);
     }
 
     /// `config` is newer than the current one. Returns false if it ends the attachment `own`.

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use tervol_protocol::{
-    AllocationRun, BLOCK_BYTES, MAX_RANGE_BYTES, MAX_TRANSFER_BYTES, Operation, OperationOutput, Payload,
+    AllocationRun, BLOCK_BYTES, LineageId, MAX_RANGE_BYTES, MAX_TRANSFER_BYTES, Operation, OperationOutput, Payload,
 };
 
 use crate::{Extent, IoRequest};
@@ -24,6 +24,7 @@ enum PartKind {
 pub(crate) struct Part {
     pub range: Range<u64>,
     kind: PartKind,
+    lineage_id: LineageId,
 }
 
 pub(crate) enum PartOutput {
@@ -38,7 +39,11 @@ fn align_down(offset: u64) -> u64 {
 
 /// Splits `request`, whose bytes are `range`. Boundaries between parts are block-aligned, so that splitting causes no
 /// partial-block write.
-pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iterator<Item = Part> {
+pub(crate) fn split_request(
+    request: &IoRequest,
+    range: Range<u64>,
+    lineage_id: LineageId,
+) -> impl Iterator<Item = Part> {
     let mut next_start = range.start;
     std::iter::from_fn(move || {
         let start = next_start;
@@ -61,7 +66,8 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
         let kind = match request {
             IoRequest::Read { .. } => PartKind::Read,
             IoRequest::Write { offset, data } => {
-                PartKind::Write(Payload::new(data.slice((start - offset) as usize..(end - offset) as usize)))
+                let data = data.slice((start - offset) as usize..(end - offset) as usize);
+                PartKind::Write(Payload::new(data, lineage_id, start))
             }
             IoRequest::WriteZeros { .. } => PartKind::WriteZeros,
             IoRequest::Trim { .. } => PartKind::Trim,
@@ -76,7 +82,7 @@ pub(crate) fn split_request(request: &IoRequest, range: Range<u64>) -> impl Iter
             }
             IoRequest::Flush => return None,
         };
-        Some(Part { range: start..end, kind })
+        Some(Part { range: start..end, kind, lineage_id })
     })
 }
 
@@ -103,18 +109,22 @@ impl Part {
         match &self.kind {
             PartKind::Read => Operation::Read { offset, length },
             PartKind::Write(payload) => Operation::Write { offset, payload: payload.clone() },
-            PartKind::WriteZeros => Operation::Write { offset, payload: Payload::new(ZEROS.slice(..length as usize)) },
+            PartKind::WriteZeros => Operation::Write {
+                offset,
+                payload: Payload::new(ZEROS.slice(..length as usize), self.lineage_id, offset),
+            },
             PartKind::Trim => Operation::Trim { offset, length },
             PartKind::GetAllocation => Operation::GetAllocation { offset, length },
             PartKind::GetChanges(base_id) => Operation::GetChanges { offset, length, base_id: *base_id },
         }
     }
 
-    /// Returns `None` if `output` has the wrong type, length or checksums.
+    /// Returns `None` if `output` has the wrong type or length, or its checksums are not those of the requested blocks.
     pub fn decode_output(&self, output: OperationOutput) -> Option<PartOutput> {
         match (&self.kind, output) {
             (PartKind::Read, OperationOutput::Blocks(payload)) => {
-                let is_intact = payload.data.len() as u64 == self.get_transfer_bytes() && payload.is_valid();
+                let is_intact = payload.data.len() as u64 == self.get_transfer_bytes()
+                    && payload.is_valid(self.lineage_id, align_down(self.range.start));
                 let start = (self.range.start % BLOCK_BYTES) as usize;
                 let length = (self.range.end - self.range.start) as usize;
                 is_intact.then(|| PartOutput::Data(payload.data.slice(start..start + length)))

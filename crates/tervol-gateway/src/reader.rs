@@ -122,7 +122,8 @@ impl SnapshotReader {
                 if self.is_deleted_by(&self.listing.config) {
                     self.awaited_revision.get_or_insert(self.listing.config.revision);
                 }
-                return self.queue.push_request(self.client_id, tag, &request, offset..end, outputs);
+                let lineage_id = self.listing.config.lineage_id;
+                return self.queue.push_request(self.client_id, tag, &request, offset..end, lineage_id, outputs);
             }
         };
         outputs.complete_request(self.client_id, tag, result);

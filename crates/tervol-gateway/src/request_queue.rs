@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tervol_protocol::{
-    GuestActivity, LatencyKind, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput, Timestamp,
+    GuestActivity, LatencyKind, LineageId, MAX_STREAM_REQUESTS, Operation, OperationError, OperationOutput, Timestamp,
 };
 
 use crate::outputs::Outputs;
@@ -96,12 +96,13 @@ impl RequestQueue {
         tag: u64,
         request: &IoRequest,
         range: Range<u64>,
+        lineage_id: LineageId,
         outputs: &mut Outputs,
     ) {
         let request_key = self.requests.vacant_key();
         let byte_count = range.end - range.start;
         let mut part_count = 0;
-        for part in split_request(request, range) {
+        for part in split_request(request, range, lineage_id) {
             part_count += 1;
             if let Some(covered_key) = self.find_covered_write(&part) {
                 self.write_order.insert_range(part.range.clone(), covered_key, |_| {});

@@ -1,4 +1,6 @@
-//! Block geometry, checksums and stamped block versions.
+//! Block geometry and stamped block versions.
+
+mod integrity;
 
 use std::ops::Range;
 
@@ -6,7 +8,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Lsn;
+pub use self::integrity::*;
+use crate::{LineageId, Lsn};
 
 pub const BLOCK_SIZE: usize = 4096;
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -21,11 +24,6 @@ pub const MAX_VOLUME_BYTES: u64 = 16 << 40;
 /// Exceeds every region index. As a cursor it means "all regions".
 pub const END_REGION: u64 = MAX_VOLUME_BYTES / REGION_BYTES;
 
-/// Returns the CRC32C of `data`.
-pub fn compute_checksum(data: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
-}
-
 /// Starts loading `data` into the cache. The processor's own prefetcher restarts at each page, and data from a device or
 /// another core has a long latency.
 #[inline]
@@ -38,44 +36,9 @@ pub fn prefetch_bytes(data: &[u8]) {
     }
 }
 
-/// Returns the checksum of each block of `data`.
-pub fn compute_block_checksums(data: &[u8]) -> impl Iterator<Item = u32> {
-    let mut next_blocks = data.chunks(BLOCK_SIZE).skip(1);
-    data.chunks(BLOCK_SIZE).map(move |block| {
-        prefetch_bytes(next_blocks.next().unwrap_or_default());
-        compute_checksum(block)
-    })
-}
-
 /// Returns the indexes of the blocks in `regions`.
 pub fn get_region_blocks(regions: Range<u64>) -> Range<u64> {
     regions.start * BLOCKS_PER_REGION..regions.end * BLOCKS_PER_REGION
-}
-
-/// Bytes with one CRC32C per 4 KiB, counted from the first byte. The last chunk may be shorter.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Payload {
-    #[serde(deserialize_with = "crate::shared_buffer::deserialize_bytes")]
-    pub data: Bytes,
-    pub checksums: Vec<u32>,
-}
-
-impl Payload {
-    pub fn new(data: Bytes) -> Self {
-        Self { checksums: compute_block_checksums(&data).collect(), data }
-    }
-
-    pub fn is_valid(&self) -> bool {
-        compute_block_checksums(&self.data).eq(self.checksums.iter().copied())
-    }
-
-    pub fn get_block_count(&self) -> u64 {
-        self.checksums.len() as u64
-    }
-
-    pub fn get_block(&self, index: usize) -> Bytes {
-        self.data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)
-    }
 }
 
 /// Consecutive blocks that share a stamp and are all data or all zero.
@@ -89,6 +52,13 @@ pub struct VersionRun {
     pub has_data: bool,
 }
 
+/// Yields the byte offset of each block with data.
+fn iter_data_offsets(runs: &[VersionRun]) -> impl Iterator<Item = u64> {
+    let runs = runs.iter().filter(|run| run.has_data);
+    let blocks = runs.flat_map(|run| (0..run.block_count).map(|index| run.first_block.wrapping_add(index.into())));
+    blocks.map(|block| block.wrapping_mul(BLOCK_BYTES))
+}
+
 /// Stamped blocks, as the base lane and repairs carry them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockVersions {
@@ -99,6 +69,20 @@ pub struct BlockVersions {
 }
 
 impl BlockVersions {
+    /// `data` holds the blocks of the `runs` with `has_data`.
+    pub fn new(runs: Vec<VersionRun>, data: Bytes, lineage_id: LineageId) -> Self {
+        let checksums = compute_block_checksums(&data, lineage_id, iter_data_offsets(&runs)).collect();
+        Self { runs, payload: Payload { data, checksums } }
+    }
+
+    /// Returns whether the payload holds exactly the blocks that the runs name, in a volume with `lineage_id`.
+    pub fn is_valid(&self, lineage_id: LineageId) -> bool {
+        let Payload { data, checksums } = &self.payload;
+        let block_count: u64 = self.runs.iter().filter(|run| run.has_data).map(|run| u64::from(run.block_count)).sum();
+        block_count.checked_mul(BLOCK_BYTES) == Some(data.len() as u64)
+            && compute_block_checksums(data, lineage_id, iter_data_offsets(&self.runs)).eq(checksums.iter().copied())
+    }
+
     /// Returns one hash of all versions for each block of the prefix of `blocks` that has versions. The result is empty if a
     /// run lies outside `blocks`. The payload must match the runs.
     pub fn compute_block_digests(&self, blocks: &Range<u64>) -> Vec<Digest> {

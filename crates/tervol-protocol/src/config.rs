@@ -23,6 +23,9 @@ pub struct VolumeConfig {
     pub cluster_id: ClusterId,
     #[n(1)]
     pub volume_id: VolumeId,
+    /// Never changes. The checksums of all blocks depend on it.
+    #[n(40)]
+    pub lineage_id: crate::LineageId,
     #[n(2)]
     pub name: String,
     /// The size that gateways use. Every primary of this or a later epoch knows it.
@@ -192,6 +195,7 @@ impl VolumeConfig {
         Self {
             cluster_id,
             volume_id,
+            lineage_id: crate::LineageId(volume_id.0),
             name,
             size_bytes,
             pending_size_bytes: None,

@@ -22,6 +22,8 @@ define_identifiers! {
     Revision;
     VolumeId;
     ReplicaId;
+    /// Common to a volume and all clones that descend from it, which may share blocks. It is the ID of that volume.
+    LineageId;
     /// Identifies one rebuild attempt; a later session has a greater ID. Zero is the session of an elected backup.
     SessionId;
     /// Increases with every election. Each epoch has at most one primary.
@@ -42,6 +44,11 @@ define_identifiers! {
     ServerId;
     /// Derived from the gateway's name by [`GatewayId::from_name`].
     GatewayId;
+}
+
+impl LineageId {
+    /// Of all volumes from before server format 6, and their clones. Which of them share blocks may be unknown.
+    pub const MIGRATED: Self = Self(0);
 }
 
 impl Lsn {

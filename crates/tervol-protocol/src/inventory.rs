@@ -86,6 +86,8 @@ pub struct InventoryEntry {
     pub replica_id: ReplicaId,
     #[n(1)]
     pub volume_id: VolumeId,
+    #[n(40)]
+    pub lineage_id: crate::LineageId,
     #[n(2)]
     pub volume_name: String,
     #[n(3)]
@@ -134,6 +136,7 @@ impl InventoryEntry {
         Self {
             replica_id,
             volume_id: header.volume_id,
+            lineage_id: state.lineage_id,
             volume_name: header.volume_name.clone(),
             sealed_epoch: header.sealed_epoch,
             can_vote: coverage.is_complete && !header.is_suspect,

@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentGeneration, END_REGION, Epoch, Lsn, Payload, Position, ReplicaId, Session, SessionId, Snapshot,
-    SnapshotCatalog, SnapshotId, SnapshotRef, VolumeId,
+    AttachmentGeneration, BLOCK_BYTES, ChecksumPhase, END_REGION, Epoch, LineageId, Lsn, Payload, Position, ReplicaId,
+    Session, SessionId, Snapshot, SnapshotCatalog, SnapshotId, SnapshotRef, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub enum RecordBody {
     /// Gives the head the content of a snapshot, and keeps its size and all snapshots. No effect if `id` does not
     /// exist.
     Rollback { id: SnapshotId },
+    /// Advances the conversion of a migrated volume.
+    SetChecksumPhase(ChecksumPhase),
 }
 
 /// The followers that answer a digest record, in addition to the primary.
@@ -76,6 +78,12 @@ impl Record {
         (OVERHEAD_BYTES + body_bytes) as u64
     }
 
+    /// Returns false for a write whose payload does not match its checksums in a volume with `lineage_id`.
+    pub fn has_valid_checksums(&self, lineage_id: LineageId) -> bool {
+        let RecordBody::Write { first_block, payload } = &self.body else { return true };
+        payload.is_valid(lineage_id, first_block * BLOCK_BYTES)
+    }
+
     /// Returns whether the record changes a block in `range`.
     pub fn overlaps_blocks(&self, range: &Range<u64>) -> bool {
         let overlaps = |other: &Range<u64>| other.start < range.end && range.start < other.end;
@@ -99,6 +107,10 @@ pub struct VolumeState {
     pub attachment_generation: AttachmentGeneration,
     #[cbor(n(2), with = "crate::encoding::shared")]
     pub catalog: Arc<SnapshotCatalog>,
+    #[n(3)]
+    pub lineage_id: LineageId,
+    #[n(4)]
+    pub checksum_phase: ChecksumPhase,
 }
 
 impl VolumeState {
@@ -113,6 +125,7 @@ impl VolumeState {
             }
             RecordBody::DeleteSnapshot { id } => Arc::make_mut(&mut self.catalog).delete_snapshot(id),
             RecordBody::Rollback { id } => Arc::make_mut(&mut self.catalog).roll_back(id, lsn),
+            RecordBody::SetChecksumPhase(phase) => self.checksum_phase = phase,
             _ => {}
         }
     }

@@ -33,7 +33,7 @@ mod tests {
 
     #[test]
     fn share_only_a_payload_that_fills_most_of_its_source() {
-        let expected = [100, 100_000].map(|length| Payload::new(vec![7; length].into()));
+        let expected = [100, 100_000].map(|length| Payload::new(vec![7; length].into(), Default::default(), 0));
         let source = Bytes::from(postcard::to_stdvec(&expected).unwrap());
         let payloads: [Payload; 2] = decode_shared(source.clone(), |bytes| postcard::from_bytes(bytes).unwrap());
         assert_eq!(payloads, expected);

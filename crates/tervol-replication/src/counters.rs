@@ -62,8 +62,10 @@ pub struct Counters {
     pub log_lane_bytes_received: u64,
     pub digest_mismatches: u64,
     pub damaged_reads: u64,
+    pub corrupt_payloads: u64,
     pub repairs: u64,
     pub scrubbed_regions: u64,
+    pub converted_bytes: u64,
 }
 
 impl Counters {

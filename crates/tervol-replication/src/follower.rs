@@ -199,8 +199,10 @@ impl Follower {
             local.log.commit_through(append.commit_lsn);
             self.apply_records(local, context);
         }
-        if !is_window_full {
-            append.records.into_iter().for_each(|record| self.append_record(local, context, record));
+        if !is_window_full && !append.records.into_iter().all(|record| self.append_record(local, context, record)) {
+            context.server.counters.corrupt_payloads += 1;
+            let last_lsn = local.log.get_last_lsn();
+            upstream.send(local, context, FollowerMessage::Gap { round: append.round, last_lsn });
         }
         // The log is a prefix of the primary's, so every record in it up to `commit_lsn` is committed.
         local.log.commit_through(append.commit_lsn);
@@ -209,10 +211,15 @@ impl Follower {
         self.released_lsn = self.released_lsn.max(append.released_lsn);
     }
 
-    /// Ignores a `record` that the log already has.
-    fn append_record(&self, local: &mut LocalState, context: &mut Context, record: Arc<Record>) {
+    /// Ignores a `record` that the log already has. Returns false if it does not match its checksums.
+    fn append_record(&self, local: &mut LocalState, context: &mut Context, record: Arc<Record>) -> bool {
         if record.position.lsn != local.log.get_last_lsn().next() {
-            return;
+            return true;
+        }
+        if !record.has_valid_checksums(local.get_lineage_id())
+            && !mutation::is_enabled(Mutation::SkipAppendVerification)
+        {
+            return false;
         }
         if self.learner.is_some() {
             context.server.counters.log_lane_bytes_received += record.get_size_bytes();
@@ -221,6 +228,7 @@ impl Follower {
         }
         context.server.count_reserve_use(&record);
         local.log.append(context, record);
+        true
     }
 
     pub fn handle_job_result(&mut self, local: &mut LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {

@@ -310,12 +310,15 @@ impl FollowerLink {
         }
     }
 
-    pub fn handle_gap(&mut self, context: &mut Context, round: u64, last_lsn: Lsn) {
-        if self.state == LinkState::Streaming && round == self.round {
+    /// Returns whether a retransmission starts.
+    pub fn handle_gap(&mut self, context: &mut Context, round: u64, last_lsn: Lsn) -> bool {
+        let is_current = self.state == LinkState::Streaming && round == self.round;
+        if is_current {
             context.server.counters.log_retransmissions += 1;
             self.is_retransmitting |= self.sent_lsn > self.acknowledged_lsn;
             self.rewind(last_lsn.clamp(self.acknowledged_lsn, self.sent_lsn));
         }
+        is_current
     }
 
     /// Sends the records through `sendable_lsn` that fit the window, or else an empty append if one is needed.

@@ -32,6 +32,10 @@ impl LocalState {
         self.coverage.is_complete && !self.header.is_suspect
     }
 
+    pub fn get_lineage_id(&self) -> tervol_protocol::LineageId {
+        self.log.get_applied_state().lineage_id
+    }
+
     /// Returns whether the blocks on disk are exactly those of the applied LSN.
     pub fn is_readable(&self) -> bool {
         self.can_vote() && !self.log.is_recovering()

@@ -278,7 +278,7 @@ impl Repairer {
         }
         *end_block = blocks.start;
         if let Some(repair) = self.repairs.iter_mut().find(|repair| repair.blocks == *blocks)
-            && versions::is_valid(versions)
+            && versions.is_valid(local.get_lineage_id())
         {
             *end_block = repair.excluded_replies.record_reply(local, blocks, *replica_id, versions);
         }
@@ -344,7 +344,7 @@ impl Repairer {
                 let is_usable = local.is_repairable()
                     && blocks.start < end_block
                     && end_block <= blocks.end
-                    && versions::is_valid(&versions);
+                    && versions.is_valid(local.get_lineage_id());
                 let Some(repair) = self.repairs.iter_mut().find(|repair| is_usable && repair.blocks == blocks) else {
                     return;
                 };

@@ -228,7 +228,7 @@ impl Replica {
         message: Fenced<FollowerMessage>,
     ) {
         match &mut self.role {
-            Role::Primary(primary) => primary.handle_follower_message(&self.local, context, source, message),
+            Role::Primary(primary) => primary.handle_follower_message(&mut self.local, context, source, message),
             Role::Follower(follower) => match &mut follower.delegated_lane {
                 Some(delegated) => delegated.handle_reply(context.server, source, message),
                 None => context.server.counters.stale_epoch_messages += 1,

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tervol_protocol::{
-    ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, NetworkOutput, NodeId,
-    Position, RemovedReplicas, ReplicaEvidence, ReplicaHeader, ReplicaId, Revision, ServerId, StoredReplica,
-    TimelinePosition, VolumeConfig, VolumeId, VolumeState,
+    ChecksumPhase, ClusterId, ControlCommand, ControlRequest, Coverage, Holdings, Inventory, InventoryEntry, LineageId,
+    NetworkOutput, NodeId, Position, RemovedReplicas, ReplicaEvidence, ReplicaHeader, ReplicaId, Revision, ServerId,
+    StoredReplica, TimelinePosition, VolumeConfig, VolumeId, VolumeState,
 };
 use tervol_replication::Replica;
 
@@ -321,7 +321,15 @@ fn create_stored_replica(set: &mut ReplicaSet, replica_id: ReplicaId, config: &V
         return clone;
     }
     let coverage = if is_complete { Coverage::new_complete() } else { Coverage::default() };
-    let state = VolumeState { size_bytes: config.size_bytes, ..VolumeState::default() };
+    // An earlier release may have created the other members.
+    let checksum_phase =
+        if config.lineage_id == LineageId::MIGRATED { ChecksumPhase::Migrated } else { ChecksumPhase::Native };
+    let state = VolumeState {
+        size_bytes: config.size_bytes,
+        lineage_id: config.lineage_id,
+        checksum_phase,
+        ..VolumeState::default()
+    };
     set.effects.store.create_replica(replica_id, header.clone(), state.clone(), coverage.clone());
     Some(StoredReplica { replica_id, header, coverage, applied: Position::default(), state, unapplied: Vec::new() })
 }

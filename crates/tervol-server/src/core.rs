@@ -9,6 +9,7 @@ use tervol_storage::{DiskQueue, Recovery, Store, StoreError, StoreOptions};
 
 use crate::assignments::Assignments;
 use crate::clones::CloneTasks;
+use crate::conversion::ConversionPacer;
 use crate::effects::Effects;
 use crate::metrics::{Gauges, collect_gauges};
 use crate::performance::{PerformanceMonitor, build_echo, build_echo_output};
@@ -29,6 +30,7 @@ struct RunningServer {
     history: DiskHistory,
     scrubber: Scrubber,
     clone_tasks: CloneTasks,
+    conversion_pacer: ConversionPacer,
     performance: PerformanceMonitor,
     store_task: TaskSet<StoreError>,
     next_tick_time: Timestamp,
@@ -174,6 +176,7 @@ impl RunningServer {
             history: DiskHistory { disk_id, boot_generation, recent_boot_ids, wal_position },
             scrubber: Scrubber::new(options.scrub, now),
             clone_tasks: CloneTasks::new(),
+            conversion_pacer: ConversionPacer::new(),
             performance: PerformanceMonitor::default(),
             store_task,
             next_tick_time: now,
@@ -263,6 +266,7 @@ impl RunningServer {
         self.assignments.install_waiting_clones(&mut self.set);
         let is_clone_task_runnable = self.clone_tasks.poll_tasks(&mut self.set);
         let scrub_time = self.scrubber.poll_reads(&mut self.set, other_load);
+        let conversion_time = self.conversion_pacer.poll_conversions(&mut self.set, other_load);
         let mut bulk_time = None;
         if is_disk_stalled {
             // Peers and gateways must see silence, and this server must not suspect them while it cannot work.
@@ -292,6 +296,7 @@ impl RunningServer {
             wait_time,
             bulk_time,
             scrub_time,
+            conversion_time,
             self.performance.get_deadline().filter(|_| !is_disk_stalled),
             self.set.server.peers.get_deadline(),
             self.set.effects.store.get_deadline(),

@@ -52,7 +52,7 @@ pub(crate) fn remove_invalid_seal(stored: &mut StoredReplica) {
 pub(crate) fn describe_displaced_replica(replica: &Replica) -> InventoryEntry {
     let config = replica.get_config();
     let header = ReplicaHeader { volume_id: config.volume_id, volume_name: config.name.clone(), ..Default::default() };
-    let state = VolumeState { size_bytes: config.size_bytes, ..VolumeState::default() };
+    let state = VolumeState { size_bytes: config.size_bytes, lineage_id: config.lineage_id, ..VolumeState::default() };
     let positions = Position::default()..=Position::default();
     InventoryEntry::new(replica.get_id(), &header, &Coverage::default(), positions, &state)
 }

@@ -5,6 +5,7 @@
 
 mod assignments;
 mod clones;
+mod conversion;
 mod coordinator;
 mod core;
 mod effects;

@@ -17,6 +17,7 @@ pub struct Gauges {
     disk_stall_seconds: f64,
     wal_backlog_bytes: u64,
     retained_log_bytes: u64,
+    unconverted_regions: u64,
 }
 
 impl Gauges {
@@ -33,6 +34,7 @@ impl Gauges {
             disk_stall_seconds: self.disk_stall_seconds.max(shard.disk_stall_seconds),
             wal_backlog_bytes: self.wal_backlog_bytes + shard.wal_backlog_bytes,
             retained_log_bytes: self.retained_log_bytes + shard.retained_log_bytes,
+            unconverted_regions: self.unconverted_regions + shard.unconverted_regions,
         };
     }
 }
@@ -50,6 +52,11 @@ pub(crate) fn collect_gauges(set: &ReplicaSet) -> Gauges {
         disk_stall_seconds: status.stall_duration.as_secs_f64(),
         wal_backlog_bytes: status.backlog_bytes,
         retained_log_bytes: set.server.get_retained_bytes(),
+        unconverted_regions: set
+            .replicas
+            .values()
+            .map(|replica| set.effects.store.count_unconverted_regions(replica.get_id()))
+            .sum(),
     }
 }
 
@@ -65,6 +72,7 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         disk_stall_seconds: add_gauge("Time for which the disk has not completed pending requests"),
         wal_backlog_bytes: add_gauge("Size of the log writes that are not yet durable"),
         retained_log_bytes: add_gauge("Size of the log in memory"),
+        unconverted_regions: add_gauge("Regions of 1 MiB in which a block may have only the CRC32C of an earlier release"),
     }
     metrics.add_space_usage(usage);
     add_fields! {
@@ -113,8 +121,10 @@ pub(crate) fn add_server_metrics(metrics: &mut MetricSet, counters: Counters, ga
         log_lane_bytes_received: add_counter("Bytes received on log lanes"),
         digest_mismatches: add_counter("Rebuild sessions in which the learner's digest differed"),
         damaged_reads: add_counter("Reads that found an unreadable block or a checksum mismatch"),
+        corrupt_payloads: add_counter("Writes and hedged reads whose data was corrupted in memory or in transit"),
         repairs: add_counter("Completed writes of blocks from a peer over damaged ones"),
         scrubbed_regions: add_counter("Regions of 1 MiB that the scrub has read"),
+        converted_bytes: add_counter("Bytes of data that were read to convert their checksums"),
     }
     metrics.add_guest_latency(guest_latency, "from the arrival at the primary to the reply");
 }

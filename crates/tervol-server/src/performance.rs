@@ -127,7 +127,8 @@ pub(crate) fn build_echo_output(destination: NodeId, message: Message) -> Networ
 }
 
 pub(crate) fn build_echo(now: Timestamp, peer: ServerId, padding_bytes: u64) -> NetworkOutput {
-    let padding = Payload::new(vec![0; padding_bytes.min(MAX_TRANSFER_BYTES) as usize].into());
+    let padding =
+        Payload { data: vec![0; padding_bytes.min(MAX_TRANSFER_BYTES) as usize].into(), checksums: Vec::new() };
     build_echo_output(NodeId::Server(peer), Message::Echo { send_time: now.0, padding })
 }
 

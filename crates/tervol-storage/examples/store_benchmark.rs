@@ -43,10 +43,13 @@ const WORKLOADS: [Workload; 5] = [
     Workload { name: "4k-open-rebuild", arrivals: Arrivals::PerSecond(5000), block_count: 1, has_rebuild: true },
 ];
 
-async fn copy_region(store: Store, region: u64, stamp: Lsn, payload: Payload) {
+async fn copy_region(store: Store, region: u64, stamp: Lsn, data: bytes::Bytes) {
     let first_block = region * BLOCKS_PER_REGION;
     let runs = vec![VersionRun { first_block, block_count: BLOCKS_PER_REGION as u32, stamp, has_data: true }];
-    store.merge_versions(LEARNER, BlockVersions { runs, payload }).await.expect("the merge succeeds");
+    store
+        .merge_versions(LEARNER, BlockVersions::new(runs, data, LineageId::default()))
+        .await
+        .expect("the merge succeeds");
     let scope = DigestScope::Content { regions: region..region + 1, watermark: Lsn(0) };
     store.compute_digest(LEARNER, scope).await.expect("the data matches its checksums");
 }
@@ -66,7 +69,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let (mut rng, mut data) = (SmallRng::seed_from_u64(1), vec![0; REGION_BYTES as usize]);
     rng.fill_bytes(&mut data);
-    let region_payload = Payload::new(data.into());
+    let region_data = bytes::Bytes::from(data);
     let (mut run, mut lsn) = (pin!(store.run()), Lsn(0));
     // The timers of tokio have a resolution of 1 ms, which is too coarse for open-loop arrivals.
     let timer = Arc::new(tokio::sync::Notify::new());
@@ -79,7 +82,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     });
 
     for workload in WORKLOADS.iter().filter(|workload| workload.name.contains(&name_filter)) {
-        let payload = Payload::new(region_payload.data.slice(..workload.block_count as usize * BLOCK_SIZE));
+        let data = region_data.slice(..workload.block_count as usize * BLOCK_SIZE);
         let (mut latencies, mut step_times) = (Histogram::<u64>::new(2)?, Histogram::<u64>::new(2)?);
         let (mut writes, mut copies) = (VecDeque::new(), FuturesUnordered::new());
         let (start_time, mut write_count, mut copy_count) = (Instant::now(), 0, 0);
@@ -96,7 +99,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 let slot_count = VOLUME_BYTES / BLOCK_BYTES / workload.block_count;
                 let first_block = rng.random_range(0..slot_count) * workload.block_count;
                 lsn = lsn.next();
-                let body = RecordBody::Write { first_block, payload: payload.clone() };
+                let payload = Payload::new(data.clone(), LineageId::default(), first_block * BLOCK_BYTES);
+                let body = RecordBody::Write { first_block, payload };
                 let record = Arc::new(Record { position: Position { epoch: Epoch(1), lsn }, body });
                 writes.push_back((store.append(GUEST, record), lsn, intended_time));
                 write_count += 1;
@@ -104,7 +108,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             while workload.has_rebuild && is_running && copies.len() < REBUILD_DEPTH {
                 copy_count += 1;
                 let region = copy_count % (4 * VOLUME_BYTES / REGION_BYTES);
-                copies.push(copy_region(store.clone(), region, Lsn(copy_count), region_payload.clone()));
+                copies.push(copy_region(store.clone(), region, Lsn(copy_count), region_data.clone()));
             }
             store.start_due_work(Timestamp(now - origin));
             if let Poll::Ready(error) = futures::poll!(&mut run) {

@@ -5,6 +5,7 @@ use minicbor::{Decode, Encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tervol_protocol::compute_checksum;
+use twox_hash::XxHash3_64;
 
 use crate::disk::{PAGE_SIZE, PooledBuffer, allocate_buffer};
 use crate::error::FormatError;
@@ -23,6 +24,11 @@ impl FormatVersion {
     pub const V6: Self = Self(6);
     /// A start writes both manifest copies before any other frame, so an older build refuses the whole directory.
     pub const CURRENT: Self = Self::V6;
+
+    /// A header stores the low 32 bits. A CRC would miss a torn WAL batch whose stale sectors hold data that ends in its own CRC.
+    pub fn hash_body(self, body: &[u8]) -> u64 {
+        if self < Self::V6 { compute_checksum(body).into() } else { XxHash3_64::oneshot(body) }
+    }
 }
 
 impl Default for FormatVersion {
@@ -59,7 +65,8 @@ impl FrameKey {
     pub fn write_header(&self, frame: &mut [u8]) {
         let (header, body) = frame.split_at_mut(HEADER_SIZE);
         let body_length = u32::try_from(body.len()).expect("a frame is smaller than 4 GiB");
-        let fields = [u32::from_le_bytes(self.magic), FormatVersion::CURRENT.0, body_length, compute_checksum(body)];
+        let body_checksum = FormatVersion::CURRENT.hash_body(body) as u32;
+        let fields = [u32::from_le_bytes(self.magic), FormatVersion::CURRENT.0, body_length, body_checksum];
         header[..16].copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
         let header_checksum = self.compute_header_checksum(header);
         header[16..].copy_from_slice(&header_checksum.to_le_bytes());
@@ -87,7 +94,7 @@ impl FrameKey {
     pub fn parse_frame<'a>(&self, bytes: &'a [u8]) -> Result<(FormatVersion, &'a [u8]), FormatError> {
         let header = self.parse_header(bytes)?;
         let body = bytes[HEADER_SIZE..].get(..header.body_size).ok_or(FormatError::Truncated)?;
-        compare_checksums(header.body_checksum, compute_checksum(body))?;
+        compare_checksums(header.body_checksum, header.version.hash_body(body) as u32)?;
         Ok((header.version, body))
     }
 
@@ -96,10 +103,10 @@ impl FrameKey {
         &self,
         bytes: &'a [u8],
         expected_checksum: FrameChecksum,
-    ) -> Result<&'a [u8], FormatError> {
-        let (_, body) = self.parse_frame(bytes)?;
-        expected_checksum.verify_checksum(FrameChecksum::from_body(body))?;
-        Ok(body)
+    ) -> Result<(FormatVersion, &'a [u8]), FormatError> {
+        let (version, body) = self.parse_frame(bytes)?;
+        expected_checksum.verify_checksum(FrameChecksum::from_hash(version.hash_body(body)))?;
+        Ok((version, body))
     }
 
     /// Returns an aligned frame with `body`, padded to whole pages.
@@ -155,25 +162,54 @@ pub(crate) fn get_padded_size(body_size: usize) -> usize {
     (HEADER_SIZE + body_size).next_multiple_of(PAGE_SIZE)
 }
 
+#[cfg(feature = "test-util")]
+thread_local! {
+    /// Lets the edits of a fuzzer reach the decoders. It cannot update the references to a frame.
+    pub static ARE_STALE_FRAMES_ACCEPTED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Returns the checksum that the header of a frame with `body` has.
+#[cfg(feature = "test-util")]
+pub fn compute_body_checksum(format_version: u32, body: &[u8]) -> u32 {
+    FormatVersion(format_version).hash_body(body) as u32
+}
+
 /// What a reference to a frame stores about its body. An earlier frame at the same location has the same salt, so only
 /// this detects a dropped or late write. The default is unknown, and matches every body.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize, Encode, Decode)]
 #[cbor(transparent)]
-pub(crate) struct FrameChecksum(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 4]);
+pub(crate) struct FrameChecksum(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 8]);
 
 impl FrameChecksum {
-    pub const UNKNOWN: Self = Self([0; 4]);
+    pub const UNKNOWN: Self = Self([0; 8]);
 
     pub fn from_body(body: &[u8]) -> Self {
-        Self(compute_checksum(body).max(1).to_le_bytes())
+        Self::from_hash(FormatVersion::CURRENT.hash_body(body))
+    }
+
+    /// Converts the checksum that a reference of version 5 stores.
+    pub fn from_crc(crc: [u8; 4]) -> Self {
+        Self(u64::from(u32::from_le_bytes(crc)).to_le_bytes())
+    }
+
+    fn from_hash(hash: u64) -> Self {
+        Self(hash.max(1).to_le_bytes())
     }
 
     /// Returns the checksum of a sequence of frames: those of `self`, then the valid one at the start of `bytes`.
     pub fn append_frame(self, bytes: &[u8]) -> Self {
-        Self::from_body(&[&self.0, &bytes[12..16]].concat())
+        let [_, version, body_size] = std::array::from_fn(|index| u32::from_le_bytes(bytes.as_chunks().0[index]));
+        if FormatVersion(version) < FormatVersion::V6 {
+            return Self::from_hash(compute_checksum(&[&self.0[..4], &bytes[12..16]].concat()).into());
+        }
+        Self::from_body([self.0, Self::from_body(&bytes[HEADER_SIZE..][..body_size as usize]).0].as_flattened())
     }
 
     pub fn verify_checksum(self, actual: Self) -> Result<(), FormatError> {
+        #[cfg(feature = "test-util")]
+        if ARE_STALE_FRAMES_ACCEPTED.get() {
+            return Ok(());
+        }
         if self == Self::UNKNOWN || self == actual { Ok(()) } else { Err(FormatError::Stale) }
     }
 }

@@ -11,7 +11,7 @@
 //! | `recovery` | `LoadedStore` | Formatting, and the start from checkpoints and the WAL |
 //! | `engine` | `Engine` | Builds the components below, and runs their periodic tasks |
 //! | `migration` | | Decodes and converts the formats of earlier releases |
-//! | `maintenance` | `MapLimiter`, `MetadataScrubber` | Memory limits and scrubs of the block maps |
+//! | `maintenance` | `MapLimiter`, `MetadataScrubber`, `ChecksumConverter` | Memory limits and scrubs of the block maps; checksums of earlier formats |
 //! | `clone` | `Cloner`, `Pruner` | Sharing, flattening and pruning |
 //! | `lifecycle` | `Lifecycle` | Creation, quarantine and deletion of replicas |
 //! | `reclamation` | `SpaceMeter`, `Reclaimer`, `Compactor` | Dead space |
@@ -65,6 +65,8 @@ mod write;
 pub use disk::*;
 pub use error::*;
 pub use file_name::FileName;
+#[cfg(feature = "test-util")]
+pub use frame::{ARE_STALE_FRAMES_ACCEPTED, compute_body_checksum};
 pub use io::DiskLimits;
 pub use manifest::ScrubPosition;
 pub use options::StoreOptions;

@@ -20,7 +20,7 @@ pub struct StoreOptions {
     pub wal_bytes: u64,
     /// The disk counts as full when its free and reclaimable space is less than the WAL size plus this margin.
     pub reserve_margin_bytes: u64,
-    /// Capacity of the table page cache. A full region takes 6 KiB, and more with snapshots.
+    /// Capacity of the table page cache. A full region takes 10 KiB, and more with snapshots.
     pub cache_bytes: usize,
     /// Memory of the block maps: their summaries, the resident groups with their deltas, and the available slots.
     pub map_bytes: usize,

@@ -52,7 +52,7 @@ async fn measure_phase(network: &mut Network, peer: NodeId, streams: &[Stream]) 
     for (index, &(lane, size_bytes, depth)) in streams.iter().enumerate() {
         let mut data = vec![0; size_bytes];
         rand::rng().fill_bytes(&mut data);
-        let message = build_message(index, Payload::new(data.into()));
+        let message = build_message(index, Payload::new(data.into(), Default::default(), 0));
         (0..depth).for_each(|_| network.send(peer, lane, message.clone()));
         states.push((message, vec![start; depth], Vec::new()));
     }

@@ -63,7 +63,7 @@ async fn run_until<const N: usize>(mut nodes: [&mut TestNode; N], is_done: impl 
 
 fn build_chunk(sequence: u64, size_bytes: usize) -> Message {
     let data: Vec<u8> = (0..size_bytes).map(|index| (index as u64 % 251 + sequence) as u8).collect();
-    let versions = BlockVersions { runs: vec![], payload: Payload::new(data.into()) };
+    let versions = BlockVersions { runs: vec![], payload: Payload::new(data.into(), Default::default(), 0) };
     let body = PrimaryMessage::BaseChunk { sequence, versions, flow: Default::default() };
     Message::Primary(Fenced { volume_id: VolumeId(1), replica_id: ReplicaId(2), session: Session::default(), body })
 }

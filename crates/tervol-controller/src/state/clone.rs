@@ -148,6 +148,7 @@ impl Transaction<'_> {
             return None;
         }
 
+        let lineage_id = source.config.lineage_id;
         let mut ancestor_ids = source.config.ancestor_ids.clone();
         ancestor_ids.extend(source.config.origin.filter(|_| sharing.keeps_image()).map(|origin| origin.snapshot_id));
         ancestor_ids.truncate(MAX_ANCESTOR_COUNT);
@@ -157,6 +158,7 @@ impl Transaction<'_> {
 
         record.config.origin = Some(*origin);
         record.config.sharing = *sharing;
+        record.config.lineage_id = lineage_id;
         record.config.ancestor_ids = ancestor_ids;
         // As a former member, an absent server gets the replacement delay to return and clone its own replica.
         for member in record.config.members.split_off(*member_count) {

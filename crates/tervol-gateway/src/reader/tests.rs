@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use tervol_protocol::{
-    BLOCK_BYTES, BLOCK_SIZE, ClusterId, DEFAULT_FAILURE_TIMEOUT, Member, OperationOutput, Payload, ReplicaId,
-    ReplicaLocation, ServerId, VolumeConfig, VolumeId,
+    BLOCK_BYTES, BLOCK_SIZE, ClusterId, DEFAULT_FAILURE_TIMEOUT, LineageId, Member, OperationOutput, Payload,
+    ReplicaId, ReplicaLocation, ServerId, VolumeConfig, VolumeId,
 };
 
 use super::*;
@@ -32,7 +32,7 @@ fn answer_read(reader: &mut SnapshotReader, seconds: u64, is_damaged: bool, outp
     let tag = ReaderTag { reader_id: 1, sequence: reader.last_sequence, attempt: reader.attempt };
     let result = match is_damaged {
         true => Err(OperationError::Unreadable),
-        false => Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into()))),
+        false => Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into(), LineageId(1), 0))),
     };
     reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result: Some(result) }, outputs);
     reader.send_due_confirmation(now, &CommonState::new(Default::default()), outputs);
@@ -108,7 +108,7 @@ fn hold_result_until_a_confirmation_that_follows_its_start() {
         reader.send_due_reads(now, &mut outputs);
         reader.send_due_confirmation(now, &common, &mut outputs);
         let tag = ReaderTag { reader_id: 1, sequence, attempt: 0 };
-        let result = Some(Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into()))));
+        let result = Some(Ok(OperationOutput::Blocks(Payload::new(vec![1; BLOCK_SIZE].into(), LineageId(1), 0))));
         reader.handle_reply(now, ReaderReply { volume_id: VolumeId(1), tag, result }, &mut outputs);
     }
     for (request_id, expected_count) in [(2, 0), (1, 1), (1, 1), (2, 2)] {

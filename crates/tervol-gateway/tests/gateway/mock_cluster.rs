@@ -155,7 +155,11 @@ impl MockCluster {
             Operation::Read { offset, length } => {
                 let blocks = get_blocks(offset, length, MAX_TRANSFER_BYTES);
                 let data: Vec<&[u8]> = blocks.map(|index| self.get_block(index)).collect();
-                return Ok(OperationOutput::Blocks(Payload::new(data.concat().into())));
+                return Ok(OperationOutput::Blocks(Payload::new(
+                    data.concat().into(),
+                    self.config.lineage_id,
+                    offset - offset % BLOCK_BYTES,
+                )));
             }
             Operation::GetAllocation { offset, length } | Operation::GetChanges { offset, length, .. } => {
                 let blocks = get_blocks(offset, length, MAX_RANGE_BYTES);
@@ -163,7 +167,9 @@ impl MockCluster {
                     blocks.map(|index| AllocationRun { block_count: 1, has_data: self.blocks.contains_key(&index) });
                 return Ok(OperationOutput::Allocation(runs.collect()));
             }
-            Operation::Write { payload, .. } if !payload.is_valid() => return Err(OperationError::ChecksumMismatch),
+            Operation::Write { offset, payload } if !payload.is_valid(self.config.lineage_id, offset) => {
+                return Err(OperationError::ChecksumMismatch);
+            }
             Operation::Write { offset, payload } => {
                 get_blocks(offset, payload.data.len() as u64, MAX_TRANSFER_BYTES);
                 self.write_bytes(offset, &payload.data);

@@ -181,7 +181,10 @@ fn corrupt_read_is_retried_and_never_returned() {
             alter_result(&mut scenario, |result| {
                 let Ok(OperationOutput::Blocks(payload)) = result else { panic!("unexpected result={result:?}") };
                 match index {
-                    0 => *payload = Payload::new(vec![0; 8].into()),
+                    0 => *payload = Payload::new(vec![0; 8].into(), LineageId(1), 0),
+                    // An intact block from another offset, and one of another volume.
+                    1 => *payload = Payload::new(vec![1; 4096].into(), LineageId(1), 4096),
+                    2 => *payload = Payload::new(vec![1; 4096].into(), LineageId(2), 0),
                     _ => payload.data = vec![1; 4096].into(),
                 }
             });

@@ -90,6 +90,10 @@ impl Frontend {
                         sequence,
                         Err(OperationError::InvalidRange { offset, length }),
                     ),
+                    (_, Operation::Write { offset, payload }) if !payload.is_valid(local.get_lineage_id(), offset) => {
+                        context.server.counters.corrupt_payloads += 1;
+                        stream.complete_operation(context, sequence, Err(OperationError::ChecksumMismatch))
+                    }
                     (_, Operation::Write { offset, payload }) => {
                         self.writes.push_write(local, context, sequence, offset, payload)
                     }
@@ -185,7 +189,6 @@ pub(crate) fn validate_operation(operation: &Operation, size_bytes: u64) -> Resu
         {
             Err(OperationError::InvalidRange { offset, length })
         }
-        Operation::Write { payload, .. } if !payload.is_valid() => Err(OperationError::ChecksumMismatch),
         _ => Ok(()),
     }
 }

@@ -22,8 +22,8 @@ mod writes;
 
 use tervol_protocol::mutation::{self, Mutation};
 use tervol_protocol::{
-    ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn, PrimaryMessage,
-    RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
+    ChecksumPhase, ControlRequest, Digest, EvictionCause, Fenced, FollowerMessage, GuestReplyBody, Lane, Lsn,
+    PrimaryMessage, RecordBody, ReplicaId, ServerId, Session, SessionEndReason, SessionId, Timestamp, VolumeReport,
 };
 
 use self::frontend::Frontend;
@@ -139,6 +139,10 @@ impl Primary {
         {
             local.log.sequence_record(context, epoch, body);
         }
+        if local.log.compute_state(epoch_start_lsn).checksum_phase == ChecksumPhase::Migrated {
+            let phase = ChecksumPhase::Converting { last_crc_lsn: epoch_start_lsn };
+            local.log.sequence_record(context, epoch, RecordBody::SetChecksumPhase(phase));
+        }
         primary.apply_config(local, context);
         primary
     }
@@ -202,7 +206,7 @@ impl Primary {
 
     pub fn handle_follower_message(
         &mut self,
-        local: &LocalState,
+        local: &mut LocalState,
         context: &mut Context,
         source: ServerId,
         message: Fenced<FollowerMessage>,
@@ -227,7 +231,12 @@ impl Primary {
                     prover.record_steps(message.replica_id, acknowledgment.digest_step_count);
                 }
             }
-            (FollowerMessage::Gap { round, last_lsn }, _) => peer.link.handle_gap(context, round, last_lsn),
+            (FollowerMessage::Gap { round, last_lsn }, _) => {
+                let is_resent = peer.link.handle_gap(context, round, last_lsn);
+                if is_resent {
+                    verify_resent_record(local, context, peer.link.sent_lsn);
+                }
+            }
             (FollowerMessage::Digest { lsn, digest }, _) => self.record_digest(message.replica_id, lsn, digest),
             (FollowerMessage::BaseProgress { session, progress }, _) => {
                 if let Some(rebuild) = self.find_rebuild(session) {
@@ -235,7 +244,7 @@ impl Primary {
                 }
             }
             (FollowerMessage::HedgedBlocks { read_id, applied_lsn, payload }, None) => {
-                self.frontend.reads.handle_hedged_blocks(context.server, read_id, applied_lsn, payload);
+                self.frontend.reads.handle_hedged_blocks(local, context.server, read_id, applied_lsn, payload);
             }
             (body, Some(rebuild)) => rebuild.handle_message(context, &mut peer.link, backup, body),
             (FollowerMessage::RebuildRequired, None) if peer.link.state == LinkState::Starting => peer.link.detach(),
@@ -512,6 +521,16 @@ impl Primary {
             throttle: self.throttle_monitor.get_throttle(),
             rebuilds: self.peers.iter().filter_map(get_rebuild_report).collect(),
         }
+    }
+}
+
+/// A follower answers a corrupt record with a gap. If the copy after `previous_lsn` in this replica's memory is the corrupt one,
+/// no retransmission can succeed, and the WAL may hold it too.
+fn verify_resent_record(local: &mut LocalState, context: &mut Context, previous_lsn: Lsn) {
+    let record = local.log.iter_records(previous_lsn, local.log.get_last_lsn()).next();
+    if record.is_some_and(|record| !record.has_valid_checksums(local.get_lineage_id())) {
+        context.server.counters.corrupt_payloads += 1;
+        local.mark_suspect(context);
     }
 }
 

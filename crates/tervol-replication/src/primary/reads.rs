@@ -205,11 +205,22 @@ impl ReadQueue {
     }
 
     /// The blocks replace the local result, so they too wait for the confirmation of the epoch.
-    pub fn handle_hedged_blocks(&mut self, server: &mut ServerState, read_id: u64, applied_lsn: Lsn, payload: Payload) {
+    pub fn handle_hedged_blocks(
+        &mut self,
+        local: &LocalState,
+        server: &mut ServerState,
+        read_id: u64,
+        applied_lsn: Lsn,
+        payload: Payload,
+    ) {
         let deferred_index = self.deferred.iter().position(|read| read.id == read_id);
         let read = deferred_index.map(|index| &self.deferred[index]).or(self.started.get(&read_id));
         let read = read.filter(|read| read.get_data_bytes() == payload.data.len() as u64);
         let Some(hedge_time) = read.and_then(|read| read.hedge_time) else { return };
+        if read.is_some_and(|read| !payload.is_valid(local.get_lineage_id(), read.blocks.start * BLOCK_BYTES)) {
+            server.counters.corrupt_payloads += 1;
+            return;
+        }
         server.counters.hedged_read_wins += 1;
         self.hedge_policy.record_latency(server.now - hedge_time);
         self.hedge_policy.earn_credit(payload.data.len() as u64);

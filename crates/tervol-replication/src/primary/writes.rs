@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use tervol_protocol::{
-    BLOCK_BYTES, BLOCK_SIZE, BLOCKS_PER_REGION, Lsn, OperationError, OperationOutput, Payload, Position, Record,
-    RecordBody, get_region_blocks,
+    BLOCK_BYTES, BLOCK_SIZE, BLOCKS_PER_REGION, LineageId, Lsn, OperationError, OperationOutput, Payload, Position,
+    Record, RecordBody, get_region_blocks,
 };
 
 use super::reads::DamageRetry;
@@ -58,7 +58,7 @@ enum EdgeContent {
     Damaged(DamageRetry),
     Unreadable,
     /// The newest sequenced version; every new record updates it.
-    Known(Bytes),
+    Known(Payload),
 }
 
 struct EdgeBlock {
@@ -79,10 +79,13 @@ pub(super) struct WriteQueue {
 }
 
 /// Returns the content that `record` gives `block`, which it must overlap.
-fn get_block_content(record: &Record, block: u64) -> Bytes {
+fn get_block_content(record: &Record, block: u64, lineage_id: LineageId) -> Payload {
     match &record.body {
-        RecordBody::Write { first_block, payload } => payload.get_block((block - first_block) as usize),
-        RecordBody::Trim { .. } => Bytes::from_static(&ZERO_BLOCK),
+        RecordBody::Write { first_block, payload } => {
+            let index = (block - first_block) as usize;
+            Payload { data: payload.get_block(index), checksums: vec![payload.checksums[index]] }
+        }
+        RecordBody::Trim { .. } => Payload::new(Bytes::from_static(&ZERO_BLOCK), lineage_id, block * BLOCK_BYTES),
         // A rollback fences the stream, and the next one opens only once the rollback is applied.
         body => unreachable!("a partial write of block={block} follows the unapplied record body={body:?}"),
     }
@@ -119,7 +122,11 @@ impl WriteQueue {
         } else {
             Change::Write {
                 offset,
-                payload: Payload::new(Bytes::from_static(&ZERO_BLOCK[..length as usize])),
+                payload: Payload::new(
+                    Bytes::from_static(&ZERO_BLOCK[..length as usize]),
+                    local.get_lineage_id(),
+                    offset,
+                ),
                 is_trim: true,
             }
         };
@@ -150,7 +157,7 @@ impl WriteQueue {
             && read_id == finished_read_id
         {
             edge.content = match output {
-                JobOutput::Blocks(payload) => EdgeContent::Known(payload.data),
+                JobOutput::Blocks(payload) => EdgeContent::Known(payload),
                 _ => {
                     DamageRetry::schedule(retry, server, &output).map_or(EdgeContent::Unreadable, EdgeContent::Damaged)
                 }
@@ -194,7 +201,7 @@ impl WriteQueue {
         let Change::Write { offset, payload, is_trim: true } = change else { return false };
         let start = (offset % BLOCK_BYTES) as usize;
         let edge = self.edge_blocks.get(&(offset / BLOCK_BYTES));
-        matches!(edge.map(|edge| &edge.content), Some(EdgeContent::Known(data)) if data[start..].starts_with(&payload.data))
+        matches!(edge.map(|edge| &edge.content), Some(EdgeContent::Known(block)) if block.data[start..].starts_with(&payload.data))
     }
 
     /// Returns whether the next record has a payload.
@@ -217,7 +224,7 @@ impl WriteQueue {
             // The empty record orders the reply after the records that made those bytes zero.
             _ if self.is_redundant_trim(&change) => Ok(RecordBody::Trim { blocks: Vec::new() }),
             Change::Write { .. } if is_disk_full => Err(OperationError::NoSpace),
-            Change::Write { offset, payload, .. } => self.expand_write(offset, payload),
+            Change::Write { offset, payload, .. } => self.expand_write(local.get_lineage_id(), offset, payload),
             Change::Trim(blocks) => Ok(RecordBody::Trim { blocks: clip_trim(local, context, blocks) }),
         };
         for block in edge_blocks {
@@ -230,35 +237,52 @@ impl WriteQueue {
         match body {
             Ok(body) => {
                 let lsn = local.log.sequence_record(context, stream.id.epoch, body);
-                self.update_edge_blocks(local.log.get_record(lsn));
+                self.update_edge_blocks(local.log.get_record(lsn), local.get_lineage_id());
                 stream.record_admission(context, sequence);
                 self.sequenced.push_back((sequence, lsn));
             }
-            Err(error) => stream.complete_operation(context, sequence, Err(error)),
+            Err(error) => {
+                context.server.counters.corrupt_payloads += u64::from(error == OperationError::ChecksumMismatch);
+                stream.complete_operation(context, sequence, Err(error))
+            }
         }
     }
 
-    fn expand_write(&self, offset: u64, payload: Payload) -> Result<RecordBody, OperationError> {
+    fn expand_write(&self, lineage_id: LineageId, offset: u64, payload: Payload) -> Result<RecordBody, OperationError> {
         let first_block = offset / BLOCK_BYTES;
         let end_offset = offset + payload.data.len() as u64;
         if is_aligned(offset, end_offset) {
             return Ok(RecordBody::Write { first_block, payload });
         }
-        let get_edge = |offset: u64| match self.edge_blocks.get(&(offset / BLOCK_BYTES)).map(|edge| &edge.content) {
-            _ if offset.is_multiple_of(BLOCK_BYTES) => Ok((&[][..], &[][..])),
-            Some(EdgeContent::Known(data)) => Ok(data.split_at((offset % BLOCK_BYTES) as usize)),
+        let find_edge = |offset: u64| match self.edge_blocks.get(&(offset / BLOCK_BYTES)).map(|edge| &edge.content) {
+            _ if offset.is_multiple_of(BLOCK_BYTES) => Ok(None),
+            Some(EdgeContent::Known(block)) => Ok(Some(block)),
             _ => Err(OperationError::Unreadable),
         };
-        let parts = [get_edge(offset)?.0, &payload.data, get_edge(end_offset)?.1];
-        let mut data = BytesMut::with_capacity(parts.iter().map(|part| part.len()).sum());
-        parts.iter().for_each(|part| data.extend_from_slice(part));
-        Ok(RecordBody::Write { first_block, payload: Payload::new(data.freeze()) })
+        let (first_edge, last_edge) = (find_edge(offset)?, find_edge(end_offset)?);
+        let prefix = first_edge.map_or(&[][..], |block| &block.data[..(offset % BLOCK_BYTES) as usize]);
+        let suffix = last_edge.map_or(&[][..], |block| &block.data[(end_offset % BLOCK_BYTES) as usize..]);
+        let expanded =
+            Payload::new([prefix, &payload.data, suffix].concat().into(), lineage_id, first_block * BLOCK_BYTES);
+
+        // The copy and its inputs are verified after the new checksums exist, so that no byte is unprotected at any time.
+        let is_edge_valid = |edge: Option<&Payload>, offset: u64| {
+            edge.is_none_or(|block| block.is_valid(lineage_id, offset - offset % BLOCK_BYTES))
+        };
+        let middle = expanded.data.strip_prefix(prefix).and_then(|data| data.strip_suffix(suffix));
+        let is_intact = middle == Some(&payload.data)
+            && payload.is_valid(lineage_id, offset)
+            && is_edge_valid(first_edge, offset)
+            && is_edge_valid(last_edge, end_offset);
+        is_intact
+            .then_some(RecordBody::Write { first_block, payload: expanded })
+            .ok_or(OperationError::ChecksumMismatch)
     }
 
-    fn update_edge_blocks(&mut self, record: &Record) {
+    fn update_edge_blocks(&mut self, record: &Record, lineage_id: LineageId) {
         let mut update_range = |blocks: Range<u64>| {
             for (&block, edge) in self.edge_blocks.range_mut(blocks) {
-                edge.content = EdgeContent::Known(get_block_content(record, block));
+                edge.content = EdgeContent::Known(get_block_content(record, block, lineage_id));
             }
         };
         match &record.body {
@@ -287,7 +311,7 @@ fn load_edge_block(
 ) -> EdgeContent {
     let blocks = block..block + 1;
     if let Some(record) = local.log.iter_unapplied().rfind(|record| record.overlaps_blocks(&blocks)) {
-        return EdgeContent::Known(get_block_content(record, block));
+        return EdgeContent::Known(get_block_content(record, block, local.get_lineage_id()));
     }
     *read_count += 1;
     let tag = JobTag::PartialWriteRead { epoch: local.header.sealed_epoch, block, read_id: *read_count };
@@ -319,4 +343,32 @@ fn clip_trim(local: &LocalState, context: &Context, blocks: Range<u64>) -> Vec<R
         }
     }
     ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expand_a_partial_write_only_from_intact_inputs() {
+        let lineage_id = LineageId(3);
+        for corrupt_input in [None, Some(0), Some(1), Some(2)] {
+            let mut inputs = [(1, BLOCK_SIZE, 4096), (2, 200, 8092), (3, BLOCK_SIZE, 8192)]
+                .map(|(byte, length, offset)| Payload::new(vec![byte; length].into(), lineage_id, offset));
+            if let Some(input) = corrupt_input.map(|index: usize| &mut inputs[index]) {
+                input.data = [&input.data[..150], &[9], &input.data[151..]].concat().into();
+            }
+            let [first_edge, payload, last_edge] = inputs;
+            let create_edge = |block| EdgeBlock { content: EdgeContent::Known(block), reference_count: 1 };
+            let edge_blocks = [(1, create_edge(first_edge)), (2, create_edge(last_edge))].into();
+            let result = WriteQueue { edge_blocks, ..WriteQueue::default() }.expand_write(lineage_id, 8092, payload);
+
+            let data = [vec![1; 3996], vec![2; 200], vec![3; 3996]].concat().into();
+            let expected = match corrupt_input {
+                None => Ok(RecordBody::Write { first_block: 1, payload: Payload::new(data, lineage_id, 4096) }),
+                Some(_) => Err(OperationError::ChecksumMismatch),
+            };
+            assert!(result == expected, "corrupt_input={corrupt_input:?}");
+        }
+    }
 }

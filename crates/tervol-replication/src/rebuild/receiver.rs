@@ -48,7 +48,9 @@ impl BaseReceiver {
         versions: BlockVersions,
         flow: ChunkFlow,
     ) {
-        let Some(next_sequence) = sequence.checked_add(1).filter(|_| versions::is_valid(&versions)) else { return };
+        let Some(next_sequence) = sequence.checked_add(1).filter(|_| versions.is_valid(local.get_lineage_id())) else {
+            return;
+        };
         let byte_count = versions::get_size_bytes(&versions);
         // The server needs the rest of its reserve to free space. The sender times out, as after a lost chunk.
         if versions.runs.iter().any(|run| run.has_data) && !context.server.reserve.admit_chunk(byte_count) {

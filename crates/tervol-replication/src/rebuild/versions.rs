@@ -1,12 +1,6 @@
-//! Checks and divides sets of block versions.
+//! Divides and joins sets of block versions.
 
 use tervol_protocol::{BLOCK_SIZE, BLOCKS_PER_REGION, BlockVersions, Lsn, Payload, VersionRun};
-
-/// Returns whether the payload matches the runs and its checksums.
-pub(crate) fn is_valid(versions: &BlockVersions) -> bool {
-    let data_block_count: usize = versions.runs.iter().map(count_data_blocks).sum();
-    versions.payload.data.len() == data_block_count * BLOCK_SIZE && versions.payload.is_valid()
-}
 
 fn count_data_blocks(run: &VersionRun) -> usize {
     if run.has_data { run.block_count as usize } else { 0 }

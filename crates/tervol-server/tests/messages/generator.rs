@@ -109,10 +109,12 @@ impl<'a> Generator<'a> {
         (0..self.choose_index(4)).map(|_| generate_item(self)).collect()
     }
 
-    fn generate_payload(&mut self, block_count: u64) -> Payload {
+    fn generate_payload(&mut self, offset: u64, block_count: u64) -> Payload {
         let length = self.choose_near(block_count.saturating_mul(BLOCK_BYTES)).min(3 * BLOCK_BYTES);
-        let mut payload = Payload::new(vec![7; length as usize].into());
-        payload.checksums.resize(self.choose_near(payload.get_block_count()).min(300) as usize, 0);
+        let mut payload = Payload::new(vec![7; length as usize].into(), LineageId(VOLUME_ID.0), offset);
+        payload
+            .checksums
+            .resize(self.choose_near(payload.get_block_count()).min(300) as usize, BlockChecksum::default());
         payload
     }
 
@@ -124,12 +126,21 @@ impl<'a> Generator<'a> {
             has_data: generator.choose_flag(),
         });
         let block_count = runs.iter().filter(|run| run.has_data).map(|run| u64::from(run.block_count)).sum();
-        BlockVersions { runs, payload: self.generate_payload(block_count) }
+        let Payload { data, checksums } = self.generate_payload(0, block_count);
+        let mut versions = BlockVersions::new(runs, data, LineageId(VOLUME_ID.0));
+        versions.payload.checksums.resize(checksums.len(), BlockChecksum::default());
+        versions
     }
 
     fn generate_record(&mut self, lsn: u64) -> Arc<Record> {
         let body = match self.choose_index(13) {
-            0..3 => RecordBody::Write { first_block: self.choose_block(), payload: self.generate_payload(2) },
+            0..3 => {
+                let first_block = self.choose_block();
+                RecordBody::Write {
+                    first_block,
+                    payload: self.generate_payload(first_block.wrapping_mul(BLOCK_BYTES), 2),
+                }
+            }
             3 => RecordBody::Trim { blocks: self.generate_list(Self::choose_blocks) },
             4 => RecordBody::Attach { generation: AttachmentGeneration(self.choose_near(1)) },
             5 => RecordBody::EpochStart,
@@ -184,7 +195,11 @@ impl<'a> Generator<'a> {
             },
             6 => PrimaryMessage::StartRebuild(StartRebuild {
                 base: self.choose_position(),
-                state: VolumeState { size_bytes: self.choose_near(MAX_VOLUME_BYTES), ..VolumeState::default() },
+                state: VolumeState {
+                    size_bytes: self.choose_near(MAX_VOLUME_BYTES),
+                    lineage_id: LineageId(VOLUME_ID.0),
+                    ..VolumeState::default()
+                },
                 history: vec![self.choose_position()],
                 is_base_current: self.choose_flag(),
                 recopy_regions: self.choose_flag().then(|| self.choose_regions()),
@@ -262,7 +277,7 @@ impl<'a> Generator<'a> {
             _ if self.choose_flag() => FollowerMessage::HedgedBlocks {
                 read_id: self.choose_below(4),
                 applied_lsn: self.choose_lsn(),
-                payload: self.generate_payload(1),
+                payload: self.generate_payload(0, 1),
             },
             _ => FollowerMessage::RebuildCompleted,
         }
@@ -283,7 +298,7 @@ impl<'a> Generator<'a> {
                     2 | 3 => Operation::Read { offset, length },
                     4 => Operation::Trim { offset, length },
                     5 => Operation::GetAllocation { offset, length },
-                    _ => Operation::Write { offset, payload: self.generate_payload(1) },
+                    _ => Operation::Write { offset, payload: self.generate_payload(offset, 1) },
                 };
                 self.request_count += 1;
                 GuestRequestBody::Operation { sequence: self.choose_near(self.request_count), operation }

@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use tervol_storage::*;
 
 /// The bytes that are kept of each table page. The rest must be padding.
-const PACKED_PAGE_SIZE: usize = 256;
+const PACKED_PAGE_SIZE: usize = 512;
 /// The packed pages of one replica.
 const TABLE_BYTES: u64 = 1 << 34;
 

@@ -30,7 +30,7 @@ pub async fn measure_full_server(
     let (block_count, mut watermarks) = (region_count * BLOCKS_PER_REGION, Vec::new());
     let fill_store = async |store: &Store| {
         let (mut writer, start_time) = (Writer::new(store, REPLICA_COUNT), Instant::now());
-        writer.region_payload = Payload::new(vec![0; BLOCK_SIZE].into());
+        writer.region_data = vec![0; BLOCK_SIZE].into();
         let create_write = |writer: &Writer, index| {
             let region = u128::from(index / REPLICA_COUNT) * REGION_MULTIPLIER % u128::from(region_count);
             writer.create_write(region as u64 * BLOCKS_PER_REGION, 1)

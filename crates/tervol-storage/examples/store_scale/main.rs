@@ -76,7 +76,7 @@ struct Writer<'a> {
     store: &'a Store,
     /// One LSN per replica.
     lsns: Vec<Lsn>,
-    region_payload: Payload,
+    region_data: bytes::Bytes,
 }
 
 impl<'a> Writer<'a> {
@@ -86,13 +86,12 @@ impl<'a> Writer<'a> {
         }
         let mut data = vec![0; REGION_BYTES as usize];
         rand::rng().fill_bytes(&mut data);
-        Self { store, lsns: vec![Lsn(0); replica_count as usize], region_payload: Payload::new(data.into()) }
+        Self { store, lsns: vec![Lsn(0); replica_count as usize], region_data: data.into() }
     }
 
     fn create_write(&self, first_block: u64, block_count: usize) -> RecordBody {
-        let Payload { data, checksums } = &self.region_payload;
-        let payload =
-            Payload { data: data.slice(..block_count * BLOCK_SIZE), checksums: checksums[..block_count].into() };
+        let data = self.region_data.slice(..block_count * BLOCK_SIZE);
+        let payload = Payload::new(data, LineageId::default(), first_block * BLOCK_BYTES);
         RecordBody::Write { first_block, payload }
     }
 

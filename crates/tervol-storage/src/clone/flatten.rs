@@ -37,7 +37,7 @@ impl Cloner {
         Ok(())
     }
 
-    async fn flatten_region(&self, replica: &Rc<DiskReplica>, region: Region) -> Result<(), ReadError> {
+    pub async fn flatten_region(&self, replica: &Rc<DiskReplica>, region: Region) -> Result<(), ReadError> {
         // A merge skips the blocks whose table page it cannot read, so only a second read shows that none is left.
         loop {
             let view = View::capture(&self.reader, replica, get_blocks(region), false);

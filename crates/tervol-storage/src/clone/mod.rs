@@ -71,6 +71,8 @@ impl Cloner {
         origin: SnapshotRef,
     ) -> Result<ReplicaMetadata, ReadError> {
         let snapshot_id = origin.get_content_id();
+        let VolumeState { lineage_id, checksum_phase, .. } =
+            source.read_state(|state| state.metadata.volume_state.clone());
         let (snapshot, source) =
             self.share_snapshot(source, snapshot_id).ok_or(ReadError::UnknownSnapshot { snapshot_id })?;
         let image = origin.is_image().then_some(Snapshot { id: origin, ..snapshot });
@@ -80,7 +82,13 @@ impl Cloner {
             header,
             coverage,
             applied: Position { lsn: snapshot.lsn, ..Position::default() },
-            volume_state: VolumeState { size_bytes: snapshot.size_bytes, catalog, ..VolumeState::default() },
+            volume_state: VolumeState {
+                size_bytes: snapshot.size_bytes,
+                catalog,
+                lineage_id,
+                checksum_phase: checksum_phase.get_clone_phase(),
+                ..VolumeState::default()
+            },
             source: Some(source),
             ..ReplicaMetadata::default()
         })
@@ -123,6 +131,7 @@ impl Cloner {
         self.replicas.change_replica(replica, |state| {
             state.metadata.source = Some(source);
             state.is_flattened = false;
+            state.restart_conversion();
         });
         self.replicas.link_clone(replica);
         Some(snapshot.lsn)

@@ -11,7 +11,7 @@ use crate::disk::DiskQueue;
 use crate::index::{GroupCache, IndexReader, IndexWriter};
 use crate::io::{HolePuncher, Io, OpenFiles, Throttle};
 use crate::lifecycle::Lifecycle;
-use crate::maintenance::{FrameRecoverer, MapLimiter, MetadataScrubber};
+use crate::maintenance::{ChecksumConverter, FrameRecoverer, MapLimiter, MetadataScrubber};
 use crate::manifest::{Manifest, ManifestWriter};
 use crate::map::MapBudget;
 use crate::merge::{TableMerger, VersionMerger};
@@ -45,6 +45,7 @@ pub(crate) struct Engine {
     pub lifecycle: Rc<Lifecycle>,
     pub cloner: Rc<Cloner>,
     pub pruner: Rc<Pruner>,
+    pub converter: Rc<ChecksumConverter>,
     pub map_limiter: Rc<MapLimiter>,
     pub scrubber: Rc<MetadataScrubber>,
     pub frame_recoverer: Rc<FrameRecoverer>,
@@ -73,6 +74,13 @@ impl Engine {
         let cloner = Cloner::new(&context, reader.clone(), log.clone(), checkpointer.clone(), version_merger.clone());
         let pruner =
             Pruner::new(&context, reader.clone(), manifest.clone(), checkpointer.clone(), table_merger.clone());
+        let converter = ChecksumConverter::new(
+            &context,
+            reader.clone(),
+            checkpointer.clone(),
+            table_merger.clone(),
+            cloner.clone(),
+        );
         let map_limiter = MapLimiter::new(&context, groups.clone(), log.clone(), checkpointer.clone());
         let scrubber = MetadataScrubber::new(
             &context,
@@ -99,6 +107,7 @@ impl Engine {
             lifecycle,
             cloner,
             pruner,
+            converter,
             map_limiter,
             scrubber,
             frame_recoverer,

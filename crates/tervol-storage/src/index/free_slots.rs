@@ -23,7 +23,7 @@ impl IndexReader {
         let body = self.read_frame_body(file, file.get_slot_key(section, frame), frame, IoClass::Guest).await;
         let body = body
             .inspect_err(|cause| tracing::warn!(file = %file.get_name(), section, %cause, "cannot read free slots"));
-        body.ok().and_then(|body| postcard::from_bytes(&body).ok()).unwrap_or_default()
+        body.ok().and_then(|(_, body)| postcard::from_bytes(&body).ok()).unwrap_or_default()
     }
 
     /// No slot may be reserved meanwhile without being used, so only the task that punches holes calls this.

@@ -54,10 +54,10 @@ impl GroupCache {
         let is_small = history.frame.is_none_or(|frame| frame.length <= MAX_INLINE_FRAME_BYTES)
             && history.get_change_count() <= MAX_INLINE_CHANGE_COUNT;
         let content = if is_small {
-            history.compute_content(body.as_deref())
+            history.compute_content(body)
         } else {
             let history = history.clone();
-            self.io.compute(move || history.compute_content(body.as_deref())).await
+            self.io.compute(move || history.compute_content(body)).await
         };
         content.ok_or(FormatError::Malformed)
     }

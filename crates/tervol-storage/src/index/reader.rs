@@ -11,7 +11,7 @@ use super::format::{IndexFile, IndexItem};
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE};
 use crate::error::{FormatError, MAX_READ_ATTEMPT_COUNT};
-use crate::frame::{BodyDecoder, FrameChecksum, FrameKey, FrameLocation};
+use crate::frame::{BodyDecoder, FormatVersion, FrameChecksum, FrameKey, FrameLocation};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::replica::{DiskReplica, IndexExtent, PendingRecord, ReplicaState};
@@ -54,13 +54,14 @@ impl IndexReader {
         key: FrameKey,
         frame: FrameLocation,
         class: IoClass,
-    ) -> Result<Bytes, FormatError> {
+    ) -> Result<(FormatVersion, Bytes), FormatError> {
         let mut result = Err(FormatError::Unreadable);
         for _ in 0..MAX_READ_ATTEMPT_COUNT {
             let data = self.read_index_range(file, frame.offset..frame.get_end(), class).await;
-            result = data
-                .ok_or(FormatError::Unreadable)
-                .and_then(|data| Ok(data.slice_ref(key.parse_current_body(&data, frame.checksum)?)));
+            result = data.ok_or(FormatError::Unreadable).and_then(|data| {
+                let (version, body) = key.parse_current_body(&data, frame.checksum)?;
+                Ok((version, data.slice_ref(body)))
+            });
             if result.is_ok() {
                 break;
             }

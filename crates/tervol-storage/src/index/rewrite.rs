@@ -9,7 +9,7 @@ use super::format::IndexFile;
 use super::writer::IndexWriter;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_buffer};
 use crate::error::FormatError;
-use crate::frame::{FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
+use crate::frame::{FormatVersion, FrameChecksum, FrameKey, FrameLocation, HEADER_SIZE};
 use crate::geometry::MAX_BACKGROUND_PAGE_COUNT;
 use crate::io::{Io, IoClass};
 use crate::map::{BlockMap, END_GROUP, FrameReference, GroupHistory, GroupIndex, GroupSummary, LayerRegions};
@@ -18,7 +18,7 @@ use crate::space::{FreeSlots, Section, UsedUnits};
 
 /// The groups of one step have about this many bytes of frames and changes.
 const STEP_BYTES: u64 = 256 << 10;
-const ENCODED_CHANGE_BYTES: u64 = 16;
+const ENCODED_CHANGE_BYTES: u64 = 28;
 
 /// A block map as of the start of a checkpoint.
 pub(crate) struct IndexRewrite {
@@ -117,10 +117,10 @@ impl PackedWriter<'_> {
 }
 
 /// Returns the new body of a group's frame. `old_body` is that of `history.frame`.
-fn encode_group(history: &GroupHistory, old_body: Option<Bytes>) -> Result<Bytes, FormatError> {
+fn encode_group(history: &GroupHistory, old_body: Option<(FormatVersion, Bytes)>) -> Result<Bytes, FormatError> {
     match old_body {
-        Some(body) if history.get_change_count() == 0 => Ok(body),
-        body => Ok(history.compute_content(body.as_deref()).ok_or(FormatError::Malformed)?.encode().into()),
+        Some((FormatVersion::CURRENT, body)) if history.get_change_count() == 0 => Ok(body),
+        body => Ok(history.compute_content(body).ok_or(FormatError::Malformed)?.encode().into()),
     }
 }
 
@@ -195,7 +195,7 @@ impl IndexWriter {
                 let key = file.get_group_key(*index, frame);
                 let bytes = frame.offset.checked_sub(first_offset).and_then(|start| span.get(start as usize..));
                 body = match bytes.and_then(|bytes| key.parse_current_body(bytes, frame.checksum).ok()) {
-                    Some(body) => Ok(Some(span.slice_ref(body))),
+                    Some((version, body)) => Ok(Some((version, span.slice_ref(body)))),
                     None => self.index_reader.read_frame_body(file, key, frame, IoClass::Writeback).await.map(Some),
                 };
             }

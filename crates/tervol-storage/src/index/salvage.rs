@@ -18,7 +18,7 @@ impl IndexReader {
             offset = frame.get_end();
             first_index = index + 1;
             let body = self.read_frame_body(file, file.get_group_key(index, frame), frame, IoClass::Guest).await;
-            if let Some(content) = body.ok().and_then(|body| GroupContent::decode(&body)) {
+            if let Some(content) = body.ok().and_then(|(version, body)| GroupContent::decode(version, &body)) {
                 map.restore_group_frame(index, frame, &content);
             }
         }

@@ -23,7 +23,7 @@ use crate::space::FreedUnits;
 /// A frame is written once its items have about this size.
 const FRAME_BYTES: u64 = 256 << 10;
 const ELEMENTS_PER_ITEM: usize = 4096;
-const ENCODED_ELEMENT_BYTES: u64 = 20;
+const ENCODED_ELEMENT_BYTES: u64 = 32;
 
 /// What one checkpoint writes to the index file.
 pub(crate) struct IndexUpdate {

@@ -103,7 +103,7 @@ impl FrameRecoverer {
         if let Err(FormatError::Unreadable) = result {
             return self.record_failure(replica, index);
         }
-        let Some(content) = result.ok().and_then(|body| GroupContent::decode(&body)) else {
+        let Some(content) = result.ok().and_then(|(version, body)| GroupContent::decode(version, &body)) else {
             replica.modify_state(|state| state.map.replaced_frames.remove(&index));
             return;
         };

@@ -3,15 +3,18 @@
 //! A group is defined by its frame in the index file and its changes since then. Its content in memory is only a cache
 //! of the two, so it can be evicted at any time, and changed without being loaded.
 
+mod migration;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{END_REGION, Lsn};
 
 use super::region_map::RegionMap;
-use crate::frame::{FrameChecksum, FrameLocation};
+use crate::frame::{FormatVersion, FrameChecksum, FrameLocation};
 use crate::geometry::{END_ADDRESS, END_CHUNK, Extent, Region};
 use crate::table::{DataVersion, Tombstone, VersionSet};
 
@@ -55,8 +58,6 @@ pub(crate) struct RegionEntry {
     pub first_page: u32,
     /// Zero if the region is not in the table.
     pub page_count: u16,
-    /// Stored at the end of the frame of the group.
-    #[serde(skip)]
     pub page_checksum: FrameChecksum,
 }
 
@@ -239,18 +240,15 @@ impl GroupContent {
 
     /// Returns the body of a frame.
     pub fn encode(&self) -> Vec<u8> {
-        let checksums: Vec<_> = self.entries.iter().map(|(_, entry)| entry.page_checksum).collect();
-        postcard::to_stdvec(&(&self.entries, &self.deltas, checksums)).expect("encoding to memory succeeds")
+        postcard::to_stdvec(&(&self.entries, &self.deltas)).expect("encoding to memory succeeds")
     }
 
-    pub fn decode(body: &[u8]) -> Option<Self> {
-        let ((mut entries, deltas), suffix) =
-            postcard::take_from_bytes::<(RegionMap<RegionEntry>, RegionMap<Arc<VersionSet>>)>(body).ok()?;
-        // A rewrite copies the body of an unchanged group, so one of format version 1 can be in any frame.
-        if !suffix.is_empty() {
-            let checksums: Vec<FrameChecksum> = postcard::from_bytes(suffix).ok()?;
-            entries.iter_values_mut().zip(checksums).for_each(|(entry, checksum)| entry.page_checksum = checksum);
-        }
+    pub fn decode(version: FormatVersion, body: &[u8]) -> Option<Self> {
+        let (entries, deltas) = if version < FormatVersion::V6 {
+            migration::decode_group(body)?
+        } else {
+            postcard::from_bytes(body).ok()?
+        };
         let is_valid = entries.is_well_formed()
             && deltas.is_well_formed()
             && entries.iter().all(|(_, entry)| entry.home_chunk < END_CHUNK)
@@ -331,8 +329,9 @@ impl GroupHistory {
     }
 
     /// `body` is that of `self.frame`.
-    pub fn compute_content(&self, body: Option<&[u8]>) -> Option<GroupContent> {
-        let mut content = body.map_or_else(|| Some(GroupContent::default()), GroupContent::decode)?;
+    pub fn compute_content(&self, body: Option<(FormatVersion, Bytes)>) -> Option<GroupContent> {
+        let mut content =
+            body.map_or_else(|| Some(GroupContent::default()), |(version, body)| GroupContent::decode(version, &body))?;
         self.iter_changes().for_each(|(index, change)| content.apply_change(index, change));
         Some(content)
     }

@@ -1,6 +1,7 @@
 //! Where the versions of a replica's blocks are stored: its groups of regions and its allocators.
 
 mod budget;
+mod conversion;
 mod garbage;
 mod group;
 mod region_map;
@@ -85,6 +86,7 @@ pub(crate) struct BlockMap {
     /// The frames of a group ascend by generation.
     pub replaced_frames: BTreeMap<GroupIndex, Vec<ReplacedFrame>>,
     period_start_time: Timestamp,
+    conversion: conversion::Conversion,
 }
 
 impl BlockMap {

@@ -16,6 +16,12 @@ impl<T> Default for RegionMap<T> {
     }
 }
 
+impl<T> FromIterator<(u8, T)> for RegionMap<T> {
+    fn from_iter<Pairs: IntoIterator<Item = (u8, T)>>(pairs: Pairs) -> Self {
+        Self(pairs.into_iter().collect())
+    }
+}
+
 impl<T: Clone + Default> RegionMap<T> {
     fn count_before(&self, end: usize) -> usize {
         count_indexes_before(&self.0, end, |(index, _)| *index)
@@ -51,10 +57,6 @@ impl<T: Clone + Default> RegionMap<T> {
 
     pub fn iter(&self) -> impl Iterator<Item = (u8, &T)> {
         self.0.iter().map(|(index, value)| (*index, value))
-    }
-
-    pub fn iter_values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.0.iter_mut().map(|(_, value)| value)
     }
 
     pub fn slice_indexes(&self, indexes: &Range<usize>) -> Self {

@@ -20,6 +20,8 @@ pub(crate) struct MapSummary {
     pub table_version_count: u64,
     /// The deltas that may have replaced another version.
     pub overwrite_count: u64,
+    /// From this region on, a live version may have only a CRC32C.
+    pub first_unconverted_region: Option<Region>,
 }
 
 impl MapSummary {
@@ -75,10 +77,14 @@ impl BlockMap {
             gap_regions: self.gaps.list_all_regions(),
             table_version_count: self.table_version_count,
             overwrite_count: self.count_overwrites(),
+            first_unconverted_region: self.conversion.resume_region,
         });
         let group_summaries = self.take_unlogged_summaries();
         let has_garbage = !summary.garbage_regions.is_empty();
-        let is_redundant = group_summaries.is_empty() && !has_garbage && !self.has_logged_garbage;
+        let is_redundant = !take(&mut self.conversion.is_unlogged)
+            && group_summaries.is_empty()
+            && !has_garbage
+            && !self.has_logged_garbage;
         self.has_logged_garbage = has_garbage;
         MapUpdate { changes: take(&mut self.unlogged_changes), group_summaries, summary, is_redundant }
     }
@@ -109,6 +115,8 @@ impl BlockMap {
         self.garbage_regions = summary.garbage_regions;
         self.gaps = Gaps::default();
         self.gaps.insert_regions(summary.gap_regions);
+        self.restart_conversion(summary.first_unconverted_region);
+        self.conversion.is_unlogged = false;
         self.table_version_count = summary.table_version_count;
         self.counters.restore_overwrite_count(summary.overwrite_count, self.totals.delta_version_count as u64);
     }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::join_all;
 use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
 
@@ -27,7 +28,8 @@ use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, ReplicaRegistr
 use crate::runtime::Runtime;
 use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
 use crate::table::{
-    ALL_INDEXES, PageCache, Retention, StoredRegion, VersionSet, get_page_key, hash_live_versions, hash_page,
+    ALL_INDEXES, BlockEntry, PageCache, Retention, StoredRegion, VersionSet, get_page_key, hash_live_versions,
+    hash_page,
 };
 
 /// Unless space is short, a merge for unmerged space must be able to free this many blocks per page that it writes.
@@ -85,8 +87,12 @@ impl MergedRegion {
         old: StoredRegion,
         retention: &Retention,
         min_fragment_count: usize,
+        converted_versions: &[BlockEntry],
     ) -> (Option<Self>, bool) {
-        let Some(page) = old.compute_merged_page(retention) else { return (None, false) };
+        let Some(mut page) = old.compute_merged_page(retention) else { return (None, false) };
+        for version in converted_versions {
+            page.convert_checksum(version.index, version.stamp, version.checksum);
+        }
         let is_exact = retention.cloned_stamps.is_empty()
             || retention.catalog.as_ref().is_some_and(|catalog| {
                 hash_live_versions(region, &old.list_live_versions(catalog, Vec::new(), &ALL_INDEXES))
@@ -323,6 +329,34 @@ impl TableMerger {
         self.clone().merge_table(replica.clone(), MergeScope::Garbage).await;
     }
 
+    /// Merges `region`, and stores the checksums of `versions` in its new page. Like any merge, this may leave the old page.
+    pub async fn convert_checksums(
+        self: &Rc<Self>,
+        replica: &Rc<DiskReplica>,
+        region: Region,
+        versions: Vec<BlockEntry>,
+    ) {
+        let (sender, receiver) = oneshot::channel::<()>();
+        let (merger, owner) = (self.clone(), replica.clone());
+        // The caller's future may be dropped, but a merge must run to its end.
+        self.replicas.spawn_replica_task(replica, async move {
+            owner.wait_until(|state| !state.is_merging_table).await;
+            if !owner.is_deleted() {
+                owner.modify_state(|state| {
+                    state.is_merging_table = true;
+                    state.map.start_merge_step(&[region]);
+                });
+                merger.merge_regions(&owner, vec![region], versions, merger.io.get_reclamation_class()).await;
+                owner.update_state(|state| {
+                    state.map.finish_merge_step();
+                    state.is_merging_table = false;
+                });
+            }
+            drop(sender);
+        });
+        let _ = receiver.await;
+    }
+
     /// Starts the replica's next period if that is due, and returns `ColdDeltas` if there are any to merge.
     fn poll_cold_deltas(&self, state: &mut ReplicaState) -> MergeScope {
         let min_region_count = self.options.max_scanned_region_count.saturating_mul(COLD_MERGE_FACTOR);
@@ -356,7 +390,7 @@ impl TableMerger {
             });
             let Some(&last_region) = regions.last() else { break };
             let class = if is_urgent { IoClass::Writeback } else { self.io.get_reclamation_class() };
-            self.merge_regions(&replica, regions, class).await;
+            self.merge_regions(&replica, regions, Vec::new(), class).await;
             replica.modify_state(|state| state.map.finish_merge_step());
             next_region = last_region + 1;
         }
@@ -376,7 +410,14 @@ impl TableMerger {
         join_all(indexes.into_iter().map(|index| self.groups.load_group(replica, index, false))).await
     }
 
-    async fn merge_regions(&self, replica: &Rc<DiskReplica>, regions: Vec<Region>, class: IoClass) {
+    /// `converted_versions` is empty unless there is only one region.
+    async fn merge_regions(
+        &self,
+        replica: &Rc<DiskReplica>,
+        regions: Vec<Region>,
+        converted_versions: Vec<BlockEntry>,
+        class: IoClass,
+    ) {
         let loss_count = replica.read_state(|state| state.map.get_loss_count());
         let retention = replica.get_retention();
         let contents = self.reader.load_own_regions(replica, &regions, class).await;
@@ -395,7 +436,9 @@ impl TableMerger {
         });
         let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
             true => (region, (None, false)),
-            false => (region, MergedRegion::compute(region, content, &retention, min_fragment_count)),
+            false => {
+                (region, MergedRegion::compute(region, content, &retention, min_fragment_count, &converted_versions))
+            }
         };
         let results: Vec<_> = self.io.compute(|| regions.into_iter().zip(contents).map(merge_region).collect()).await;
         let mut merged_regions = Vec::new();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use tervol_protocol::mutation::Mutation;
-use tervol_protocol::{BLOCK_SIZE, BlockVersions, LayerId, Lsn, VersionRun, mutation};
+use tervol_protocol::{BlockChecksum, BlockVersions, LayerId, LineageId, Lsn, VersionRun, mutation};
 
 use crate::context::StoreContext;
 use crate::error::ReadError;
@@ -18,7 +18,7 @@ use crate::io::{Io, IoClass};
 use crate::map::{MapBudget, RegionEntry, get_group};
 use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
-use crate::table::{LiveVersions, RegionContent, Tombstone};
+use crate::table::{LiveVersions, RegionContent, StoredChecksum, Tombstone};
 
 /// A base lane may send a full region in small pieces, so a few blocks that lie close together get a home.
 const MIN_HOME_BLOCK_COUNT: usize = 4;
@@ -29,7 +29,7 @@ struct IncomingVersion {
     index: usize,
     stamp: Lsn,
     /// The checksum and the data; `None` for a tombstone.
-    content: Option<(u32, Bytes)>,
+    content: Option<(BlockChecksum, Bytes)>,
 }
 
 /// What the incoming versions are known to include.
@@ -96,7 +96,7 @@ impl VersionMerger {
         versions: BlockVersions,
         kind: MergeKind,
     ) -> Result<oneshot::Receiver<()>, ReadError> {
-        validate_versions(&versions)?;
+        validate_versions(&versions, replica.get_lineage_id())?;
         let (sender, receiver) = oneshot::channel();
         let sequence = replica.register_merge();
         let start = replica.read_state(MergeStart::capture);
@@ -251,6 +251,7 @@ impl ReplicaState {
             superseded_addresses.extend(own_version.filter(|old| old.stamp < stamp).map(|old| old.address));
             match content {
                 Some((checksum, data)) => {
+                    let checksum = StoredChecksum::new(checksum, stamp);
                     let version = NewVersion { index, stamp, checksum, is_logged: false };
                     data_versions.push((version, old_copy.map(|old| old.address), data));
                 }
@@ -319,12 +320,9 @@ fn group_by_region(BlockVersions { runs, payload }: &BlockVersions) -> BTreeMap<
     regions
 }
 
-fn validate_versions(versions: &BlockVersions) -> Result<(), ReadError> {
-    let data_block_count: u64 =
-        versions.runs.iter().map(|run| u64::from(run.has_data) * u64::from(run.block_count)).sum();
-    let is_valid = versions.runs.iter().all(|run| get_run_blocks(run).end <= END_BLOCK)
-        && versions.payload.data.len() as u64 == data_block_count * BLOCK_SIZE as u64
-        && versions.payload.is_valid();
+fn validate_versions(versions: &BlockVersions, lineage_id: LineageId) -> Result<(), ReadError> {
+    let is_valid =
+        versions.runs.iter().all(|run| get_run_blocks(run).end <= END_BLOCK) && versions.is_valid(lineage_id);
     let first_block = versions.runs.first().map_or(0, |run| run.first_block.min(END_BLOCK - 1));
     if is_valid { Ok(()) } else { Err(ReadError::Damaged { blocks: first_block..first_block + 1 }) }
 }

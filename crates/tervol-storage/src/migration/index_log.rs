@@ -10,7 +10,7 @@ use tervol_protocol::Lsn;
 use super::records::{Record, RedirectedWrite};
 use super::{convert_elements, convert_values};
 use crate::space::{AllocationChanges, AllocationSummary};
-use crate::table::{DataVersion, Tombstone};
+use crate::table::{DataVersion, StoredChecksum, Tombstone};
 use crate::{frame, index, map};
 
 #[derive(Deserialize)]
@@ -54,7 +54,7 @@ pub(super) struct FrameChecksum([u8; 4]);
 
 impl From<FrameChecksum> for frame::FrameChecksum {
     fn from(checksum: FrameChecksum) -> Self {
-        Self(checksum.0)
+        Self::from_crc(checksum.0)
     }
 }
 
@@ -133,9 +133,13 @@ pub(super) enum MapChange {
 impl From<MapChange> for map::MapChange {
     fn from(change: MapChange) -> Self {
         match change {
-            MapChange::InsertData { stamp, address, crc, index, is_logged } => {
-                Self::InsertData(DataVersion { stamp, address, checksum: u32::from_le_bytes(crc), index, is_logged })
-            }
+            MapChange::InsertData { stamp, address, crc, index, is_logged } => Self::InsertData(DataVersion {
+                stamp,
+                address,
+                checksum: StoredChecksum::CrcOnly(crc),
+                index,
+                is_logged,
+            }),
             MapChange::InsertTombstone { stamp, first_index, last_index, is_logged } => {
                 Self::InsertTombstone(Tombstone { stamp, first_index, last_index, is_logged })
             }
@@ -187,6 +191,7 @@ impl From<MapSummary> for map::MapSummary {
             gap_regions: old.gap_regions,
             table_version_count: old.table_version_count,
             overwrite_count: old.overwrite_count,
+            first_unconverted_region: Some(0),
         }
     }
 }

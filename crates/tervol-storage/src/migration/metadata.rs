@@ -170,7 +170,13 @@ impl From<VolumeState> for current::VolumeState {
                 .map(|(lsn, layer)| (LayerId(lsn), layer.parent.map(LayerId), layer.snapshot.map(Into::into))),
             intervals.into_iter().map(|interval| (interval.first..=interval.last, LayerId(interval.layer))),
         );
-        Self { size_bytes, attachment_generation, catalog: Arc::new(catalog) }
+        Self {
+            size_bytes,
+            attachment_generation,
+            catalog: Arc::new(catalog),
+            lineage_id: current::LineageId::MIGRATED,
+            checksum_phase: current::ChecksumPhase::Migrated,
+        }
     }
 }
 

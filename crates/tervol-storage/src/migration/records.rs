@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use tervol_protocol::{self as current, AttachmentGeneration, Epoch, Lsn, SessionId, SnapshotId, SnapshotRef};
+use tervol_protocol::{
+    self as current, AttachmentGeneration, BLOCK_BYTES, Epoch, LineageId, Lsn, SessionId, SnapshotId, SnapshotRef,
+};
 
 use super::convert_elements;
+use crate::table::StoredChecksum;
 use crate::wal;
 
 /// Marks the ID of a clone's image.
@@ -66,13 +69,25 @@ enum DigestScope {
     TableScan,
 }
 
+/// Each checksum keeps its stored CRC32C, so data that did not match it stays invalid.
+fn convert_payload(first_block: u64, data: Bytes, crcs: Vec<u32>) -> current::Payload {
+    let mut payload = current::Payload::new(data, LineageId::MIGRATED, first_block.wrapping_mul(BLOCK_BYTES));
+    payload.checksums.resize(crcs.len(), Default::default());
+    payload
+        .checksums
+        .iter_mut()
+        .zip(crcs)
+        .for_each(|(checksum, crc)| checksum.0[..4].copy_from_slice(&crc.to_le_bytes()));
+    payload
+}
+
 impl From<Record> for Arc<current::Record> {
     fn from(record: Record) -> Self {
         use current::RecordBody as Body;
         let body = match record.body {
             RecordBody::EpochStart => Body::EpochStart,
             RecordBody::Write { first_block, data, checksums } => {
-                Body::Write { first_block, payload: current::Payload { data, checksums } }
+                Body::Write { first_block, payload: convert_payload(first_block, data, checksums) }
             }
             RecordBody::Trim { blocks } => Body::Trim { blocks },
             RecordBody::Attach { generation } => Body::Attach { generation },
@@ -97,7 +112,13 @@ pub(super) struct RedirectedWrite {
 
 impl From<RedirectedWrite> for Arc<wal::RedirectedWrite> {
     fn from(RedirectedWrite { position, first_block, checksums, pieces }: RedirectedWrite) -> Self {
-        Self::new(wal::RedirectedWrite::new(position.into(), first_block, checksums, convert_elements(pieces)))
+        Self::new(wal::RedirectedWrite {
+            position: position.into(),
+            lineage_id: LineageId::MIGRATED,
+            first_block,
+            checksums: checksums.into_iter().map(|crc| StoredChecksum::CrcOnly(crc.to_le_bytes())).collect(),
+            pieces: convert_elements(pieces),
+        })
     }
 }
 

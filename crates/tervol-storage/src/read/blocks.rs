@@ -3,7 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use tervol_protocol::{
-    AllocationRun, BlockVersions, HEAD_LAYER, Lsn, Payload, StampSet, VersionRun, compute_block_checksums,
+    AllocationRun, BLOCK_BYTES, BlockVersions, HEAD_LAYER, LineageId, Lsn, Payload, StampSet, VersionRun,
+    compute_block_checksums,
 };
 
 use super::view::{CachePolicy, LoadedBlocks, View};
@@ -14,7 +15,7 @@ use crate::geometry::{
 };
 use crate::io::IoClass;
 use crate::space::CompactionPlan;
-use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions};
+use crate::table::{ALL_INDEXES, BlockEntry, BlockKind, LiveVersions, StoredChecksum};
 
 /// Fails with the span of `damaged_blocks` in the first region that has any.
 pub(crate) fn check_damage(damaged_blocks: impl IntoIterator<Item = u64>) -> Result<(), ReadError> {
@@ -35,19 +36,32 @@ fn check_lost_entries(blocks: Range<u64>, entries: &[BlockEntry]) -> Result<(), 
 
 impl LoadedBlocks {
     /// Verifies the data of `entries`, for which it was loaded. `get_block` maps a position to its block.
-    pub fn verify(self, entries: &[BlockEntry], get_block: impl Fn(usize) -> u64) -> Result<Payload, ReadError> {
-        let checksums: Vec<_> = compute_block_checksums(&self.data).collect();
+    pub fn verify(
+        self,
+        lineage_id: LineageId,
+        entries: &[BlockEntry],
+        get_block: impl Fn(usize) -> u64,
+    ) -> Result<Payload, ReadError> {
+        let offsets = (0..entries.len()).map(|position| get_block(position) * BLOCK_BYTES);
+        let checksums: Vec<_> = compute_block_checksums(&self.data, lineage_id, offsets).collect();
         let is_damaged = |position: &usize| match entries[*position].kind {
             BlockKind::Zero => false,
-            BlockKind::Data => entries[*position].checksum != checksums[*position],
+            BlockKind::Data => {
+                !entries[*position].checksum.matches_data(checksums[*position], entries[*position].stamp)
+            }
             BlockKind::Lost => true,
         };
         check_damage((0..entries.len()).filter(is_damaged).chain(self.unreadable_positions).map(get_block))?;
         Ok(Payload { data: self.data, checksums })
     }
 
-    pub fn verify_region(self, region: Region, entries: &[BlockEntry]) -> Result<Payload, ReadError> {
-        self.verify(entries, |position| get_blocks(region).start + u64::from(entries[position].index))
+    pub fn verify_region(
+        self,
+        lineage_id: LineageId,
+        region: Region,
+        entries: &[BlockEntry],
+    ) -> Result<Payload, ReadError> {
+        self.verify(lineage_id, entries, |position| get_blocks(region).start + u64::from(entries[position].index))
     }
 }
 
@@ -99,9 +113,9 @@ impl View {
         } else {
             // Boxed, so that the future of a cached read stays small.
             let (entries, loaded_blocks) = Box::pin(self.load_uncached_blocks(stamps, &blocks)).await;
-            return loaded_blocks.verify(&entries, get_block);
+            return loaded_blocks.verify(self.lineage_id, &entries, get_block);
         }
-        self.load_blocks(&entries, IoClass::Guest).await.verify(&entries, get_block)
+        self.load_blocks(&entries, IoClass::Guest).await.verify(self.lineage_id, &entries, get_block)
     }
 
     /// Flags the blocks in `regions` that have data in `stamps`, or with `base_stamps` those whose versions differ. All
@@ -215,10 +229,36 @@ impl View {
         self.detect_fragmentation(region, &versions);
         let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
         let is_large = versions.len() > MAX_BACKGROUND_PAGE_COUNT;
-        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(region, &versions);
+        let lineage_id = self.lineage_id;
+        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions);
         // Copying and checking a whole region would hold up the guests' requests.
         let payload = if is_large { self.reader.io.compute(verify_blocks).await } else { verify_blocks() }?;
         Ok((BlockVersions { runs, payload }, first_block + indexes.end as u64))
+    }
+
+    /// Returns the live versions of `region` that have data, also the inherited ones.
+    pub async fn list_data_versions(&self, region: Region) -> Result<Vec<BlockEntry>, ReadError> {
+        let content = self.load_region(region, IoClass::Bulk, CachePolicy::Peek).await;
+        let catalog = self.catalog.clone();
+        let live = self.reader.io.compute(move || content.list_live_versions(&catalog, &ALL_INDEXES)).await;
+        self.check_deletion(check_lost_blocks(region, &live))?;
+        Ok(live.versions.into_iter().map(|(_, version)| version).filter(BlockEntry::has_data).collect())
+    }
+
+    /// Gives each of `versions` that has only a CRC32C the full checksum of its data. The view must read data.
+    pub async fn compute_full_checksums(&self, region: Region, versions: &mut [BlockEntry]) -> Result<(), ReadError> {
+        let lineage_id = self.lineage_id;
+        let mut old_versions: Vec<_> = versions.iter_mut().filter(|version| version.checksum.is_crc_only()).collect();
+        for batch in old_versions.chunks_mut(REGION_BLOCK_COUNT) {
+            let entries: Vec<_> = batch.iter().map(|version| **version).collect();
+            let blocks = self.load_scattered_blocks(&entries, IoClass::Bulk).await;
+            let verify_blocks = move || blocks.gather_blocks(&entries).verify_region(lineage_id, region, &entries);
+            let payload = self.check_deletion(self.reader.io.compute(verify_blocks).await)?;
+            for (version, checksum) in batch.iter_mut().zip(payload.checksums) {
+                version.checksum = StoredChecksum::new(checksum, version.stamp);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the live versions of `region` that are in the files of a source.
@@ -237,7 +277,8 @@ impl View {
         let runs = versions.iter().map(create_run).collect();
         versions.retain(BlockEntry::has_data);
         let blocks = self.load_scattered_blocks(&versions, IoClass::Bulk).await;
-        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(region, &versions);
+        let lineage_id = self.lineage_id;
+        let verify_blocks = move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions);
         Ok(BlockVersions { runs, payload: self.reader.io.compute(verify_blocks).await? })
     }
 }

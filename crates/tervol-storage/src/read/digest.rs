@@ -17,7 +17,7 @@ use crate::io::IoClass;
 use crate::map::{GroupSummary, RegionEntry, get_group, get_group_regions};
 use crate::options::StoreOptions;
 use crate::replica::{DiskReplica, ReplicaState, limit_step};
-use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_live_versions, hash_page};
+use crate::table::{ALL_INDEXES, BlockEntry, RegionContent, hash_page, hash_versions};
 
 /// Bounds the data that one digest holds in memory.
 const CONCURRENT_BLOCK_COUNT: usize = 4 * REGION_BLOCK_COUNT;
@@ -29,6 +29,8 @@ struct RegionSummary {
     region: Region,
     /// Zero for a region without live versions, so that it does not matter whether a replica has allocated it.
     live_hash: u128,
+    /// All live versions, if `live_hash` has yet to be computed because some lack the full checksums that it covers.
+    unconverted_versions: Option<Vec<BlockEntry>>,
     /// `None` if the page is lost.
     page_hash: Option<u128>,
     has_changed: bool,
@@ -49,12 +51,13 @@ pub(crate) struct BarrierState {
 impl BarrierState {
     pub fn capture(state: &ReplicaState, scope: &DigestScope, options: &StoreOptions) -> Option<Self> {
         let is_large = state.map.get_allocated_regions().len() > options.max_scanned_region_count;
-        // The hashes of a clone lack what it inherits.
+        // The stored hashes cover each checksum in its stored form, and those of a clone lack what it inherits.
+        let has_comparable_hashes = state.metadata.source.is_none()
+            && !state.map.is_converting()
+            && state.metadata.volume_state.checksum_phase.get_last_crc_lsn() == Lsn(0);
         let garbage_regions = match scope {
             DigestScope::Content { .. } => return None,
-            DigestScope::Barrier if is_large && state.metadata.source.is_none() => {
-                Some(state.map.list_garbage_regions())
-            }
+            DigestScope::Barrier if is_large && has_comparable_hashes => Some(state.map.list_garbage_regions()),
             DigestScope::Barrier | DigestScope::TableScan => None,
         };
         Some(Self { volume_state: state.metadata.volume_state.clone(), garbage_regions })
@@ -175,8 +178,17 @@ impl View {
         *regions = &regions[step.len()..];
         let contents = self.load_regions(&step, IoClass::Bulk, CachePolicy::Refresh).await;
         let catalog = self.catalog.clone();
-        let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark);
-        self.check_deletion(self.reader.io.compute(|| step.into_iter().zip(contents).map(summarize).collect()).await)
+        let last_crc_lsn = self.last_crc_lsn;
+        let summarize = move |(region, content)| summarize_region(region, content, &catalog, watermark, last_crc_lsn);
+        let result = self.reader.io.compute(|| step.into_iter().zip(contents).map(summarize).collect()).await;
+        let mut summaries: Vec<RegionSummary> = self.check_deletion(result)?;
+        for summary in &mut summaries {
+            if let Some(mut versions) = summary.unconverted_versions.take() {
+                self.compute_full_checksums(summary.region, &mut versions).await?;
+                summary.live_hash = hash_compared_versions(summary.region, versions, last_crc_lsn);
+            }
+        }
+        Ok(summaries)
     }
 
     async fn hash_data(
@@ -192,10 +204,12 @@ impl View {
         let unknown_versions: Vec<_> =
             versions.iter().filter(|version| find_known(version).is_none()).copied().collect();
         let blocks = self.load_scattered_blocks(&unknown_versions, IoClass::Bulk).await;
+        let lineage_id = self.lineage_id;
         self.reader
             .io
             .compute(move || {
-                let mut data = blocks.gather_blocks(&unknown_versions).verify_region(region, &unknown_versions)?.data;
+                let mut data =
+                    blocks.gather_blocks(&unknown_versions).verify_region(lineage_id, region, &unknown_versions)?.data;
                 if unknown_versions.len() < versions.len() {
                     // BLAKE3 is several times faster on one long input than on 4 KiB pieces, which outweighs the copy.
                     let mut all_data = Vec::with_capacity(versions.len() * BLOCK_SIZE);
@@ -203,7 +217,7 @@ impl View {
                         all_data.extend_from_slice(&known.unwrap_or_else(|| data.split_to(BLOCK_SIZE)))
                     });
                     let blocks = LoadedBlocks { data: all_data.into(), unreadable_positions: Vec::new() };
-                    data = blocks.verify_region(region, &versions)?.data;
+                    data = blocks.verify_region(lineage_id, region, &versions)?.data;
                 }
                 Ok(blake3::hash(&data))
             })
@@ -223,20 +237,31 @@ fn index_versions(known_versions: &[BlockVersions]) -> KnownBlocks {
     known_blocks
 }
 
+fn hash_compared_versions(region: Region, mut versions: Vec<BlockEntry>, last_crc_lsn: Lsn) -> u128 {
+    for version in versions.iter_mut().filter(|version| version.stamp <= last_crc_lsn) {
+        version.checksum = version.checksum.truncate_to_crc();
+    }
+    hash_versions(region, versions)
+}
+
 fn summarize_region(
     region: Region,
     mut content: RegionContent,
     catalog: &SnapshotCatalog,
     watermark: Lsn,
+    last_crc_lsn: Lsn,
 ) -> Result<RegionSummary, ReadError> {
     let page_hash = content.own.get_page().map(|page| hash_page(region, page));
     content.own.hide_restored_versions();
     let live = content.list_live_versions(catalog, &ALL_INDEXES);
     check_lost_blocks(region, &live)?;
     let new_versions = live.versions.iter().map(|(_, version)| *version).filter(|version| version.stamp > watermark);
+    let versions: Vec<_> = live.versions.iter().map(|(_, version)| *version).collect();
+    let is_unconverted = |version: &BlockEntry| version.stamp > last_crc_lsn && version.checksum.is_crc_only();
     Ok(RegionSummary {
         region,
-        live_hash: hash_live_versions(region, &live.versions),
+        unconverted_versions: versions.iter().any(is_unconverted).then(|| versions.clone()),
+        live_hash: hash_compared_versions(region, versions, last_crc_lsn),
         page_hash: if content.own.is_page_lost() { None } else { Some(page_hash.unwrap_or(0)) },
         has_changed: new_versions.clone().next().is_some(),
         stamp_sum: live.versions.iter().map(|(_, version)| Wrapping(version.stamp.0)).sum(),

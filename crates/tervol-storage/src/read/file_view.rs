@@ -165,7 +165,10 @@ impl FileView {
             }
             let RegionEntry { page_stamp, page_checksum, .. } = self.get_region(**region).0;
             let key = get_page_key(reader.disk_id, self.get_replica().id, **region, pages.start);
-            let page = key.parse_current_body(&frame, page_checksum).ok().and_then(VersionSet::decode);
+            let page = key
+                .parse_current_body(&frame, page_checksum)
+                .ok()
+                .and_then(|(version, body)| VersionSet::decode(version, body));
             let cache_key = self.get_replica().cache_key;
             // An entry of format version 1 has only the stamp to identify its page.
             match page.filter(|page| page.get_max_stamp() == page_stamp).map(Arc::new) {

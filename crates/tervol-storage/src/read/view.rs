@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use tervol_protocol::{BLOCK_SIZE, Lsn, SnapshotCatalog};
+use tervol_protocol::{BLOCK_SIZE, LineageId, Lsn, SnapshotCatalog, VolumeState};
 
 use super::BlockReader;
 use super::file_view::FileView;
@@ -88,6 +88,9 @@ pub(crate) struct View {
     /// The chain of clone sources.
     sources: Vec<(FileView, ClonedSnapshot)>,
     pub catalog: Arc<SnapshotCatalog>,
+    pub lineage_id: LineageId,
+    /// Digests cover only the CRC32C of the versions through this stamp.
+    pub(super) last_crc_lsn: Lsn,
     regions: Range<Region>,
 }
 
@@ -102,12 +105,14 @@ impl View {
             (FileView::capture(&source, &blocks, false), ClonedSnapshot { stamps, is_covered })
         };
         let sources = chain.map(capture_source).collect();
-        let catalog = replica.get_catalog();
+        let VolumeState { catalog, lineage_id, checksum_phase, .. } =
+            replica.read_state(|state| state.metadata.volume_state.clone());
+        let last_crc_lsn = checksum_phase.get_last_crc_lsn();
         let own = FileView::capture(replica, &blocks, reads_data);
-        Self { reader: reader.clone(), own, sources, catalog, regions: get_regions(&blocks) }
+        Self { reader: reader.clone(), own, sources, catalog, lineage_id, last_crc_lsn, regions: get_regions(&blocks) }
     }
 
-    fn get_files(&self, depth: u32) -> &FileView {
+    pub fn get_files(&self, depth: u32) -> &FileView {
         (depth as usize).checked_sub(1).map_or(&self.own, |index| &self.sources[index].0)
     }
 

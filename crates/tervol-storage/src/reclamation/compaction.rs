@@ -21,7 +21,7 @@ use crate::read::{BlockReader, CachePolicy, View};
 use crate::replica::{DiskReplica, NewVersion, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
-use crate::table::BlockEntry;
+use crate::table::{BlockEntry, StoredChecksum};
 use crate::wal::Wal;
 
 pub(crate) struct Compactor {
@@ -132,8 +132,12 @@ impl Compactor {
         let plan = self.io.compute(compute_plan).await?;
         let versions = [&plan.chunk_versions[..], &plan.slot_versions].concat();
         let blocks = view.load_scattered_blocks(&versions, IoClass::Bulk).await;
-        let payload =
-            self.io.compute(move || blocks.gather_blocks(&versions).verify_region(region, &versions)).await.ok()?;
+        let lineage_id = view.lineage_id;
+        let payload = self
+            .io
+            .compute(move || blocks.gather_blocks(&versions).verify_region(lineage_id, region, &versions))
+            .await
+            .ok()?;
         if replica.read_state(|state| state.find_compaction_precondition(region))? != precondition {
             return None;
         }
@@ -183,7 +187,8 @@ impl ReplicaState {
         }
         addresses.extend((first_slot..first_slot + slot_count).map(|slot| Extent::Slot(slot).get_address(0)));
         for (position, original) in plan.chunk_versions.iter().chain(&plan.slot_versions).enumerate() {
-            let BlockEntry { index, stamp, checksum, .. } = *original;
+            let BlockEntry { index, stamp, .. } = *original;
+            let checksum = StoredChecksum::new(payload.checksums[position], stamp);
             let version = NewVersion { index: index.into(), stamp, checksum, is_logged: false };
             self.insert_data(region, version, addresses[position], Some(payload.get_block(position)));
         }

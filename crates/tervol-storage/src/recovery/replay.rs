@@ -16,7 +16,7 @@ use crate::manifest::{ControllerRecord, Manifest, ManifestContent, ManifestEntry
 use crate::map::get_group;
 use crate::metadata::{CloneSource, ReplicaCondition};
 use crate::migration::decode_wal_batch;
-use crate::replica::{DiskReplica, PendingRecord, ReplicaRegistry, ReplicaState};
+use crate::replica::{DiskReplica, PendingRecord, Redirect, ReplicaRegistry, ReplicaState};
 use crate::wal::{EntryId, Wal, WalEntry, WalReader, WalTicket};
 
 /// Replay loads this many groups, which are likely to include the busy ones. Its writes to other groups take slots.
@@ -301,7 +301,12 @@ impl Replay<'_> {
             for PendingRecord { record, redirect } in &mut unapplied {
                 let Some(redirect) = redirect else { continue };
                 match redirect.write.read_record(self.disk, replica.id).await {
-                    Some(loaded_record) => *record = loaded_record,
+                    // The conversion of checksums may pass the blocks before the record is applied.
+                    Some(loaded_record) => {
+                        *redirect = Rc::new(Redirect::new(redirect.write.convert_checksums(&loaded_record)));
+                        redirect.finish(true);
+                        *record = loaded_record;
+                    }
                     None => damaged_lsn = damaged_lsn.or(Some(record.position.lsn)),
                 }
             }

@@ -12,7 +12,7 @@ use crate::geometry::{
 };
 use crate::map::MapChange;
 use crate::space::UnitKind;
-use crate::table::{ALL_INDEXES, DataVersion, Tombstone};
+use crate::table::{ALL_INDEXES, DataVersion, StoredChecksum, Tombstone};
 use crate::wal::{Piece, RedirectedWrite, WalTicket};
 
 /// A write of this many blocks gives its region a home. Shorter ones are packed, which needs no file system allocation
@@ -23,7 +23,7 @@ const MIN_HOME_BLOCK_COUNT: usize = 16;
 pub(crate) struct NewVersion {
     pub index: usize,
     pub stamp: Lsn,
-    pub checksum: u32,
+    pub checksum: StoredChecksum,
     pub is_logged: bool,
 }
 
@@ -106,7 +106,9 @@ impl ReplicaState {
                     let start = (piece.start - first_block) as usize;
                     let end = (piece.end - first_block) as usize;
                     let data = payload.data.slice(start * BLOCK_SIZE..end * BLOCK_SIZE);
-                    self.apply_inline_piece(piece, stamp, &payload.checksums[start..end], &data);
+                    let checksums =
+                        payload.checksums[start..end].iter().map(|checksum| StoredChecksum::new(*checksum, stamp));
+                    self.apply_inline_piece(piece, stamp, checksums, &data);
                 }
             }
             RecordBody::Trim { blocks } => {
@@ -124,7 +126,13 @@ impl ReplicaState {
         }
     }
 
-    fn apply_inline_piece(&mut self, blocks: Range<u64>, stamp: Lsn, checksums: &[u32], data: &Bytes) {
+    fn apply_inline_piece(
+        &mut self,
+        blocks: Range<u64>,
+        stamp: Lsn,
+        checksums: impl Iterator<Item = StoredChecksum>,
+        data: &Bytes,
+    ) {
         let region = get_region(blocks.start);
         let indexes = get_indexes(&blocks);
         let is_sequential = std::mem::replace(&mut self.next_sequential_block, blocks.end) == blocks.start;
@@ -133,7 +141,7 @@ impl ReplicaState {
         if can_overwrite && (indexes.len() >= MIN_HOME_BLOCK_COUNT || is_sequential && indexes.start == 0) {
             self.create_home(region, stamp, indexes.len());
         }
-        for ((index, &checksum), block) in indexes.zip(checksums).zip(data.chunks(BLOCK_SIZE)) {
+        for ((index, checksum), block) in indexes.zip(checksums).zip(data.chunks(BLOCK_SIZE)) {
             let version = NewVersion { index, stamp, checksum, is_logged: true };
             let address = self.choose_address(region, &version, can_overwrite);
             self.insert_data(region, version, address, Some(data.slice_ref(block)));
@@ -145,7 +153,7 @@ impl ReplicaState {
         for (blocks, checksums, piece) in write.iter_pieces() {
             let chunk = match piece {
                 Piece::Inline(data) => {
-                    self.apply_inline_piece(blocks, stamp, checksums, data);
+                    self.apply_inline_piece(blocks, stamp, checksums.iter().copied(), data);
                     continue;
                 }
                 Piece::Chunk(chunk) | Piece::Part(chunk) => *chunk,

@@ -19,7 +19,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tervol_protocol::{
-    BLOCK_BYTES, Coverage, HEAD_LAYER, Lsn, ReplicaId, SnapshotCatalog, SnapshotId, StampSet, Timestamp,
+    BLOCK_BYTES, ChecksumPhase, Coverage, HEAD_LAYER, LineageId, Lsn, ReplicaId, SnapshotCatalog, SnapshotId, StampSet,
+    Timestamp,
 };
 
 pub(crate) use self::apply::NewVersion;
@@ -172,12 +173,23 @@ impl DiskReplica {
         self.read_state(|state| state.has_reliable_map())
     }
 
+    /// Returns whether digests cover full checksums that this replica may lack, because it was absent during the conversion.
+    pub fn is_conversion_overdue(&self) -> bool {
+        self.read_state(|state| {
+            state.map.is_converting() && state.metadata.volume_state.checksum_phase.get_last_crc_lsn() == Lsn(0)
+        })
+    }
+
     pub fn get_public_id(&self) -> ReplicaId {
         self.read_state(|state| state.metadata.replica_id)
     }
 
     pub fn get_applied_lsn(&self) -> Lsn {
         self.read_state(|state| state.metadata.applied.lsn)
+    }
+
+    pub fn get_lineage_id(&self) -> LineageId {
+        self.read_state(|state| state.metadata.volume_state.lineage_id)
     }
 
     pub fn get_catalog(&self) -> Arc<SnapshotCatalog> {
@@ -214,7 +226,15 @@ impl ReplicaState {
     pub fn new(metadata: ReplicaMetadata) -> Self {
         let mut state = Self { is_durably_complete: metadata.coverage.is_complete, metadata, ..Self::default() };
         state.update_catalog();
+        state.restart_conversion();
         state
+    }
+
+    /// Must be called whenever the replica gets versions that it has not received as a payload.
+    pub fn restart_conversion(&mut self) {
+        if self.metadata.volume_state.checksum_phase != ChecksumPhase::Native {
+            self.map.restart_conversion(Some(0));
+        }
     }
 
     /// Must follow every change of the snapshot catalog.

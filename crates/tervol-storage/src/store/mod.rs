@@ -1,6 +1,7 @@
 //! The public interface.
 
 mod clones;
+mod conversion;
 mod export;
 mod reads;
 mod shards;

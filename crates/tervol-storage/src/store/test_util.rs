@@ -1,12 +1,14 @@
 //! What only tests and the simulator need.
 
-use tervol_protocol::ReplicaId;
+use tervol_protocol::{ChecksumPhase, ReplicaId};
 
 use super::Store;
 use crate::disk::{DiskQueue, MemoryDisk};
 use crate::file_name::FileName;
 use crate::frame::HEADER_SIZE;
+use crate::io::IoClass;
 use crate::replica::WriteTicket;
+use crate::table::{ALL_INDEXES, BlockEntry};
 use crate::wal::{WalBatch, WalEntry};
 
 impl Store {
@@ -27,6 +29,37 @@ impl Store {
             (entry.has_data() && view.find_dirty_data(&entry).is_none())
                 .then(|| view.locate_data(entry.depth, entry.address))
         }
+    }
+
+    /// Makes all replicas, which must be idle, look as if they were just migrated from a format that stored only CRC32Cs.
+    pub async fn truncate_checksums(self) {
+        let engine = &self.engine;
+        for replica in engine.context.replicas.list_all() {
+            for region in replica.read_state(|state| state.map.get_allocated_regions().clone()) {
+                let mut versions = Vec::new();
+                let contents = engine.reader.load_own_regions(&replica, &[region], IoClass::Guest).await;
+                contents[0].visit_versions(&ALL_INDEXES, |version| versions.push(version));
+                versions.retain(BlockEntry::has_data);
+                versions.iter_mut().for_each(|version| version.checksum = version.checksum.truncate_to_crc());
+                engine.table_merger.convert_checksums(&replica, region, versions).await;
+            }
+            engine.context.replicas.change_replica(&replica, |state| {
+                state.metadata.volume_state.checksum_phase = ChecksumPhase::Migrated;
+                state.restart_conversion();
+            });
+            engine.checkpointer.request_checkpoint(&replica).await;
+        }
+    }
+
+    /// Reads the table, and returns the number of live versions, own or inherited, that have only a CRC32C.
+    pub async fn count_crc_only_versions(self, id: ReplicaId) -> Result<usize, crate::ReadError> {
+        let mut version_count = 0;
+        for region in self.get_replica(id)?.read_state(|state| state.map.get_allocated_regions().clone()) {
+            let view = self.capture_view(id, crate::geometry::get_blocks(region), false)?;
+            let versions = view.list_data_versions(region).await?;
+            version_count += versions.iter().filter(|version| version.checksum.is_crc_only()).count();
+        }
+        Ok(version_count)
     }
 
     /// Returns the IDs in the names of all files from which the replica reads: its own, then those of its sources.

@@ -65,7 +65,10 @@ impl Store {
                 let blocks = get_region_blocks(regions.start.min(END_REGION)..regions.end.min(END_REGION));
                 self.capture_view(id, blocks, true)
             }
-            DigestScope::Barrier | DigestScope::TableScan => self.capture_view(id, 0..END_BLOCK, false),
+            DigestScope::Barrier | DigestScope::TableScan => {
+                let reads_data = self.find_replica(id).is_some_and(|replica| replica.is_conversion_overdue());
+                self.capture_view(id, 0..END_BLOCK, reads_data)
+            }
         };
         let capture_barrier = |state: &ReplicaState| BarrierState::capture(state, &scope, &self.engine.context.options);
         let barrier = self.find_replica(id).and_then(|replica| replica.read_state(capture_barrier));
@@ -114,6 +117,10 @@ impl Store {
         let mut next_region = regions.start;
         while let Some(region) = self.find_allocated_region(id, next_region).filter(|region| *region < regions.end) {
             next_region = region + 1;
+            // Otherwise the barrier would read all old data again, within one view.
+            if let Some(replica) = self.find_replica(id).filter(|replica| replica.is_conversion_overdue()) {
+                self.engine.converter.convert_region(&replica, region as Region).await?;
+            }
             let mut blocks = get_region_blocks(region..next_region);
             while !blocks.is_empty() {
                 let read = self.read_version_prefix(id, blocks.clone(), stamps.clone(), REGION_BLOCK_COUNT);

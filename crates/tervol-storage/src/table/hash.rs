@@ -18,7 +18,8 @@ pub(crate) fn hash_page(region: Region, page: &VersionSet) -> u128 {
     hash_versions(region, versions)
 }
 
-fn hash_versions(region: Region, mut versions: Vec<BlockEntry>) -> u128 {
+/// The stored hashes of groups include results for pages of earlier formats, so the input of those must not change.
+pub(crate) fn hash_versions(region: Region, mut versions: Vec<BlockEntry>) -> u128 {
     if versions.is_empty() {
         return 0;
     }
@@ -27,8 +28,10 @@ fn hash_versions(region: Region, mut versions: Vec<BlockEntry>) -> u128 {
     let mut input = region.to_le_bytes().to_vec();
     for version in versions {
         input.put_u64_le(version.stamp.0);
-        input.put_u32_le(version.checksum);
-        input.put_slice(&[version.index, version.kind as u8]);
+        let (crc, hash) = if version.has_data() { version.checksum.as_bytes() } else { &[0; 4] }.split_at(4);
+        input.put_slice(crc);
+        input.put_slice(&[version.index, version.kind as u8 | u8::from(!hash.is_empty()) << 7]);
+        input.put_slice(hash);
     }
     u128::from_le_bytes(*blake3::hash(&input).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -1,12 +1,15 @@
 //! The versions of one region: their encoding as a table page, their visibility and their hashes. Performs no I/O.
 
+mod checksum;
 mod hash;
+mod migration;
 mod page_cache;
 mod region;
 mod shadowed_blocks;
 mod version_set;
 
-pub(crate) use self::hash::{hash_live_versions, hash_page};
+pub(crate) use self::checksum::StoredChecksum;
+pub(crate) use self::hash::{hash_live_versions, hash_page, hash_versions};
 pub(crate) use self::page_cache::PageCache;
 pub(crate) use self::region::{
     ALL_INDEXES, BlockEntry, BlockKind, ClonedSnapshot, LiveVersions, RegionContent, Retention, StoredRegion,
@@ -14,3 +17,6 @@ pub(crate) use self::region::{
 };
 pub(crate) use self::shadowed_blocks::{ShadowedBlocks, get_block_index};
 pub(crate) use self::version_set::{DataVersion, Tombstone, VersionSet, get_page_key};
+
+#[cfg(test)]
+mod tests;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tervol_protocol::{LayerId, Lsn, SnapshotCatalog, StampSet};
 
+use super::checksum::StoredChecksum;
 use super::shadowed_blocks::ShadowedBlocks;
 use super::version_set::{DataVersion, Tombstone, VersionSet};
 use crate::geometry::{Address, REGION_BLOCK_COUNT, Region};
@@ -26,7 +27,7 @@ pub(crate) enum BlockKind {
 pub(crate) struct BlockEntry {
     pub stamp: Lsn,
     pub address: Address,
-    pub checksum: u32,
+    pub checksum: StoredChecksum,
     /// Whose files hold it: 0 for the replica itself, 1 for the source of a clone, and so on.
     pub depth: u32,
     pub index: u8,

@@ -3,17 +3,17 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{DiskId, Lsn, ReplicaId};
+use tervol_protocol::{BlockChecksum, DiskId, Lsn, ReplicaId};
 
-use crate::frame::FrameKey;
+use super::checksum::StoredChecksum;
+use crate::frame::{FormatVersion, FrameKey};
 use crate::geometry::{Address, END_ADDRESS, REGION_BLOCK_COUNT, Region, count_indexes_before};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DataVersion {
     pub stamp: Lsn,
     pub address: Address,
-    #[serde(with = "postcard::fixint::le")]
-    pub checksum: u32,
+    pub checksum: StoredChecksum,
     pub index: u8,
     /// A delta that came from the log, not from a peer. It is newer than everything in the table page. In a page,
     /// marks a version that is newer than everything in the damaged page that `lost_lsn` stands for.
@@ -55,8 +55,11 @@ pub(crate) struct VersionSet {
     pub lost_lsn: Lsn,
 }
 
-/// Index, checksum, and the differences of stamp and address from the previous version.
-type EncodedVersion = (u8, [u8; 4], i64, i64);
+/// Index, flags, and the differences of stamp and address from the previous version.
+type EncodedVersion = (u8, u8, i64, i64);
+
+const LOGGED_FLAG: u8 = 1;
+const CRC_ONLY_FLAG: u8 = 2;
 
 impl VersionSet {
     pub fn is_empty(&self) -> bool {
@@ -115,7 +118,18 @@ impl VersionSet {
         old_position.is_none()
     }
 
-    /// Returns the body of a table page.
+    /// Gives the version of block `index` with `stamp`, if there is one, another form of its checksum.
+    pub fn convert_checksum(&mut self, index: u8, stamp: Lsn, checksum: StoredChecksum) {
+        let positions = self.find_positions(&(index.into()..usize::from(index) + 1));
+        for version in &mut self.data_versions[positions] {
+            // A repair may have replaced the data from which `checksum` was computed. It has then converted the version too.
+            if version.stamp == stamp && version.checksum.is_crc_only() != checksum.is_crc_only() {
+                version.checksum = checksum;
+            }
+        }
+    }
+
+    /// Returns the body of a table page. The checksums are at its end, in the order of their versions.
     pub fn encode(&self) -> Vec<u8> {
         let mut stamp = 0;
         let mut address = 0;
@@ -123,35 +137,41 @@ impl VersionSet {
             |previous: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(previous, value)).cast_signed();
         let encode_version = |version: &DataVersion| {
             let stamp_difference = subtract_previous(&mut stamp, version.stamp.0);
-            (
-                version.index,
-                version.checksum.to_le_bytes(),
-                stamp_difference,
-                subtract_previous(&mut address, version.address),
-            )
+            let flags =
+                u8::from(version.is_logged) * LOGGED_FLAG + u8::from(version.checksum.is_crc_only()) * CRC_ONLY_FLAG;
+            (version.index, flags, stamp_difference, subtract_previous(&mut address, version.address))
         };
         let versions: Vec<EncodedVersion> = self.data_versions.iter().map(encode_version).collect();
         let body = postcard::to_stdvec(&(versions, &self.tombstones, self.lost_lsn));
         let mut body = body.expect("encoding to memory succeeds");
-        if self.lost_lsn > Lsn(0) {
-            body.extend(self.data_versions.iter().map(|version| u8::from(version.is_logged)));
-        }
+        self.data_versions.iter().for_each(|version| body.extend_from_slice(version.checksum.as_bytes()));
         body
     }
 
-    pub fn decode(body: &[u8]) -> Option<Self> {
-        let ((versions, tombstones, lost_lsn), logged_flags): ((Vec<EncodedVersion>, _, _), _) =
+    pub fn decode(version: FormatVersion, body: &[u8]) -> Option<Self> {
+        let page =
+            if version < FormatVersion::V6 { super::migration::decode_page(body) } else { Self::decode_current(body) };
+        page.filter(Self::is_well_formed)
+    }
+
+    fn decode_current(body: &[u8]) -> Option<Self> {
+        let ((versions, tombstones, lost_lsn), mut checksums): ((Vec<EncodedVersion>, _, _), _) =
             postcard::take_from_bytes(body).ok()?;
-        let mut stamp = 0u64;
+        let mut stamp = Lsn(0);
         let mut address = 0u64;
-        let decode_version = |&(index, checksum, stamp_difference, address_difference): &EncodedVersion| {
-            stamp = stamp.wrapping_add_signed(stamp_difference);
+        let mut data_versions = Vec::with_capacity(versions.len());
+        for (index, flags, stamp_difference, address_difference) in versions {
+            stamp.0 = stamp.0.wrapping_add_signed(stamp_difference);
             address = address.wrapping_add_signed(address_difference);
-            DataVersion { stamp: Lsn(stamp), address, checksum: u32::from_le_bytes(checksum), index, is_logged: false }
-        };
-        let mut data_versions: Vec<_> = versions.iter().map(decode_version).collect();
-        data_versions.iter_mut().zip(logged_flags).for_each(|(version, flag)| version.is_logged = *flag != 0);
-        Some(Self { data_versions, tombstones, lost_lsn }).filter(Self::is_well_formed)
+            let checksum = match flags & !LOGGED_FLAG {
+                0 => StoredChecksum::Full(BlockChecksum(*checksums.first_chunk()?)),
+                CRC_ONLY_FLAG => StoredChecksum::CrcOnly(*checksums.first_chunk()?),
+                _ => return None,
+            };
+            checksums = &checksums[checksum.as_bytes().len()..];
+            data_versions.push(DataVersion { stamp, address, checksum, index, is_logged: flags & LOGGED_FLAG != 0 });
+        }
+        Some(Self { data_versions, tombstones, lost_lsn })
     }
 }
 

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tervol_protocol::{BLOCK_SIZE, Payload, Position, Record, RecordBody, ReplicaId};
+use tervol_protocol::{BLOCK_BYTES, BLOCK_SIZE, LineageId, Payload, Position, Record, RecordBody, ReplicaId};
 
 use crate::disk::DiskQueue;
 use crate::file_name::FileName;
 use crate::geometry::{
     END_BLOCK, END_CHUNK, Extent, Region, get_index_in_region, get_regions, intersect_region, locate_address,
 };
+use crate::table::StoredChecksum;
 
 /// The blocks of a write that lie in one region.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Piece {
     Inline(Bytes),
     Chunk(u32),
@@ -34,9 +35,10 @@ impl Piece {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RedirectedWrite {
     pub position: Position,
-    first_block: u64,
-    checksums: Vec<u32>,
-    pieces: Vec<Piece>,
+    pub(crate) lineage_id: LineageId,
+    pub(crate) first_block: u64,
+    pub(crate) checksums: Vec<StoredChecksum>,
+    pub(crate) pieces: Vec<Piece>,
 }
 
 pub(crate) fn locate_piece(replica_id: ReplicaId, blocks: &Range<u64>, chunk: u32) -> (FileName, u64) {
@@ -46,8 +48,21 @@ pub(crate) fn locate_piece(replica_id: ReplicaId, blocks: &Range<u64>, chunk: u3
 
 impl RedirectedWrite {
     /// `pieces` has one element per region of the write.
-    pub(crate) fn new(position: Position, first_block: u64, checksums: Vec<u32>, pieces: Vec<Piece>) -> Self {
-        Self { position, first_block, checksums, pieces }
+    pub(crate) fn new(
+        position: Position,
+        lineage_id: LineageId,
+        first_block: u64,
+        payload: &Payload,
+        pieces: Vec<Piece>,
+    ) -> Self {
+        let checksums = payload.checksums.iter().map(|checksum| StoredChecksum::new(*checksum, position.lsn)).collect();
+        Self { position, lineage_id, first_block, checksums, pieces }
+    }
+
+    /// Returns a copy with the full checksums of `record`, which is the result of [`Self::read_record`].
+    pub(crate) fn convert_checksums(&self, record: &Record) -> Self {
+        let RecordBody::Write { payload, .. } = &record.body else { unreachable!("only writes are redirected") };
+        Self::new(self.position, self.lineage_id, self.first_block, payload, self.pieces.clone())
     }
 
     fn get_blocks(&self) -> Range<u64> {
@@ -55,7 +70,7 @@ impl RedirectedWrite {
     }
 
     /// Yields the blocks and the checksums of each piece.
-    pub(crate) fn iter_pieces(&self) -> impl Iterator<Item = (Range<u64>, &[u32], &Piece)> {
+    pub(crate) fn iter_pieces(&self) -> impl Iterator<Item = (Range<u64>, &[StoredChecksum], &Piece)> {
         get_regions(&self.get_blocks()).zip(&self.pieces).map(|(region, piece)| {
             let blocks = intersect_region(&self.get_blocks(), region);
             let indexes = (blocks.start - self.first_block) as usize..(blocks.end - self.first_block) as usize;
@@ -99,8 +114,10 @@ impl RedirectedWrite {
                 }
             }
         }
-        let payload = Payload { data: data.freeze(), checksums: self.checksums.clone() };
-        let body = payload.is_valid().then_some(RecordBody::Write { first_block: self.first_block, payload })?;
+        let payload = Payload::new(data.freeze(), self.lineage_id, self.first_block * BLOCK_BYTES);
+        let mut checksums = self.checksums.iter().zip(&payload.checksums);
+        let is_intact = checksums.all(|(stored, computed)| stored.matches_data(*computed, self.position.lsn));
+        let body = is_intact.then_some(RecordBody::Write { first_block: self.first_block, payload })?;
         Some(Arc::new(Record { position: self.position, body }))
     }
 }

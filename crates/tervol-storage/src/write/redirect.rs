@@ -74,7 +74,8 @@ impl Appender {
                 *data = bytes::Bytes::copy_from_slice(data);
             }
         }
-        let write = RedirectedWrite::new(record.position, *first_block, payload.checksums.clone(), pieces);
+        let lineage_id = state.metadata.volume_state.lineage_id;
+        let write = RedirectedWrite::new(record.position, lineage_id, *first_block, payload, pieces);
         Some(Rc::new(Redirect::new(write)))
     }
 

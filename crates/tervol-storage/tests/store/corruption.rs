@@ -117,7 +117,7 @@ fn never_return_wrong_data_from_mutated_files() {
 /// Recomputes the checksums of a manifest page after an edit.
 pub fn seal_manifest(page: &mut [u8]) {
     let body_length = u32::from_le_bytes(page[8..12].try_into().unwrap()) as usize;
-    let body_checksum = compute_checksum(&page[20..20 + body_length]);
+    let body_checksum = compute_body_checksum(page[4].into(), &page[20..20 + body_length]);
     page[12..16].copy_from_slice(&body_checksum.to_le_bytes());
     let header_checksum = compute_checksum(&[&page[..16], &[0; 32]].concat());
     page[16..20].copy_from_slice(&header_checksum.to_le_bytes());

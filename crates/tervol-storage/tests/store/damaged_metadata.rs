@@ -241,7 +241,7 @@ fn serve_logged_blocks_to_the_reader_that_finds_a_damaged_frame() {
     write_checkpoint(&mut driver);
     assert!(driver.disk.flip_bit(find_index_file(&driver.disk), 24, 0));
     let mut driver = restart_driver(driver);
-    assert!(read_blocks(&mut driver, 300..302).unwrap() == create_payload(lsn, 2));
+    assert!(read_blocks(&mut driver, 300..302).unwrap() == create_payload(lsn, 300..302));
     assert_eq!(read_blocks(&mut driver, 302..303), Err(ReadError::Damaged { blocks: 302..303 }));
 }
 

@@ -39,23 +39,12 @@ fn create_image(seed: u64) -> Image {
     Image { disk, frames }
 }
 
-/// Returns the four bytes after `body` that make its CRC32C `checksum`, by running the CRC backward from that value.
-fn compute_checksum_suffix(body: &[u8], checksum: u32) -> [u8; 4] {
-    const POLYNOMIAL: u32 = 0x82f6_3b78;
-    let undo_bit = |state: u32, _| if state >> 31 == 1 { (state ^ POLYNOMIAL) << 1 | 1 } else { state << 1 };
-    ((0..32).fold(!checksum, undo_bit) ^ !compute_checksum(body)).to_le_bytes()
-}
-
 /// A CRC is linear, so the header checksum can be updated without the salt that it covers.
-/// The body gets a suffix that preserves its checksum, because the reference to the frame holds that too.
 fn seal_frame(frame: &mut [u8], body_length: usize) {
     let compute_unsalted = |frame: &[u8]| compute_checksum(&[&frame[..16], &[0; 32]].concat());
     let salt_term = u32::from_le_bytes(*frame[16..].first_chunk().unwrap()) ^ compute_unsalted(frame);
-    let body_checksum = u32::from_le_bytes(*frame[12..].first_chunk().unwrap());
-    let suffix = compute_checksum_suffix(&frame[HEADER_SIZE..][..body_length], body_checksum);
-    frame[HEADER_SIZE + body_length..][..suffix.len()].copy_from_slice(&suffix);
-    let body_length = body_length + suffix.len();
-    assert_eq!(compute_checksum(&frame[HEADER_SIZE..][..body_length]), body_checksum);
+    let body_checksum = compute_body_checksum(frame[4].into(), &frame[HEADER_SIZE..][..body_length]);
+    frame[12..16].copy_from_slice(&body_checksum.to_le_bytes());
     frame[8..12].copy_from_slice(&(body_length as u32).to_le_bytes());
     let header_checksum = salt_term ^ compute_unsalted(frame);
     frame[16..20].copy_from_slice(&header_checksum.to_le_bytes());
@@ -93,10 +82,7 @@ fn edit_frame(disk: &mut MemoryDisk, (file, offset): (FileName, u64), position: 
             (postcard::to_stdvec(&value).unwrap(), 1 + frame[start..].iter().take_while(|byte| **byte > 127).count())
         }
     };
-    if start + old_length > size
-        || HEADER_SIZE + body_length + encoded.len() + size_of::<u32>() > size
-        || old_length >= body_length
-    {
+    if start + old_length > size || HEADER_SIZE + body_length + encoded.len() > size || old_length >= body_length {
         return;
     }
     let body_length = body_length + encoded.len() - old_length;
@@ -135,6 +121,13 @@ pub fn check_input(magics: &[&[u8; 4]], input: &[u8]) -> Option<Recovery> {
         }
         disk
     });
+    ARE_STALE_FRAMES_ACCEPTED.set(true);
+    let recovery = use_recovered_store(disk);
+    ARE_STALE_FRAMES_ACCEPTED.set(false);
+    recovery
+}
+
+fn use_recovered_store(disk: MemoryDisk) -> Option<Recovery> {
     let mut driver = Driver::open(disk, 0).ok()?;
     for StoredReplica { replica_id, applied, unapplied, state, .. } in driver.recovery.replicas.clone() {
         assert!((applied.lsn.0 + 1..).zip(unapplied).all(|(lsn, record)| record.position.lsn == Lsn(lsn)));

@@ -2,6 +2,7 @@
 
 mod clones;
 mod controller_position;
+mod conversion;
 mod corruption;
 mod crash_property;
 mod damaged_metadata;
@@ -24,6 +25,7 @@ mod snapshots;
 mod space;
 mod stale_frames;
 mod transient_read_errors;
+mod wrong_blocks;
 
 /// Runs `check_seed` for `default_count` seeds, or `TERVOL_SEED_COUNT` from `TERVOL_FIRST_SEED` on, and prints the seed that fails.
 fn check_seeds(default_count: u64, check_seed: fn(u64)) {

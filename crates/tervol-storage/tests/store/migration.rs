@@ -11,8 +11,10 @@ use futures::task::LocalSpawnExt;
 use tervol_protocol::*;
 use tervol_storage::*;
 
+use crate::conversion::count_crc_only_versions;
 use crate::corruption::{read_page, write_page};
 use crate::driver::{Driver, Output};
+use crate::model::create_record;
 
 const FIXTURE_DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../verification/tervol-harness/tests/fixtures");
@@ -85,9 +87,16 @@ fn run_conversion(
         queue.complete(disk.execute(request));
     };
     execute_requests();
-    let (store, _) = output.take().unwrap()?;
+    let (store, recovery) = output.take().unwrap()?;
     let run = store.run();
     spawner.spawn_local(async { panic!("fatal_error={}", run.await) }).unwrap();
+    let converter = store.clone();
+    let convert_checksums = async move {
+        for replica in recovery.replicas {
+            while converter.clone().convert_next_region(replica.replica_id).await.unwrap().is_some() {}
+        }
+    };
+    spawner.spawn_local(convert_checksums).unwrap();
     for milliseconds in (0..CONVERSION_DURATION.as_millis() as u64).step_by(10) {
         store.start_due_work(Timestamp(Duration::from_millis(milliseconds)));
         execute_requests();
@@ -109,6 +118,7 @@ fn read_replicas(disk: MemoryDisk) -> Vec<(String, Vec<BlockVersions>)> {
         let id = replica.replica_id;
         assert!(!replica.header.is_suspect, "replica_id={id} is suspect");
         driver.store.apply_through(id, Lsn(u64::MAX));
+        assert!(driver.store.count_unconverted_regions(id) > 0 || count_crc_only_versions(&mut driver, id) == 0);
         let (mut versions, mut next_region) = (Vec::new(), 0);
         while let Some(region) = driver.store.find_allocated_region(id, next_region) {
             next_region = region + 1;
@@ -218,6 +228,36 @@ fn need_no_old_wal_batch_or_index_log_after_the_conversion() {
             write_page(&mut disk, file, offset, &[0; PAGE_SIZE]);
         }
         assert!(read_replicas(disk) == expected);
+    }
+}
+
+/// A barrier uses the hashes that the groups store, which an earlier release has started, and a table scan does not.
+#[test]
+fn convert_all_checksums_and_keep_the_stored_hashes_current() {
+    for archive_name in ARCHIVE_NAMES {
+        let mut old_version_count = 0;
+        for mut disk in load_fixture(archive_name).disks {
+            let mut old_driver = open_driver(disk.clone());
+            run_conversion(&mut disk, |_, _| ()).unwrap();
+            let options = StoreOptions { max_scanned_region_count: 0, ..StoreOptions::default() };
+            let mut driver = Driver::open_with_options(disk, 1, options).unwrap();
+            for StoredReplica { replica_id: id, applied, unapplied, .. } in driver.recovery.replicas.clone() {
+                old_version_count += count_crc_only_versions(&mut old_driver, id);
+                let lsn = applied.lsn.0 + unapplied.len() as u64 + 1;
+                let ticket =
+                    driver.store.append(id, create_record(lsn, RecordBody::SetChecksumPhase(ChecksumPhase::Converted)));
+                driver.wait_for_ticket(ticket);
+                driver.store.apply_through(id, Lsn(lsn));
+                assert_eq!(
+                    (driver.store.count_unconverted_regions(id), count_crc_only_versions(&mut driver, id)),
+                    (0, 0)
+                );
+                let [barrier, table_scan] = [DigestScope::Barrier, DigestScope::TableScan]
+                    .map(|scope| driver.resolve_future(driver.store.compute_digest(id, scope)).unwrap());
+                assert_eq!(barrier, table_scan);
+            }
+        }
+        assert!(old_version_count > 0, "archive_name={archive_name}");
     }
 }
 

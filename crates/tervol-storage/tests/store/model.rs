@@ -11,6 +11,7 @@ use tervol_protocol::*;
 use tervol_storage::{ReadError, Store, WriteTicket};
 
 pub const REPLICA: ReplicaId = ReplicaId(7);
+pub const LINEAGE_ID: LineageId = LineageId(5);
 pub const ALL_STAMPS: RangeInclusive<Lsn> = Lsn(0)..=Lsn(u64::MAX);
 pub const SNAPSHOT_ID_COUNT: u64 = 5;
 const SEGMENT_BLOCK_COUNT: u64 = 1 << 28;
@@ -20,7 +21,7 @@ pub const TESTED_RANGES: [Range<u64>; 5] =
     [0..24, 244..268, 65_524..65_548, SEGMENT_BLOCK_COUNT - 12..SEGMENT_BLOCK_COUNT + 12, END_BLOCK - 24..END_BLOCK];
 
 pub fn create_state() -> VolumeState {
-    VolumeState { size_bytes: MAX_VOLUME_BYTES, ..VolumeState::default() }
+    VolumeState { size_bytes: MAX_VOLUME_BYTES, lineage_id: LINEAGE_ID, ..VolumeState::default() }
 }
 
 pub fn create_header(sealed_epoch: u64) -> ReplicaHeader {
@@ -35,15 +36,15 @@ pub fn create_record(lsn: u64, body: RecordBody) -> Arc<Record> {
     Arc::new(Record { position: Position { epoch: Epoch(1), lsn: Lsn(lsn) }, body })
 }
 
-pub fn create_payload(seed: u64, block_count: u64) -> Payload {
-    let mut data = vec![0; block_count as usize * BLOCK_SIZE];
+pub fn create_payload(seed: u64, blocks: Range<u64>) -> Payload {
+    let mut data = vec![0; blocks.clone().count() * BLOCK_SIZE];
     SmallRng::seed_from_u64(seed).fill_bytes(&mut data);
-    Payload::new(data.into())
+    Payload::new(data.into(), LINEAGE_ID, blocks.start * BLOCK_BYTES)
 }
 
 /// The data is `create_payload(lsn, ..)`.
 pub fn create_write(lsn: u64, blocks: Range<u64>) -> Arc<Record> {
-    let payload = create_payload(lsn, blocks.end - blocks.start);
+    let payload = create_payload(lsn, blocks.clone());
     create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
 }
 
@@ -69,7 +70,7 @@ pub fn generate_record(rng: &mut SmallRng, lsn: u64) -> Arc<Record> {
         kind => {
             // A long write gives its region a home.
             let blocks = if kind < 18 { 2..20 } else { generate_range(rng, 6) };
-            let payload = create_payload(rng.random(), blocks.end - blocks.start);
+            let payload = create_payload(rng.random(), blocks.clone());
             create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
         }
     }
@@ -86,7 +87,8 @@ impl Image {
 
     pub fn read_blocks(&self, blocks: Range<u64>) -> Payload {
         let read_block = |block| self.get_version(block).1.map_or(vec![0; BLOCK_SIZE], Vec::from);
-        Payload::new(blocks.map(read_block).collect::<Vec<_>>().concat().into())
+        let offset = blocks.start * BLOCK_BYTES;
+        Payload::new(blocks.map(read_block).collect::<Vec<_>>().concat().into(), LINEAGE_ID, offset)
     }
 }
 
@@ -183,7 +185,7 @@ impl Content {
                 _ => runs.push(VersionRun { first_block: block, block_count: 1, stamp, has_data: data.is_some() }),
             }
         }
-        BlockVersions { runs, payload: Payload::new(payload.into()) }
+        BlockVersions::new(runs, payload.into(), LINEAGE_ID)
     }
 
     /// A region may stay allocated after its versions have died, and a clone also lists those of its source.

@@ -86,6 +86,10 @@ fn keep_the_memory_and_the_start_independent_of_the_regions_per_group() {
     // The entries alone take 112 KiB. The last group that was loaded may exceed the limit.
     assert!(driver.store.get_map_bytes() < 40 << 10, "map_bytes={}", driver.store.get_map_bytes());
 
+    // The last rewrite may have stored the data of 16 unapplied writes. These tombstones exceed `tail_change_limit` once more.
+    let blocks = (0..65).map(|region| region * BLOCKS_PER_REGION + 1..region * BLOCKS_PER_REGION + 2).collect();
+    commit_record(&mut driver, &create_record(records.len() as u64 + 1, RecordBody::Trim { blocks }));
+    driver.run_for(4 * SECOND);
     let (mut disk, queue) = (driver.cut_power(), DiskQueue::new());
     let open = Store::open(queue.clone(), options, DiskId(0), BootId(0));
     let (_, read_bytes) = count_read_bytes((&mut disk, &queue), |file| file.get_replica_id().is_some(), open);
@@ -262,5 +266,5 @@ fn keep_a_write_that_reaches_an_unreadable_page_while_an_older_repair_waits() {
     driver.select_fault = |_| Fault::None;
     driver.run_for(4 * SECOND);
     let read = driver.store.read_blocks(REPLICA, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1);
-    assert_eq!(driver.resolve_future(read).unwrap(), create_payload(49, 1));
+    assert_eq!(driver.resolve_future(read).unwrap(), create_payload(49, GROUP_BLOCK_COUNT..GROUP_BLOCK_COUNT + 1));
 }

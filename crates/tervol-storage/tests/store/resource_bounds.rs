@@ -11,7 +11,7 @@ use crate::scenarios::*;
 #[test]
 fn release_the_payload_of_a_redirected_write_with_an_inline_block() {
     let mut driver = start_with_default_thresholds();
-    let payload = create_payload(1, 257);
+    let payload = create_payload(1, 255..512);
     let data = payload.data.clone();
     commit_record(&mut driver, &create_record(1, RecordBody::Write { first_block: 255, payload }));
     assert_eq!(driver.count_data_pages(), 256, "the first block is dirty");

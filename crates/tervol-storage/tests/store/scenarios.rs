@@ -178,7 +178,7 @@ fn report_lost_table_entries_across_merges_until_repaired() {
 fn refuse_versions_that_do_not_match_their_checksums() {
     let mut driver = start_with_records(&[]);
     let mut versions = Content::from_records(&create_block_writes(2)).read_versions(0..2, ALL_STAMPS);
-    versions.payload.checksums[1] ^= 1;
+    versions.payload.checksums[1].0[15] ^= 1;
     assert!(driver.resolve_future(driver.store.merge_versions(REPLICA, versions)).is_err());
     assert_eq!(driver.store.count_allocated_regions(REPLICA), 0);
 }
@@ -186,7 +186,10 @@ fn refuse_versions_that_do_not_match_their_checksums() {
 #[test]
 fn change_digests_with_stamp_data_and_block_index() {
     let write_block = |lsn, first_block, seed| {
-        create_record(lsn, RecordBody::Write { first_block, payload: create_payload(seed, 1) })
+        create_record(
+            lsn,
+            RecordBody::Write { first_block, payload: create_payload(seed, first_block..first_block + 1) },
+        )
     };
     let records = [
         write_block(1, 0, 1),

@@ -132,7 +132,7 @@ fn generate_stream_record(rng: &mut SmallRng, lsn: u64, records: &[Arc<Record>])
             next_block..if end_block + MIN_STREAM_BLOCK_COUNT > STREAM_END_BLOCK { STREAM_END_BLOCK } else { end_block }
         }
     };
-    let payload = create_payload(rng.random(), blocks.end - blocks.start);
+    let payload = create_payload(rng.random(), blocks.clone());
     create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
 }
 

@@ -50,7 +50,7 @@ impl Fixture {
     }
 
     fn write_blocks(&mut self, blocks: Range<u64>) {
-        let payload = create_payload(self.records.len() as u64, blocks.end - blocks.start);
+        let payload = create_payload(self.records.len() as u64, blocks.clone());
         self.commit_body(RecordBody::Write { first_block: blocks.start, payload });
     }
 
@@ -391,7 +391,7 @@ fn generate_fragmenting_record(rng: &mut SmallRng, lsn: u64, _: &[Arc<Record>]) 
         11..14 => range,
         _ => block..block + 1,
     };
-    let payload = create_payload(rng.random(), blocks.end - blocks.start);
+    let payload = create_payload(rng.random(), blocks.clone());
     create_record(lsn, RecordBody::Write { first_block: blocks.start, payload })
 }
 

@@ -19,7 +19,8 @@ fn open_store() -> Driver {
 }
 
 fn append_write(driver: &Driver, replica_id: ReplicaId, lsn: u64, block_count: u64) -> WriteTicket {
-    let body = RecordBody::Write { first_block: lsn * BLOCKS_PER_REGION, payload: create_payload(lsn, block_count) };
+    let first_block = lsn * BLOCKS_PER_REGION;
+    let body = RecordBody::Write { first_block, payload: create_payload(lsn, first_block..first_block + block_count) };
     driver.store.append(replica_id, create_record(lsn, body))
 }
 

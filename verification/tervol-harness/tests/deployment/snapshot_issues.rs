@@ -14,8 +14,7 @@ use crate::support::*;
 
 #[test]
 fn accept_snapshot_after_many_rollbacks() -> Result<()> {
-    let mut state =
-        VolumeState { size_bytes: MIB, attachment_generation: Default::default(), catalog: Default::default() };
+    let mut state = VolumeState { size_bytes: MIB, ..VolumeState::default() };
     let ids = (1..=MAX_INTERVAL_COUNT as u64).map(SnapshotId);
     let bodies = ids.flat_map(|id| {
         [RecordBody::CreateSnapshot { id }, RecordBody::Rollback { id }, RecordBody::DeleteSnapshot { id: id.into() }]

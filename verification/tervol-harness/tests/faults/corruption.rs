@@ -204,19 +204,35 @@ fn rebuild_from_damaged_backup() -> Result<()> {
     check_damaged_source(false)
 }
 
+/// All versions of a block that ends in its own CRC32C, such as an ext4 superblock, have the same CRC32C.
 #[test]
-fn repair_two_members_whose_wrong_blocks_have_valid_checksums() -> Result<()> {
-    const REFLECTED_CRC32C_POLYNOMIAL: u64 = 0x1_05ec_76f1;
+fn repair_lost_writes_of_self_checksummed_blocks() -> Result<()> {
     let scenario = start_scenario(FaultOptions { server_count: 3, ..FaultOptions::default() })?;
-    // The search reads through the primary, so its block changes last.
-    for (index, server) in [&scenario.backups[0], &scenario.primary].into_iter().enumerate() {
-        let block = &find_stored_blocks(&scenario, server)?[index];
-        let word = u64::from_le_bytes(*block.data.first_chunk().unwrap()) ^ REFLECTED_CRC32C_POLYNOMIAL;
-        fs::File::options().write(true).open(&block.path)?.write_all_at(&word.to_le_bytes(), block.offset)?;
+    let create_block = |version: u64, offset: u64| {
+        let body = &[version, offset].map(u64::to_le_bytes).as_flattened().repeat(256)[..BLOCK_SIZE as usize - 4];
+        [body, &tervol_protocol::compute_checksum(body).to_le_bytes()].concat()
+    };
+    let mut client = scenario.volume.connect()?;
+    let mut original_regions = Vec::new();
+    for start in DAMAGED_OFFSETS.map(|offset| offset - offset % MIB) {
+        original_regions.push((start, client.read_at(start, MIB as u32)?));
+        let offsets = (start..start + MIB).step_by(BLOCK_SIZE as usize);
+        client.write_at(start, &offsets.flat_map(|offset| create_block(2, offset)).collect::<Vec<_>>())?;
     }
-    assert!(scenario.run_tervol(&["volume", "verify", VOLUME]).is_err());
-    wait_until(TIMEOUT, || scenario.run_tervol(&["volume", "verify", VOLUME]))?;
-    assert!(!scenario.find_events(0, EventKind::DisputesChanged, None)?.is_empty());
+    let offsets = DAMAGED_OFFSETS.map(|offset| offset - offset % BLOCK_SIZE);
+    for server in [&scenario.primary, &scenario.backups[0]] {
+        let blocks = find_stored_blocks(&scenario, server)?;
+        for (block, offset) in blocks.iter().zip(offsets) {
+            fs::File::options().write(true).open(&block.path)?.write_all_at(&create_block(1, offset), block.offset)?;
+        }
+        for offset in offsets {
+            ensure!(client.read_at(offset, BLOCK_SIZE as u32)? == create_block(2, offset), "offset={offset} is stale");
+        }
+        // No guest reads the backup, so its scrub finds the damage.
+        wait_for_repair(&scenario, server, &blocks)?;
+    }
+    original_regions.iter().try_for_each(|(start, data)| client.write_at(*start, data))?;
+    drop(client);
     scenario.finish()
 }
 

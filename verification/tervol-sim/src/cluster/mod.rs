@@ -10,6 +10,7 @@ macro_rules! trace {
 }
 
 mod checks;
+mod checksums;
 mod controllers;
 mod gateways;
 mod healing;

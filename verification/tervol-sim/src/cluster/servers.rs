@@ -297,8 +297,8 @@ impl Simulation {
         self.flip_block_bits(server, volume, block, 1 << 3)
     }
 
-    /// Like [`Self::corrupt_block`], but the block keeps its checksum.
-    pub fn corrupt_block_undetectably(&mut self, server: usize, volume: usize, block: u64) -> bool {
+    /// Like [`Self::corrupt_block`], but the block keeps its CRC32C.
+    pub fn corrupt_block_keeping_crc(&mut self, server: usize, volume: usize, block: u64) -> bool {
         const REFLECTED_CRC32C_POLYNOMIAL: u64 = 0x1_05ec_76f1;
         self.flip_block_bits(server, volume, block, REFLECTED_CRC32C_POLYNOMIAL)
     }

@@ -10,17 +10,15 @@ use tervol_controller::SnapshotCommandKind;
 use tervol_controller::api::{Health, ServerMode};
 use tervol_gateway::IoError;
 use tervol_protocol::BLOCKS_PER_REGION;
-use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig, Violation};
+use tervol_sim::{Address, Client, CrashKind, Simulation, SimulationConfig};
 
 use crate::support::*;
 
 define_tests!(
     refuse_region_in_which_two_members_differ,
-    refuse_region_whose_majority_is_a_copy_and_its_source,
     refuse_disputed_region_of_snapshot_and_clone,
     keep_evicted_member_of_dispute_until_its_server_is_removed,
     serve_region_whose_majority_is_independent,
-    serve_disputed_region_after_forced_recovery,
 );
 
 /// The blocks are in the data files. No acknowledgment is audited, because an audit refuses a member with wrong content.
@@ -49,21 +47,6 @@ fn assert_region_refused(simulation: &mut Simulation, client: Client) -> Outcome
     simulation.read_block(client, BLOCKS_PER_REGION).map(drop)
 }
 
-/// C gets A's wrong block while B is paused. A verification then outvotes B.
-fn outvote_intact_backup(simulation: &mut Simulation, [a, b, c]: [usize; 3]) -> Outcome {
-    assert!(simulation.corrupt_block_undetectably(a, 0, 0));
-    simulation.pause_node(Address::Server(b));
-    simulation.wipe_disk(c);
-    simulation.start_server(c);
-    let outcome = simulation.run_for(TIMEOUT / 2);
-    assert!(matches!(outcome, Err(Violation::ReplicaDiffers { occasion: "at its promotion", .. })), "{outcome:?}");
-    simulation.clear_violation();
-    simulation.tolerate_corruption(a);
-    simulation.resume_node(Address::Server(b));
-    simulation.wait_until_healthy(TIMEOUT)?;
-    verify_volume(simulation)
-}
-
 /// C's rebuild compares A and B. An operator then replaces A's disk.
 fn refuse_region_in_which_two_members_differ(seed: u64) -> Outcome {
     let (mut simulation, client, [a, _, c]) = start_without_audits(seed, 3)?;
@@ -76,20 +59,6 @@ fn refuse_region_in_which_two_members_differ(seed: u64) -> Outcome {
     simulation.wipe_disk(a);
     simulation.start_server(a);
     assert_eq!(simulation.read_block(client, 0)?, expected);
-    simulation.finish().map(drop)
-}
-
-fn refuse_region_whose_majority_is_a_copy_and_its_source(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [a, _, c]) = start_without_audits(seed, 3)?;
-    outvote_intact_backup(&mut simulation, members)?;
-    assert_region_refused(&mut simulation, client)?;
-    members.into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
-    [a, c].into_iter().for_each(|server| simulation.start_server(server));
-    assert_region_refused(&mut simulation, client)?;
-    let expected = simulation.write_block(client, 0)?;
-    simulation.start_server(members[1]);
-    simulation.wait_until_healthy(2 * TIMEOUT)?;
-    assert_eq!(simulation.read_block(client, 0)?, [expected]);
     simulation.finish().map(drop)
 }
 
@@ -147,22 +116,5 @@ fn serve_region_whose_majority_is_independent(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "the dispute ends", |simulation| !has_disputes(simulation))?;
     simulation.run_for(Duration::from_secs(1))?;
     assert_eq!(simulation.find_cluster_status().map(|status| status.health), Some(Health::Healthy));
-    simulation.finish().map(drop)
-}
-
-fn serve_disputed_region_after_forced_recovery(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [a, b, c]) = start_without_audits(seed, 3)?;
-    let expected = simulation.read_block(client, 0)?;
-    outvote_intact_backup(&mut simulation, members)?;
-    simulation.run_for(TIMEOUT / 6)?;
-    simulation.release_client(client);
-    [a, c].into_iter().for_each(|server| simulation.crash_server(server, CrashKind::Process));
-    simulation.run_for(TIMEOUT / 6)?;
-    let name = simulation.get_volume_config(0).name.clone();
-    assert!(simulation.recover_volume_from(&name, Some(b))?.is_some());
-    [a, c].into_iter().for_each(|server| simulation.start_server(server));
-    simulation.wait_until_healthy(TIMEOUT)?;
-    let client = simulation.attach_volume(0, 0, true)?;
-    assert_eq!(simulation.read_block(client, 0)?, expected);
     simulation.finish().map(drop)
 }

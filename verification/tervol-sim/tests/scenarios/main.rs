@@ -18,6 +18,7 @@ macro_rules! define_tests {
     };
 }
 
+mod checksums;
 mod clones;
 mod controller_recovery;
 mod damaged_survivors;

@@ -1,7 +1,7 @@
 //! A member's content is wrong although its checksums pass, or a former member fails its proof through no loss of data.
 
 use tervol_protocol::{ControlRequest, Message, ReplicaDifference, VerifyOutcome};
-use tervol_sim::{Client, CrashKind, Envelope, MessageKind, RuleAction, Simulation, SimulationConfig, Violation};
+use tervol_sim::{Client, CrashKind, Envelope, MessageKind, RuleAction, Simulation, SimulationConfig};
 
 use crate::support::*;
 
@@ -11,7 +11,6 @@ define_tests!(
     keep_former_member_with_read_errors,
     promote_no_copy_of_wrong_primary,
     promote_no_unwitnessed_copy_of_wrong_primary,
-    keep_backup_that_an_unwitnessed_copy_outvotes,
 );
 
 /// The blocks are in the data files. No acknowledgment is audited, because an audit refuses a member with wrong content.
@@ -102,24 +101,4 @@ fn promote_no_unwitnessed_copy_of_wrong_primary(seed: u64) -> Outcome {
     let test = || outcome.map_err(|violation| anyhow::anyhow!("{violation:?}"));
     tervol_harness::known_issue::expect_known_failure("occasion: \"at its promotion\"", test).unwrap();
     Ok(())
-}
-
-fn keep_backup_that_an_unwitnessed_copy_outvotes(seed: u64) -> Outcome {
-    let (mut simulation, _, [a, b, c]) = start_three_servers(seed)?;
-    let replica_id = simulation.find_replica_id(b, 0);
-    let outcome = copy_wrong_primary_without_witness(&mut simulation, [a, b, c]);
-    assert!(matches!(outcome, Err(Violation::ReplicaDiffers { occasion: "at its promotion", .. })), "{outcome:?}");
-    simulation.clear_violation();
-    simulation.tolerate_corruption(a);
-    simulation.resume_node(tervol_sim::Address::Server(b));
-    simulation.wait_until_healthy(TIMEOUT)?;
-    assert!(simulation.request_verification(0));
-    simulation.run_for(TIMEOUT / 2)?;
-    assert!(simulation.get_count("server.digest_mismatches") > 3);
-    assert_eq!((simulation.list_learners(0), simulation.find_replica_id(b, 0)), (vec![b], replica_id));
-    // The same flips restore the written block, which B must still have.
-    for server in [a, c] {
-        assert!(simulation.corrupt_block_undetectably(server, 0, 0));
-    }
-    simulation.finish().map(drop)
 }

@@ -4,7 +4,7 @@ use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
 use crate::support::{Outcome, list_seeds};
-use crate::{elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writes};
+use crate::{checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writes};
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
 /// after `besides` are enabled in both runs.
@@ -62,6 +62,15 @@ define_mutation_tests! {
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "in its proof", .. });
         besides SkipDigestComparison:
         (proof::keep_log_lane_block_over_late_base_chunk, ReplicaDiffers { occasion: "at its promotion", .. });
+    }
+    remove_full_checksum: StoreOnlyCrc {
+        (checksums::repair_block_that_keeps_its_crc, CorruptRead { .. });
+    }
+    remove_checksum_binding: SkipChecksumBinding {
+        (checksums::resend_write_with_corrupt_offset, CorruptRead { .. });
+    }
+    remove_append_verification: SkipAppendVerification {
+        (checksums::refuse_corrupt_append, PositionReused { .. });
     }
     remove_flush_before_acknowledgment: AcknowledgeBeforeFlush {
         (writes::wait_for_second_flush, NotDurable { .. });

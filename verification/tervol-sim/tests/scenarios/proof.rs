@@ -1,6 +1,6 @@
 //! The learner's blocks differ from the primary's, or would without the merge rule.
 
-use tervol_protocol::{Message, Payload, PrimaryMessage};
+use tervol_protocol::{BlockVersions, Message, PrimaryMessage};
 use tervol_sim::{Client, MessageKind, RuleAction, RuleId, Simulation, SimulationConfig, Violation};
 
 use crate::support::*;
@@ -48,7 +48,7 @@ fn reject_altered_base_chunk(seed: u64) -> Outcome<(Simulation, Client, usize)> 
     let PrimaryMessage::BaseChunk { versions, .. } = &mut fenced.body else { unreachable!() };
     let mut data = versions.payload.data.to_vec();
     data[100] ^= 1;
-    versions.payload = Payload::new(data.into());
+    *versions = BlockVersions::new(versions.runs.clone(), data.into(), simulation.get_volume_config(0).lineage_id);
     simulation.deliver_message(chunk);
     wait_for_mismatch(&mut simulation, d)?;
     assert_eq!(simulation.get_server_counters(d).damaged_reads, 0, "the checksum must match");

@@ -82,7 +82,11 @@ pub fn repair_reply_of_lost_history_is_refused(seed: u64) -> Outcome {
         unreachable!("the rule holds replies")
     };
     *replica_id = old_replica_id;
-    versions.payload = tervol_protocol::Payload::new(vec![0xee; BLOCK_BYTES as usize].into());
+    versions.payload = tervol_protocol::Payload::new(
+        vec![0xee; BLOCK_BYTES as usize].into(),
+        simulation.get_volume_config(0).lineage_id,
+        0,
+    );
     simulation.deliver_message(envelope);
     simulation.wait_for_success(TIMEOUT, read)?;
     assert_eq!(simulation.get_read_values(read), expected);

@@ -85,8 +85,10 @@ fn prove_resumed_copy(seed: u64) -> Outcome {
     let d = simulation.replace_backup(c)?;
     simulation.crash_server(b, CrashKind::Process);
     wait_for_blocks(&mut simulation, d, 80)?;
-    simulation.crash_server(d, CrashKind::Process);
+    let rule = simulation.intercept_kind(RuleAction::Drop, MessageKind::BaseChunk);
     assert!(simulation.corrupt_block_undetectably(d, 0, 40 * BLOCKS_PER_REGION));
+    simulation.crash_server(d, CrashKind::Process);
+    simulation.disable_rule(rule);
     simulation.start_server(d);
     simulation.wait_for_promotion(d)?;
     assert_eq!(simulation.get_count("server.digest_mismatches"), 1);

@@ -26,7 +26,7 @@ convert_structs! {
     InventoryEntry {
         replica_id, volume_id, volume_name, sealed_epoch, can_vote, applied, last_position, size_bytes,
         attachment_generation, has_image, config, config_revision, has_unfinished_import, membership, timeline_id,
-    };
+    } added { lineage_id: tervol_protocol::LineageId::MIGRATED };
 
     IoLimits { max_iops, max_bytes_per_second, is_sharing_disabled };
 
@@ -68,7 +68,7 @@ convert_structs! {
         is_new, members, learners, retiring_member, attachment, standby, takeover, recovery, snapshot_operation,
         readers, origin, ancestor_ids, sharing, has_failed_proof, is_multi_writer, has_rebuild_priority, writer,
         standby_writer, timeline_id, has_unfinished_import, disputes,
-    };
+    } added { lineage_id: tervol_protocol::LineageId::MIGRATED };
 
     Writer { peer, lock_token };
 

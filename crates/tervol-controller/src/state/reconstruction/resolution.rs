@@ -208,6 +208,7 @@ impl<'a> Evidence<'a> {
         let name = self.find_name()?.to_owned();
         let mut config = VolumeConfig::new(state.get_cluster_id(), best.volume_id, name, best.size_bytes, Vec::new());
         config.is_new = false;
+        config.lineage_id = best.lineage_id;
         config.epoch = Epoch(self.count_elections() + 1).with_generation(state.revision.get_generation());
         for ReportedReplica { server_id, entry } in self.list_related_replicas() {
             let location = state.locate_replica(*server_id, entry.replica_id);

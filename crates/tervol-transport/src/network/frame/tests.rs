@@ -6,7 +6,8 @@ use super::*;
 pub fn generate_write(random: &mut StdRng, volume_id: u64, size_bytes: usize) -> Message {
     let mut data = vec![0; size_bytes];
     random.fill_bytes(&mut data);
-    let operation = Operation::Write { offset: random.random(), payload: Payload::new(data.into()) };
+    let operation =
+        Operation::Write { offset: random.random(), payload: Payload::new(data.into(), Default::default(), 0) };
     let body = GuestRequestBody::Operation { sequence: random.random(), operation };
     Message::GuestRequest(GuestRequest { volume_id: VolumeId(volume_id), stream_id: Default::default(), body })
 }

@@ -11,7 +11,6 @@ define_tests!(
     serve_region_in_which_replicas_of_clone_agree,
     find_own_difference_of_clone_after_interrupted_verification,
     promote_no_learner_that_inherits_excluded_block,
-    keep_member_of_clone_that_inherited_copy_outvotes,
     outvote_wrong_member_of_clone_with_independent_origin,
 );
 
@@ -93,24 +92,6 @@ fn promote_no_learner_that_inherits_excluded_block(seed: u64) -> Outcome {
     simulation.wait_until(TIMEOUT, "B is the primary", |simulation| simulation.find_primary(clone) == Some(b))?;
     let client = simulation.attach_volume(0, clone, false)?;
     simulation.read_block(client, 0).map(drop)
-}
-
-/// The clone's first members on A and C have one source, although neither was ever rebuilt.
-fn keep_member_of_clone_that_inherited_copy_outvotes(seed: u64) -> Outcome {
-    let (mut simulation, _, members @ [a, b, c]) = start_without_audits(seed, 3)?;
-    simulation.change_snapshots(0, SnapshotCommandKind::Create, "base")?;
-    super::detection::copy_wrong_blocks(&mut simulation, members, &[0])?;
-    simulation.start_server(b);
-    simulation.wait_until_healthy(TIMEOUT)?;
-    let clone = simulation.clone_volume(0, "base")?;
-    let client = simulation.attach_volume(0, clone, false)?;
-    let replica_id = simulation.find_replica_id(b, clone);
-    verify_volume(&mut simulation)?;
-    assert_region_refused(&mut simulation, client)?;
-    [a, c].into_iter().for_each(|server| simulation.restart_server(server, CrashKind::Process));
-    assert_region_refused(&mut simulation, client)?;
-    assert_eq!(simulation.find_replica_id(b, clone), replica_id);
-    Ok(())
 }
 
 fn outvote_wrong_member_of_clone_with_independent_origin(seed: u64) -> Outcome {

@@ -7,7 +7,6 @@ use super::*;
 
 define_tests!(
     repair_no_block_from_excluded_replica,
-    refuse_region_on_copy_of_minority,
     rebuild_minority_primary_without_second_verification,
     add_intact_replica_to_majority,
     report_disputed_volume_as_at_risk,
@@ -16,7 +15,6 @@ define_tests!(
     rebuild_two_members_that_differ_in_separate_regions,
     decide_dispute_despite_other_damage_in_its_region,
     decide_dispute_despite_other_damage_on_wrong_member,
-    repair_no_block_from_copy_and_its_source,
     outvote_wrong_backup_after_rolling_restart,
     outvote_wrong_backup_after_unwitnessed_catch_up,
 );
@@ -37,30 +35,6 @@ fn repair_no_block_from_excluded_replica(seed: u64) -> Outcome {
     assert!(simulation.corrupt_block(b, 0, 0));
     simulation.run_for(TIMEOUT / 6)?;
     assert_eq!(simulation.get_server_counters(b).repairs, 0);
-    assert_region_refused(&mut simulation, client)
-}
-
-/// B and C fail before A is rebuilt. The volume gets two copies of A, and must keep B.
-fn refuse_region_on_copy_of_minority(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [a, b, c]) = start_without_audits(seed, 4)?;
-    start_dispute_between_members(&mut simulation, members)?;
-    simulation.start_server(c);
-    wait_until_decided(&mut simulation)?;
-    simulation.crash_server(b, CrashKind::Process);
-    simulation.wipe_disk(c);
-    simulation.start_server(c);
-    let is_replaced = |simulation: &Simulation| {
-        let members = simulation.list_members(0);
-        members.len() == 3 && !members.contains(&b)
-    };
-    (0..4).for_each(|server| simulation.tolerate_corruption(server));
-    while let Err(violation) = simulation.wait_until(5 * TIMEOUT, "B is replaced", is_replaced) {
-        assert!(matches!(violation, Violation::ReplicaDiffers { occasion: "at its promotion", .. }), "{violation}");
-        simulation.clear_violation();
-    }
-    simulation.run_for(TIMEOUT / 6)?;
-    assert_eq!(simulation.list_learners(0), [b]);
-    simulation.crash_server(a, CrashKind::Process);
     assert_region_refused(&mut simulation, client)
 }
 
@@ -131,18 +105,6 @@ fn decide_dispute_despite_other_damage_on_wrong_member(seed: u64) -> Outcome {
     wait_until_resolved(&mut simulation)?;
     simulation.read_block(client, 0)?;
     simulation.finish().map(drop)
-}
-
-/// A and C return equal versions of block 0, which are wrong. B has damage in that block or the next.
-fn repair_no_block_from_copy_and_its_source(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
-    simulation.write_block(client, 1)?;
-    simulation.run_for(TIMEOUT / 10)?;
-    outvote_intact_backup(&mut simulation, members)?;
-    assert!(simulation.corrupt_block(b, 0, seed / 2 % 2));
-    simulation.run_for(TIMEOUT / 2)?;
-    assert!(simulation.get_server_counters(b).damaged_reads > 0);
-    assert_region_refused(&mut simulation, client)
 }
 
 fn outvote_wrong_backup_after_rolling_restart(seed: u64) -> Outcome {

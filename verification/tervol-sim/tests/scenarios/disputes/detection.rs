@@ -3,7 +3,6 @@
 use tervol_protocol::{ControlRequest, Message, SessionEndReason};
 use tervol_sim::{RuleAction, RuleId};
 
-use super::decisions::wait_until_resolved;
 use super::*;
 use crate::mismatches::find_verify_outcome;
 
@@ -12,8 +11,6 @@ define_tests!(
     store_dispute_before_session_reports_it,
     keep_unreported_dispute_across_restart_of_primary,
     dispute_every_region_in_which_members_differ,
-    dispute_every_region_in_which_former_member_differs,
-    promote_no_copy_of_minority_after_members_agree,
 );
 
 fn drop_dispute_requests(simulation: &mut Simulation) -> RuleId {
@@ -89,52 +86,4 @@ fn dispute_every_region_in_which_members_differ(seed: u64) -> Outcome {
     simulation.start_server(c);
     simulation.run_for(TIMEOUT / 6)?;
     assert_block_refused(&mut simulation, client, 3 * BLOCKS_PER_REGION)
-}
-
-/// A has wrong `blocks`, which C copies while B is down. Returns once C is a member.
-pub(super) fn copy_wrong_blocks(simulation: &mut Simulation, [a, b, c]: [usize; 3], blocks: &[u64]) -> Outcome {
-    assert!(blocks.iter().all(|block| simulation.corrupt_block_undetectably(a, 0, *block)));
-    simulation.crash_server(b, CrashKind::Process);
-    simulation.wipe_disk(c);
-    simulation.start_server(c);
-    let outcome = simulation.run_for(TIMEOUT / 2);
-    assert!(matches!(outcome, Err(Violation::ReplicaDiffers { occasion: "at its promotion", .. })), "{outcome:?}");
-    simulation.clear_violation();
-    [a, c].into_iter().for_each(|server| simulation.tolerate_corruption(server));
-    simulation.run_for(TIMEOUT / 10)
-}
-
-/// B returns with an old disk, so its sessions compare all data with A and its copy C.
-fn dispute_every_region_in_which_former_member_differs(seed: u64) -> Outcome {
-    let (mut simulation, client, members @ [_, b, _]) = start_without_audits(seed, 3)?;
-    copy_wrong_blocks(&mut simulation, members, &[0, 3 * BLOCKS_PER_REGION])?;
-    simulation.start_server(b);
-    simulation.wait_until_healthy(TIMEOUT)?;
-    let old_disk = simulation.snapshot_disk(b);
-    simulation.restart_server(b, CrashKind::Process);
-    simulation.run_for(TIMEOUT / 10)?;
-    simulation.restore_disk(b, &old_disk);
-    simulation.start_server(b);
-    simulation.run_for(TIMEOUT / 3)?;
-    assert_block_refused(&mut simulation, client, 0)?;
-    assert_block_refused(&mut simulation, client, 3 * BLOCKS_PER_REGION)
-}
-
-/// C, a copy of A, is down from before the dispute between A and B until those agree again.
-fn promote_no_copy_of_minority_after_members_agree(seed: u64) -> Outcome {
-    let (mut simulation, _, members @ [a, b, c]) = start_without_audits(seed, 3)?;
-    copy_wrong_blocks(&mut simulation, members, &[0])?;
-    simulation.start_server(b);
-    simulation.wait_until_healthy(TIMEOUT)?;
-    simulation.crash_server(c, CrashKind::Process);
-    simulation.wait_until(TIMEOUT, "C is evicted", |simulation| simulation.list_learners(0) == [c])?;
-    verify_volume(&mut simulation)?;
-    assert_eq!(simulation.get_volume_config(0).disputes.len(), 1);
-    // The same flips restore the written block.
-    assert!(simulation.corrupt_block_undetectably(a, 0, 0));
-    simulation.run_for(TIMEOUT / 6)?;
-    simulation.start_server(c);
-    simulation.wait_for_promotion(c)?;
-    wait_until_resolved(&mut simulation)?;
-    simulation.finish().map(drop)
 }

@@ -1,0 +1,61 @@
+//! Changes and inspects the checksums in the store of a running server.
+
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use tervol_protocol::{BlockVersions, Lsn, ReplicaId};
+use tervol_storage::Store;
+
+use super::Simulation;
+use crate::Violation;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_COUNT: usize = 60_000;
+
+impl Simulation {
+    fn get_replica_store(&self, server: usize, volume: usize) -> (Store, ReplicaId) {
+        let store = self.servers[server].find_store(self.get_volume_config(volume).volume_id).cloned();
+        let replica = store.zip(self.find_replica_id(server, volume));
+        replica.unwrap_or_else(|| panic!("server={server} runs no replica of volume={volume}"))
+    }
+
+    fn resolve_store_future<Output>(&mut self, future: impl Future<Output = Output>) -> Result<Output, Violation> {
+        let mut future = std::pin::pin!(future);
+        for _ in 0..MAX_POLL_COUNT {
+            if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                return Ok(output);
+            }
+            self.run_for(POLL_INTERVAL)?;
+        }
+        panic!("a store future is pending after MAX_POLL_COUNT={MAX_POLL_COUNT} polls");
+    }
+
+    /// Durably flips a bit in the newest version of `block`, and gives it a valid checksum, as a software bug could.
+    pub fn corrupt_block_undetectably(&mut self, server: usize, volume: usize, block: u64) -> bool {
+        let (store, replica_id) = self.get_replica_store(server, volume);
+        let lineage_id = self.get_volume_config(volume).lineage_id;
+        let corruption = async {
+            let versions = store.read_versions(replica_id, block..block + 1, Lsn(1)..=Lsn(u64::MAX)).await.ok()?;
+            let mut data = versions.payload.data.to_vec();
+            *data.iter_mut().nth_back(100)? ^= 1;
+            store
+                .restore_versions(replica_id, BlockVersions::new(versions.runs, data.into(), lineage_id))
+                .await
+                .ok()?;
+            store.checkpoint(replica_id).await;
+            Some(())
+        };
+        self.resolve_store_future(corruption) == Ok(Some(()))
+    }
+
+    /// Makes all replicas in the shard of `volume` look as if they were just migrated from a format that stored only CRC32Cs.
+    /// They must be idle, and the server must then be restarted.
+    pub fn truncate_checksums(&mut self, server: usize, volume: usize) -> Result<(), Violation> {
+        self.resolve_store_future(self.get_replica_store(server, volume).0.truncate_checksums())
+    }
+
+    pub fn count_crc_only_versions(&mut self, server: usize, volume: usize) -> Result<usize, Violation> {
+        let (store, replica_id) = self.get_replica_store(server, volume);
+        Ok(self.resolve_store_future(store.count_crc_only_versions(replica_id))?.expect("the table is intact"))
+    }
+}
