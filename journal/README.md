@@ -11,6 +11,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [Block layout](block-layout.md)
 - [Control plane](control-plane.md)
 - [Controller recovery](controller-recovery.md)
+- [Formats of the controllers and the wire](control-formats.md)
 - [The CPU cost of a busy volume](cpu-cost.md)
 - [Data path speed](data-path.md)
 - [Dead space](dead-space.md)

@@ -10,4 +10,6 @@ probability of about N / 2³⁴. A cluster ID in the handshake would be exact, b
 
 **Cost.** The IDs of new clusters have up to 11 digits. Upgraded clusters keep theirs.
 
-**Test.** `allocate_other_ids_after_reinitialization` in the controller's `core` tests.
+**Later.** The [cluster ID in the handshake](../control-formats.md#the-cluster-id) replaced the random start.
+
+**Test.** `refuse_gateway_of_earlier_cluster` in the `deployment` tests, and `refuse_peer_of_another_cluster` in the transport's.

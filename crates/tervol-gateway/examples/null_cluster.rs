@@ -113,7 +113,11 @@ fn main() -> anyhow::Result<()> {
         let failure_timeout = FAILURE_TIMEOUT;
         let options =
             NetworkOptions { credentials, listen_address, source_ip: None, controller_addresses, failure_timeout };
-        anyhow::Ok(Network::start(options).await?)
+        let mut network = Network::start(options).await?;
+        if role == Role::Server {
+            network.set_cluster_id(Default::default());
+        }
+        anyhow::Ok(network)
     };
     let get_address = |network: &Network| network.get_local_address().expect("the node listens").to_string();
 

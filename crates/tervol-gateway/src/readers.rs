@@ -53,6 +53,13 @@ impl ReaderSet {
         Self { timeouts, clients: BTreeMap::new(), common, busy_count: 0 }
     }
 
+    pub fn find_cluster_id(&self) -> Option<ClusterId> {
+        self.clients.values().find_map(|client| match &client.state {
+            ReaderState::Open(reader) => Some(reader.listing.config.cluster_id),
+            ReaderState::Opening { .. } | ReaderState::Failed(_) => None,
+        })
+    }
+
     pub fn count_clients(&self) -> usize {
         self.clients.len()
     }

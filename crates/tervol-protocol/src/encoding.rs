@@ -57,6 +57,20 @@ pub mod shared {
     }
 }
 
+/// Embeds a value in a postcard message as a byte string with its tagged encoding.
+pub(crate) mod tagged_bytes {
+    use minicbor::{Decode, Encode};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<T: Encode<()>, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&super::encode_tagged(value))
+    }
+
+    pub fn deserialize<'de, T: Decode<'de, ()>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
+        super::decode_tagged(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
 /// Encodes an `EnumMap` as a CBOR map. Decoding skips an unknown key, and gives an absent one the default value.
 pub(crate) mod enum_map_entries {
     use enum_map::{EnumArray, EnumMap};

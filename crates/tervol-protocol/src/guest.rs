@@ -116,7 +116,7 @@ pub enum GuestReplyBody {
     /// A later attachment exists.
     Fenced,
     /// From a former primary, unasked and for any stream: the config of the latest election.
-    Redirect(Box<VolumeConfig>),
+    Redirect(#[serde(with = "crate::encoding::tagged_bytes")] Box<VolumeConfig>),
     /// At least the size of every resize that has returned.
     Size {
         query_id: u64,

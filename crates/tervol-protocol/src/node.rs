@@ -1,5 +1,7 @@
 //! The interface between a node's logic and whatever performs its I/O: a real process or the simulator.
 
+#[cfg(test)]
+mod tests;
 mod validation;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +12,9 @@ use crate::{
 };
 
 /// Any message may be lost, delayed, duplicated or reordered without harm to safety.
+///
+/// A frame is the postcard encoding of this type, whose layout each [`crate::ClusterVersion`] fixes. Control messages and
+/// configs are embedded in the tagged encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     GuestRequest(GuestRequest),
@@ -19,8 +24,8 @@ pub enum Message {
     Primary(Fenced<PrimaryMessage>),
     Follower(Fenced<FollowerMessage>),
     Repair(RepairMessage),
-    ControlRequest(Box<ControlRequest>),
-    ControlCommand(Box<ControlCommand>),
+    ControlRequest(#[serde(with = "crate::encoding::tagged_bytes")] Box<ControlRequest>),
+    ControlCommand(#[serde(with = "crate::encoding::tagged_bytes")] Box<ControlCommand>),
     /// From a [`crate::PeerMonitor`] to a server. Neither it nor its answer has a state, so both may overtake data.
     Ping,
     Pong,

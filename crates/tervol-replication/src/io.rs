@@ -105,11 +105,20 @@ pub enum JobOutput {
     UnknownSnapshot,
 }
 
+/// Selects one of a primary's two gateway streams. Each numbers its own reads.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum StreamRole {
+    #[default]
+    Holder,
+    Standby,
+}
+
 /// Says why a job was started. A result whose epoch or session has ended is discarded.
 #[derive(Clone, Debug)]
 pub enum JobTag {
     GuestRead {
         epoch: Epoch,
+        role: StreamRole,
         read_id: u64,
         start_time: Timestamp,
     },

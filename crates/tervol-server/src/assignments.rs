@@ -75,6 +75,10 @@ impl Assignments {
             && command.find_generation().is_none_or(|generation| generation >= self.max_revision.get_generation())
     }
 
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id
+    }
+
     /// Returns false for the controllers of another cluster, whose IDs name other replicas.
     pub fn accept_cluster(&mut self, cluster_id: ClusterId) -> bool {
         let expected_cluster_id = *self.cluster_id.get_or_insert(cluster_id);

@@ -119,6 +119,11 @@ impl ShardCore {
         Some(result)
     }
 
+    /// Returns `None` until a replica on disk or a controller has named the cluster.
+    pub fn get_cluster_id(&self) -> Option<tervol_protocol::ClusterId> {
+        self.running.as_ref()?.assignments.get_cluster_id()
+    }
+
     /// Once set, the server does nothing more and the process must exit.
     pub fn get_fatal_error(&self) -> Option<&ServerError> {
         self.fatal_error.as_ref()

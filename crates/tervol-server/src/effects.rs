@@ -19,6 +19,20 @@ pub(crate) struct ReplicaKey {
     pub replica_id: ReplicaId,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum WriteOwner {
+    RunningReplica(ReplicaKey),
+    /// An inventory seals a replica that does not run, so no replica gets the completion.
+    StoppedReplica(VolumeId),
+}
+
+impl WriteOwner {
+    pub fn get_volume_id(self) -> VolumeId {
+        let (Self::RunningReplica(ReplicaKey { volume_id, .. }) | Self::StoppedReplica(volume_id)) = self;
+        volume_id
+    }
+}
+
 /// `None` if the replica was deleted.
 pub(crate) type JobResult = Option<(ReplicaKey, JobTag, JobOutput)>;
 
@@ -26,7 +40,7 @@ pub(crate) struct Effects {
     pub store: Store,
     pub outputs: VecDeque<NetworkOutput>,
     /// Log writes that are not yet durable, with their start times.
-    pub pending_writes: FxHashMap<WriteTicket, (ReplicaKey, Timestamp)>,
+    pub pending_writes: FxHashMap<WriteTicket, (WriteOwner, Timestamp)>,
     pub jobs: TaskSet<JobResult>,
     /// Since the last heartbeat.
     pub replica_delays: FxHashMap<VolumeId, tervol_protocol::ReplicaDelays>,
@@ -92,7 +106,7 @@ impl ReplicaIo for ReplicaEffects<'_> {
             LogWrite::Truncate { last_lsn } => store.truncate(id, last_lsn),
             LogWrite::Header(header) => store.write_header(id, header),
         };
-        self.effects.pending_writes.insert(ticket, (self.key, self.now));
+        self.effects.pending_writes.insert(ticket, (WriteOwner::RunningReplica(self.key), self.now));
     }
 
     fn apply_through(&mut self, lsn: Lsn) {

@@ -5,11 +5,8 @@ use tervol_protocol::{
 };
 use tervol_replication::Replica;
 
-use crate::effects::ReplicaKey;
+use crate::effects::WriteOwner;
 use crate::replicas::ReplicaSet;
-
-/// Stands for the replicas that do not run among the pending writes. No replica has this ID, so none gets a completion.
-const STOPPED_REPLICA_ID: ReplicaId = ReplicaId(0);
 
 /// Makes the replicas from before `sealing_generation` refuse the epochs before it. Returns their entries once that is
 /// durable. A later replica must stay unsealed, because the epochs of a new volume start in generation 0.
@@ -24,8 +21,8 @@ pub(crate) fn seal_replicas<'a>(
         if stored.header.sealed_epoch.get_generation() < sealing_generation {
             stored.header.sealed_epoch = stored.header.sealed_epoch.with_generation(sealing_generation);
             let ticket = set.effects.store.write_header(stored.replica_id, stored.header.clone());
-            let key = ReplicaKey { volume_id: stored.header.volume_id, replica_id: STOPPED_REPLICA_ID };
-            set.effects.pending_writes.insert(ticket, (key, set.server.now));
+            let owner = WriteOwner::StoppedReplica(stored.header.volume_id);
+            set.effects.pending_writes.insert(ticket, (owner, set.server.now));
         }
         entries.push(Some(describe_stored_replica(stored)));
     }
@@ -33,7 +30,7 @@ pub(crate) fn seal_replicas<'a>(
     for volume_id in Vec::from_iter(running_replicas.map(|(volume_id, _)| *volume_id)) {
         set.deliver(volume_id, |replica, context| entries.push(replica.seal_generation(context, sealing_generation)));
     }
-    if set.effects.pending_writes.values().any(|(key, _)| key.replica_id == STOPPED_REPLICA_ID) {
+    if set.effects.pending_writes.values().any(|(owner, _)| matches!(owner, WriteOwner::StoppedReplica(_))) {
         return None;
     }
     entries.into_iter().collect()

@@ -235,12 +235,12 @@ impl PerformanceMonitor {
         let mut write_delay = self.reported_writes.advance_to(&counters.wal_latency);
         // A very slow disk may complete nothing in an interval, and its primaries then send nothing.
         let oldest_write =
-            set.effects.pending_writes.values().min_by_key(|(key, start_time)| (*start_time, key.volume_id));
-        if let Some(&(key, start_time)) = oldest_write
+            set.effects.pending_writes.values().min_by_key(|(owner, start_time)| (*start_time, owner.get_volume_id()));
+        if let Some(&(owner, start_time)) = oldest_write
             && start_time < interval.start_time
         {
             write_delay.get_or_insert(MeanDelay { mean: now - start_time, sample_count: 1 });
-            interval.link_bytes.entry(key.volume_id).or_default();
+            interval.link_bytes.entry(owner.get_volume_id()).or_default();
         }
         let round_trip = compute_own_delay(&interval.round_trips);
         let loss_delay = self.update_loss_delay(&interval.loss_delays);

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use tervol_protocol::{ControlCommand, Fenced, Message, NetworkOutput, NodeId, RepairMessage, ServerId, VolumeId};
 use tervol_replication::{Context, JobOutput, JobTag, Replica, ServerState};
 
-use crate::effects::{Effects, ReplicaEffects, ReplicaKey};
+use crate::effects::{Effects, ReplicaEffects, ReplicaKey, WriteOwner};
 use crate::telemetry::TelemetryCollector;
 
 /// Quiescent replicas are advanced at one tick in this many.
@@ -155,11 +155,13 @@ impl ReplicaSet {
     pub fn deliver_completions(&mut self) {
         while let Some(ticket) = self.effects.store.poll_durable_ticket() {
             // No replica waits for its creation or deletion.
-            let Some((key, start_time)) = self.effects.pending_writes.remove(&ticket) else { continue };
+            let Some((owner, start_time)) = self.effects.pending_writes.remove(&ticket) else { continue };
             let latency = self.server.now - start_time;
             self.server.counters.wal_latency.record_latency(latency);
-            self.effects.replica_delays.entry(key.volume_id).or_default().disk_write.record_delay(latency);
-            self.deliver_to_key(key, |replica, _| replica.handle_write_completion());
+            self.effects.replica_delays.entry(owner.get_volume_id()).or_default().disk_write.record_delay(latency);
+            if let WriteOwner::RunningReplica(key) = owner {
+                self.deliver_to_key(key, |replica, _| replica.handle_write_completion());
+            }
         }
         while let Some(result) = self.effects.jobs.poll_output() {
             let Some((key, tag, output)) = result else { continue };

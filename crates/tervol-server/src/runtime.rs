@@ -118,6 +118,9 @@ async fn run_shard(thread: ShardThread) -> Result<Infallible, RuntimeError> {
         if !queue.has_queued_durable_write() {
             disk.submit_requests(&queue);
         }
+        if let Some(cluster_id) = core.get_cluster_id() {
+            network.set_cluster_id(cluster_id);
+        }
         network.send_outputs(&mut core);
         disk.submit_requests(&queue);
 

@@ -292,6 +292,39 @@ async fn show_leader_credentials_rotated_during_handshake() {
 }
 
 #[tokio::test]
+async fn refuse_peer_of_another_cluster() {
+    let (authority, _, mut server) = start_servers().await;
+    server.network.set_cluster_id(ClusterId(1));
+    for role in [Role::Server, Role::Gateway] {
+        let mut peer = TestNode::start(&authority, "peer", role, &[]).await;
+        peer.network.set_cluster_id(ClusterId(2));
+        peer.send_to(&server, Lane::Foreground, Message::Ping);
+        run_until([&mut peer, &mut server], |[peer, server]| peer.events.len() + server.events.len() > 0).await;
+        assert_eq!((peer.events, &server.events), (vec![NetworkEvent::Disconnect { peer: server.id }], &vec![]));
+    }
+}
+
+#[tokio::test]
+async fn accept_peer_only_while_in_its_cluster() {
+    let (_, mut first, mut second) = start_servers().await;
+    first.network.set_cluster_id(ClusterId(1));
+    first.send_to(&second, Lane::Foreground, Message::Ping);
+    let delivery = run_until([&mut first, &mut second], |[_, second]| !second.events.is_empty());
+    tokio::time::timeout(Duration::from_millis(200), delivery)
+        .await
+        .expect_err("a server without a cluster accepted a peer");
+
+    second.network.set_cluster_id(ClusterId(1));
+    first.send_to(&second, Lane::Foreground, Message::Ping);
+    run_until([&mut first, &mut second], |[first, second]| second.has_received(first.id, Message::Ping)).await;
+
+    first.events.clear();
+    second.network.set_cluster_id(ClusterId(2));
+    run_until([&mut first, &mut second], |[first, _]| !first.events.is_empty()).await;
+    assert_eq!(first.events, [NetworkEvent::Disconnect { peer: second.id }]);
+}
+
+#[tokio::test]
 async fn dial_from_own_ip() {
     let authority = CertificateAuthority::generate().unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

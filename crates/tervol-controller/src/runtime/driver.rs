@@ -82,11 +82,7 @@ pub(super) async fn drive_core(
                 // Once this entry is applied, the state includes everything that earlier leaders committed.
                 let command = Command::InitializeCluster { cluster_id: ClusterId(rand::random()) };
                 let timeline_id = TimelineId(rand::random());
-                let batch = Arc::new(Batch::Commands(vec![
-                    command,
-                    Command::ChooseFirstRevision,
-                    Command::StartTimeline { timeline_id },
-                ]));
+                let batch = Arc::new(Batch::Commands(vec![command, Command::StartTimeline { timeline_id }]));
                 writes.extend(term.map(|_| write_batch(batch, Vec::new())));
             } else if let Some(Ok((index, _))) = write_result
                 && !core.is_leading()

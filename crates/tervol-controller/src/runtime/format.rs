@@ -131,3 +131,53 @@ pub(super) fn decode_state(bytes: &[u8]) -> io::Result<ClusterState> {
     }
     decode_tagged_exact(body).map_err(wrap_error)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `SetClock` with `unix_milliseconds` = 9.
+    const GOLDEN_BATCH: &[u8] = &[0x82, 0, 0x81, 0x81, 0x82, 0, 0x81, 9];
+    /// Term 1, leader 2, index 3, and the start of the payload.
+    const GOLDEN_ENTRY_PREFIX: &[u8] = &[0x84, 1, 2, 3, 0x82];
+
+    #[test]
+    fn match_golden_bytes_of_entries() {
+        let batch = Batch::Commands(vec![Command::SetClock { unix_milliseconds: 9 }]);
+        let membership = Membership::new_with_defaults(vec![[4].into()], [4, 5]);
+        for (payload, payload_bytes) in [
+            (EntryPayload::Blank, vec![0, 0x80]),
+            (EntryPayload::Normal(Arc::new(batch)), [&[1, 0x81], GOLDEN_BATCH].concat()),
+            (EntryPayload::Normal(Arc::new(Batch::Legacy("[]".into()))), b"\x01\x81\x82\x01\x81\x62[]".into()),
+            (EntryPayload::Membership(membership), vec![2, 0x82, 0x81, 0x81, 4, 0x82, 4, 5]),
+        ] {
+            let entry = Entry { log_id: openraft::testing::log_id::<TypeConfig>(1, 2, 3), payload };
+            let expected = [GOLDEN_ENTRY_PREFIX, &payload_bytes].concat();
+            assert_eq!(encode_entry(&entry), expected);
+            assert_eq!(decode_entry(&expected).unwrap(), entry);
+        }
+    }
+
+    #[test]
+    fn refuse_batch_with_unknown_field_or_command() {
+        let unknown_field: &[u8] = &[0x82, 0, 0x81, 0x81, 0x82, 0, 0x82, 9, 1];
+        let unknown_command: &[u8] = &[0x82, 0, 0x81, 0x81, 0x82, 0x18, 0xff, 0x80];
+        for (bytes, is_accepted) in [(GOLDEN_BATCH, true), (unknown_field, false), (unknown_command, false)] {
+            assert_eq!(decode_entry(&[GOLDEN_ENTRY_PREFIX, &[1, 0x81], bytes].concat()).is_ok(), is_accepted);
+            assert_eq!(serde_json::from_value::<Batch>(BASE64.encode(bytes).into()).is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn refuse_state_of_later_version_or_with_unknown_field() {
+        let bytes = encode_state(&ClusterState::default());
+        assert_eq!(decode_state(&bytes).unwrap(), ClusterState::default());
+        let [7, 0x98, field_count, 5, ref fields @ ..] = bytes[..] else { panic!("bytes={bytes:?}") };
+
+        let error = decode_state(&[&[7, 0x98, field_count, 23], fields].concat()).unwrap_err().to_string();
+        assert!(error.contains("cluster_version=23, but this build has supported_versions=5..=5"), "{error}");
+        let error =
+            decode_state(&[&[7, 0x98, 255, 5], fields, &vec![0xf6; usize::from(254 - field_count)], &[1]].concat());
+        assert!(error.unwrap_err().to_string().contains("a field or a variant"));
+    }
+}

@@ -256,9 +256,6 @@ pub enum Command {
         #[n(1)]
         min_serial: u64,
     },
-    /// Every leader starts with this command.
-    #[n(31)]
-    ChooseFirstRevision,
     /// `holder` has called the API.
     #[n(32)]
     RecordApiClient {

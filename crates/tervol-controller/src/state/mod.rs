@@ -8,7 +8,6 @@ mod command;
 mod election;
 mod event_log;
 mod fence;
-mod first_revision;
 mod idempotency;
 mod import;
 mod membership;
@@ -101,8 +100,6 @@ pub struct ClusterState {
     event_counts: BTreeMap<EventKind, u64>,
     #[n(15)]
     election_counts: BTreeMap<ElectionKind, u64>,
-    #[n(16)]
-    first_revision: Revision,
     #[n(17)]
     space_limits: SpaceLimits,
     /// What faults have left uneven.

@@ -205,7 +205,6 @@ impl ClusterState {
             || holdings.max_replica_id > last_replica_id.unwrap_or_default().max(ReplicaId(first_revision.0))
             || holdings.revision > self.revision
             || self.has_diverged_from(holdings.config_position)
-            || self.is_foreign_revision(holdings.revision)
             || self.is_collecting_inventories() && holdings.revision >= first_revision
             || holdings.contradiction.is_some_and(|evidence| self.is_contradicted_by(server_id, &evidence))
     }

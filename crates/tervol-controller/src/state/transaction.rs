@@ -103,10 +103,6 @@ impl Transaction<'_> {
                 self.set_disputes(*volume_id, *revision, disputes)
             }
             Command::Attach(command) => self.attach_volume(command),
-            Command::ChooseFirstRevision => {
-                self.choose_first_revision();
-                Some(())
-            }
             Command::StartTimeline { timeline_id } => self.start_timeline(*timeline_id),
             Command::RecordSerial { holder, serial } => self.record_serial(holder, *serial),
             Command::RecordApiClient { holder } => self.record_api_client(holder),

@@ -127,19 +127,6 @@ fn keep_holder_if_unpublished_change_keeps_it() {
 }
 
 #[test]
-fn allocate_other_ids_after_reinitialization() {
-    let (fixture, _) = Fixture::with_volume(3);
-    let [first_ids, second_ids] = [0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321].map(|cluster_id| {
-        let mut state = tervol_controller::ClusterState::default();
-        let first_batch =
-            [Command::InitializeCluster { cluster_id: ClusterId(cluster_id) }, Command::ChooseFirstRevision];
-        first_batch.iter().chain(&fixture.log).for_each(|command| drop(state.apply(command)));
-        Vec::from_iter(state.find_volume("db").unwrap().config.iter_locations().map(|location| location.replica_id))
-    });
-    assert!(first_ids.iter().all(|replica_id| !second_ids.contains(replica_id)), "replica_ids={first_ids:?}");
-}
-
-#[test]
 fn keep_grants_of_recovered_deletion() {
     let (mut lost, _) = Fixture::with_volume(3);
     let volume_id = lost.get_config().volume_id;

@@ -8,10 +8,15 @@ use crate::control_requests::PendingAttach;
 use crate::{ControlError, GuestEvent, IoError, QueryId};
 
 impl GatewayCore {
+    /// Returns the cluster of all attached volumes and open snapshots.
+    pub(crate) fn find_cluster_id(&self) -> Option<tervol_protocol::ClusterId> {
+        self.volumes.values().next().map(|volume| volume.config.cluster_id).or_else(|| self.readers.find_cluster_id())
+    }
+
     pub(super) fn handle_command(&mut self, now: Timestamp, command: ControlCommand) {
         self.deadline = now;
         // Another cluster uses the same volume IDs for other volumes.
-        let own_cluster_id = self.volumes.values().next().map(|volume| volume.config.cluster_id);
+        let own_cluster_id = self.find_cluster_id();
         let cluster_id = match &command {
             ControlCommand::AttachResult { result: Ok(config), .. } => Some(config.cluster_id),
             command => command.find_cluster_id(),

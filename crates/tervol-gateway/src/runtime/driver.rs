@@ -101,6 +101,9 @@ impl State {
     }
 
     fn send_outputs(&mut self, network: &mut Network, control_sender: &mpsc::Sender<Message>) {
+        if let Some(cluster_id) = self.core.find_cluster_id() {
+            network.set_cluster_id(cluster_id);
+        }
         while let Some(output) = self.core.poll_network_output() {
             match output {
                 NetworkOutput::Send { destination: NodeId::Controller, message, .. } => {

@@ -28,6 +28,9 @@ pub async fn start_network(
     };
     let mut network = Network::start(options).await.unwrap();
     network.set_leader_term(Some(1));
+    if role == Role::Server {
+        network.set_cluster_id(Default::default());
+    }
     network
 }
 

@@ -39,7 +39,7 @@ use crate::rebuild::delegation::BackupSource;
 use crate::rebuild::disputes::are_disputes_stored;
 use crate::rebuild::proof::Prover;
 use crate::rebuild::source::{CommitProgress, Rebuild};
-use crate::{Context, Job, JobOutput, JobTag, ServerState};
+use crate::{Context, Job, JobOutput, JobTag, ServerState, StreamRole};
 
 /// A backup, or a learner with a session.
 struct Peer {
@@ -271,9 +271,11 @@ impl Primary {
     pub fn handle_job_result(&mut self, local: &LocalState, context: &mut Context, tag: JobTag, output: JobOutput) {
         let current_epoch = local.header.sealed_epoch;
         match tag {
-            JobTag::GuestRead { epoch, read_id, .. } if epoch == current_epoch => {
-                let is_standby = reads::ReadQueue::STANDBY_READ_IDS.contains(&read_id);
-                let frontend = if is_standby { &mut self.standby } else { &mut self.frontend };
+            JobTag::GuestRead { epoch, role, read_id, .. } if epoch == current_epoch => {
+                let frontend = match role {
+                    StreamRole::Holder => &mut self.frontend,
+                    StreamRole::Standby => &mut self.standby,
+                };
                 frontend.reads.handle_job_result(local, context.server, read_id, output);
             }
             JobTag::PartialWriteRead { epoch, block, read_id } if epoch == current_epoch => {

@@ -16,7 +16,7 @@ use super::hedging::HedgePolicy;
 use super::stream::Stream;
 use super::writes::get_touched_blocks;
 use crate::local_state::LocalState;
-use crate::{Context, Job, JobOutput, JobTag, ServerState};
+use crate::{Context, Job, JobOutput, JobTag, ServerState, StreamRole};
 
 const MIN_DEEP_READ_COUNT: usize = 32;
 
@@ -71,6 +71,7 @@ impl Read {
 
 #[derive(Default)]
 pub(super) struct ReadQueue {
+    role: StreamRole,
     deferred: Vec<Read>,
     started: FxHashMap<u64, Read>,
     finished: VecDeque<(Read, Result<OperationOutput, OperationError>)>,
@@ -115,11 +116,8 @@ impl ReadQueue {
         self.probe_sequence
     }
 
-    /// The read IDs of a standby's queue, which its job results must not share with the holder's.
-    pub const STANDBY_READ_IDS: std::ops::RangeFrom<u64> = 1 << 63..;
-
     pub fn new_standby() -> Self {
-        Self { read_count: Self::STANDBY_READ_IDS.start, ..Self::default() }
+        Self { role: StreamRole::Standby, ..Self::default() }
     }
 
     /// Makes the next read of this queue wait for the next probe of `owner`, whose probes are the ones sent.
@@ -271,7 +269,7 @@ impl ReadQueue {
         for mut read in self.deferred.extract_if(.., is_startable) {
             read.required_lsn = applied_lsn;
             let create_job = if read.is_allocation_query { Job::ReadAllocation } else { Job::ReadBlocks };
-            let tag = JobTag::GuestRead { epoch: stream.id.epoch, read_id: read.id, start_time: now };
+            let tag = JobTag::GuestRead { epoch: stream.id.epoch, role: self.role, read_id: read.id, start_time: now };
             context.io.record_queueing_delay(now - read.arrival_time);
             context.io.start_job(tag, create_job(read.blocks.clone()));
             self.started.insert(read.id, read);

@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
-    Lane, MAX_SHARD_COUNT, Message, NetworkOutput, Node, NodeId, ShardIndex, ShardKey, Timestamp, VolumeId,
+    ClusterId, Lane, MAX_SHARD_COUNT, Message, NetworkOutput, Node, NodeId, ShardIndex, ShardKey, Timestamp, VolumeId,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -106,6 +106,8 @@ pub struct Network {
     access: AccessMonitor,
     local_address: Option<SocketAddr>,
     addresses: FxHashMap<NodeId, String>,
+    /// The last argument of `set_cluster_id`.
+    cluster_id: Option<ClusterId>,
     links: LinkTable,
     accepted_connections: mpsc::Receiver<Established>,
     shard_router: ShardRouter,
@@ -191,6 +193,7 @@ impl Network {
             shard_router: ShardRouter::default(),
             default_shard_key: ShardKey::default(),
             addresses: FxHashMap::default(),
+            cluster_id: None,
             links: LinkTable::default(),
             accepted_connections,
             leader_term,
@@ -227,6 +230,24 @@ impl Network {
         self.leader_term.send_replace(term);
         for link in self.links.get_links().iter_mut().filter(|link| term.is_none() && link.get_connection().is_some()) {
             link.close(&"this controller is no longer the leader");
+        }
+    }
+
+    /// Restricts the connections between servers and gateways to one cluster, because their messages name none and all other
+    /// IDs are unique only within one. A server completes no handshake with such a peer before the first call.
+    ///
+    /// Connections to the controllers are exempt: their commands name the cluster, and a controller recovery starts with
+    /// controllers that have another ID than the servers.
+    pub fn set_cluster_id(&mut self, cluster_id: ClusterId) {
+        let previous_id = self.cluster_id.replace(cluster_id);
+        if previous_id == Some(cluster_id) {
+            return;
+        }
+        self.connector.cluster_id.send_replace(Some(cluster_id));
+        if previous_id.is_some() {
+            for link in self.links.get_links().iter_mut().filter(|link| link.peer != NodeId::Controller) {
+                link.close(&format_args!("this node has joined cluster_id={cluster_id}"));
+            }
         }
     }
 
@@ -456,6 +477,10 @@ impl Network {
 
     fn add_connection(&mut self, established: Established, events: &mut Vec<NetworkEvent>) {
         if let Err(error) = self.access.admit_peer(&established.certificate) {
+            return tracing::warn!(%error, "refused a connection");
+        }
+        // The handshake may precede a change of the cluster.
+        if let Err(error) = established.hello.validate_cluster_id(self.connector.get_cluster_id()) {
             return tracing::warn!(%error, "refused a connection");
         }
         let peer = established.peer;

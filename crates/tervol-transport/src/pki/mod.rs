@@ -6,6 +6,7 @@ mod credentials;
 mod error;
 mod identity;
 mod material;
+mod migration;
 mod revocation_store;
 mod serial;
 mod serial_log;

@@ -1,7 +1,7 @@
 //! A local copy of the revocations, which a process enforces before it reaches a controller.
 //!
 //! There is one file per trusted authority, so that a list never applies to the same names in another cluster. A file
-//! holds a postcard-encoded `StoredList`, followed by its BLAKE3 hash: a damaged serial could refuse valid credentials.
+//! holds `MAGIC`, a tagged `StoredList` and the BLAKE3 hash of both: a damaged serial could refuse valid credentials.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,18 +9,24 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tervol_protocol::Revocation;
+use tervol_protocol::encoding::{decode_tagged, encode_tagged};
 
+use super::migration::decode_legacy_revocations;
 use super::{Credentials, CredentialsError};
 
+/// The tag of self-described CBOR. A legacy file has no prefix.
+const MAGIC: &[u8] = &[0xd9, 0xd9, 0xf7];
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Encode, Decode)]
 struct StoredList {
     /// The last version of the controllers' list that was merged into `min_serials`.
+    #[n(0)]
     version: u64,
     /// By holder.
+    #[n(1)]
     min_serials: BTreeMap<String, u64>,
 }
 
@@ -121,7 +127,7 @@ impl RevocationStore {
     }
 
     fn write_list(&self, path: &Path, list: &StoredList) -> io::Result<()> {
-        let payload = postcard::to_stdvec(list).map_err(io::Error::other)?;
+        let payload = [MAGIC, &encode_tagged(list)].concat();
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
         file.write_all(&[payload.as_slice(), blake3::hash(&payload).as_bytes()].concat())?;
         file.as_file().sync_all()?;
@@ -139,13 +145,28 @@ fn read_list(path: &Path) -> io::Result<StoredList> {
     let parts = content.split_last_chunk::<{ blake3::OUT_LEN }>();
     let (payload, _) = (parts.filter(|(payload, hash)| blake3::hash(payload) == **hash))
         .ok_or_else(|| io::Error::other("the checksum does not match"))?;
-    postcard::from_bytes(payload).map_err(io::Error::other)
+    match payload.strip_prefix(MAGIC) {
+        Some(body) => decode_tagged(body).map_err(io::Error::other),
+        None => decode_legacy_revocations(payload).map(|(version, min_serials)| StoredList { version, min_serials }),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::pki::{CertificateAuthority, Identity, Role};
+
+    #[test]
+    fn read_golden_bytes_of_both_formats() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let expected = StoredList { version: 3, min_serials: [("a.admin".into(), 9)].into() };
+        let payloads: [&[u8]; 2] = [b"\xd9\xd9\xf7\x82\x03\xa1\x67a.admin\x09", b"\x03\x01\x07a.admin\x09"];
+        assert_eq!([MAGIC, &encode_tagged(&expected)].concat(), payloads[0]);
+        for payload in payloads {
+            fs::write(&file, [payload, blake3::hash(payload).as_bytes()].concat()).unwrap();
+            assert!(read_list(file.path()).unwrap() == expected, "payload={payload:?}");
+        }
+    }
 
     #[test]
     fn restore_only_intact_list_of_trusted_authority() {

@@ -24,7 +24,8 @@ use crate::{LocalCluster, wait_until};
 /// The port that nodes dial, and the port to which their listeners move.
 pub(super) const PUBLIC_PORT: u16 = 7100;
 pub(super) const PRIVATE_PORT: u16 = 7110;
-const HELLO_SIZE: usize = 26;
+/// The header ends with the length of the body.
+const HELLO_HEADER_SIZE: usize = 12;
 const HELLO_LANE_INDEX: usize = 8;
 /// The other bits of that byte hold the shard key, and the next byte a gateway's shard.
 const LANE_MASK: u16 = 7;
@@ -191,13 +192,12 @@ impl SharedState {
         let connector = TlsConnector::from(Arc::new(self.nodes[&dialer].1.build_client_config(role)));
         let mut outbound = connector.connect(role.get_dns_name().try_into()?, outbound).await?;
 
-        let mut hello = [0; HELLO_SIZE];
-        inbound.read_exact(&mut hello).await?;
+        let hello = read_hello(&mut inbound).await?;
         outbound.write_all(&hello).await?;
         let lane = u16::from_le_bytes([hello[HELLO_LANE_INDEX], hello[HELLO_LANE_INDEX + 1]]);
         // A controller answers only once it leads; the dialer may give up before.
-        tokio::select! {
-            result = outbound.read_exact(&mut hello) => result?,
+        let hello = tokio::select! {
+            result = read_hello(&mut outbound) => result?,
             _ = inbound.read_u8() => return Ok(()),
         };
         inbound.write_all(&hello).await?;
@@ -254,4 +254,13 @@ impl SharedState {
         });
         is_dropped
     }
+}
+
+async fn read_hello(stream: &mut (impl tokio::io::AsyncRead + Unpin)) -> std::io::Result<Vec<u8>> {
+    let mut header = [0; HELLO_HEADER_SIZE];
+    stream.read_exact(&mut header).await?;
+    let [.., high_byte, low_byte] = header;
+    let mut body = vec![0; u16::from_be_bytes([high_byte, low_byte]).into()];
+    stream.read_exact(&mut body).await?;
+    Ok([header.as_slice(), &body].concat())
 }

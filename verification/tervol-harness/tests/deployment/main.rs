@@ -2,10 +2,12 @@
 
 mod audit;
 mod connections;
+mod controller_migration;
 mod diverged_controllers;
 mod enforcement;
 mod export_info;
 mod false_success;
+mod foreign_cluster;
 mod leftovers;
 mod misread_input;
 mod mistakes;

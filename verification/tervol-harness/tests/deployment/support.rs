@@ -19,7 +19,7 @@ pub const MIB: u64 = 1 << 20;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const NODE_PORT: u16 = 7100;
 pub const API_PORT: u16 = 7101;
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// Also moves the calling thread into the cluster's network namespace.
 pub fn start_cluster() -> Result<LocalCluster> {
@@ -151,16 +151,17 @@ impl TlsClient {
 
     /// Opens a foreground connection of the node protocol, and checks nothing.
     pub fn send_hello(&mut self, version: u32) -> Result<()> {
-        Ok(self.0.write_all(
-            &[b"TRVL".as_slice(), &version.to_be_bytes(), &[tervol_protocol::Lane::Foreground as u8], &[0; 17]]
-                .concat(),
-        )?)
+        // The body is the CBOR array of the minimum version, the incarnation and the leader term.
+        let body = [[0x83, 0x1a].as_slice(), &version.to_be_bytes(), &[0, 0]].concat();
+        let route_and_length = [tervol_protocol::Lane::Foreground as u8, 0, 0, body.len() as u8];
+        Ok(self.0.write_all(&[b"TRVL".as_slice(), &version.to_be_bytes(), &route_and_length, &body].concat())?)
     }
 
     /// Returns the peer's protocol version.
     pub fn receive_hello(&mut self) -> Result<u32> {
-        let mut hello = [0; 26];
+        let mut hello = [0; 12];
         self.0.read_exact(&mut hello)?;
+        self.0.read_exact(&mut vec![0; u16::from_be_bytes([hello[10], hello[11]]).into()])?;
         Ok(u32::from_be_bytes(hello[4..8].try_into()?))
     }
 

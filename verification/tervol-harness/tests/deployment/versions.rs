@@ -22,7 +22,11 @@ fn refuse_other_versions() -> Result<()> {
         client.send_hello(OTHER_VERSION)?;
         assert_eq!(client.receive_hello()?, PROTOCOL_VERSION);
         assert_closed(client.receive_message(), "another protocol version");
-        wait_for_log(&cluster, node, "peer_version=9999 of the node protocol does not equal local_version=4")?;
+        wait_for_log(
+            &cluster,
+            node,
+            "peer_versions=9999..=9999 of the node protocol do not overlap local_versions=5..=5",
+        )?;
     }
 
     let send_request = |name, method, path: &str, headers| {

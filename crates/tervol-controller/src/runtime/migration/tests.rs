@@ -96,3 +96,28 @@ async fn refuse_legacy_entry_after_conversion() {
     machine.apply_entries(&entries).await.unwrap();
     assert!(machine.apply_entries(&entries).await.unwrap_err().to_string().contains("a legacy log entry follows"));
 }
+
+/// The hashes are of `read_surviving_state` in a build of commit ca7fcc2.
+#[tokio::test]
+async fn replay_legacy_entries_like_their_release() {
+    let expected_hashes = [
+        "19f4d06a95218a83a12dc2d6d035f7c7ebd5822117385b4f2abdab2d0f443959",
+        "95e2661ec20e479ebfe81cc9179552519fd8887bcdfa0cca669a427c77062ae7",
+        "b1b98f854ff8b898958d5f36bfdfd65a1bcfbc4c89bfe926f146ba44e689df17",
+    ];
+    for (fixture_name, expected_hash) in FIXTURE_NAMES.into_iter().zip(expected_hashes) {
+        let (snapshot, entries) = load_history(fixture_name).await;
+        let mut machine = TestMachine::from_snapshot(&snapshot).await;
+        machine.apply_entries(&entries[..entries.len() - 1]).await.unwrap();
+        assert_eq!(blake3::hash(&machine.build_snapshot().await.snapshot).to_string(), expected_hash);
+    }
+}
+
+#[test]
+fn convert_snapshot_of_running_controller_recovery() {
+    let json = r#"[{"Recover":{"StartWithTimelineChecks":{"cluster_id":1,"generation":2,"server_count":3}}}]"#;
+    let state = ReplayedState::default().apply_batch(&Batch::Legacy(json.into())).unwrap();
+    let bytes = state.encode_snapshot();
+    assert_eq!((bytes[0], &ReplayedState::decode_snapshot(&bytes).unwrap()), (6, &state));
+    assert_eq!(state.into_current().find_required_server_count(), Some(3));
+}

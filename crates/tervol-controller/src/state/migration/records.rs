@@ -31,10 +31,10 @@ convert_structs! {
     ClusterState {
         cluster_id, revision, last_deletion_revision, servers, volumes, volume_ids_by_name, unsettled_volumes,
         clone_links, limits, limits_version, access, unix_milliseconds, event_log, event_counts, election_counts,
-        first_revision, space_limits, pending_balance, retention, reconstruction, deferred_actors,
+        space_limits, pending_balance, retention, reconstruction, deferred_actors,
         logged_repairs, timelines, outages, token_history,
     } removed {
-        has_fences,
+        has_fences, first_revision,
     } added {
         cluster_version: tervol_protocol::ClusterVersion::FIRST,
     };

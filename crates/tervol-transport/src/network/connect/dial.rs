@@ -11,7 +11,8 @@ use tervol_protocol::{Lane, NodeId};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
+use super::handshake::{Connector, Established, HandshakeError, identify_peer};
+use super::hello::Hello;
 use super::socket_options::configure_socket;
 use super::standby::{REPORT_INTERVAL, encode_report};
 use crate::network::shard::Endpoint;
@@ -55,13 +56,12 @@ impl Connector {
         if peer != expected {
             return Err(HandshakeError::WrongPeer { expected, identity: certificate.identity });
         }
-        Hello { lane, shard_key, gateway_shard: self.gateway_shard, incarnation: self.incarnation, leader_term: 0 }
-            .write_to(&mut stream)
-            .await?;
+        stream.write_bytes(&self.build_hello(lane, shard_key).encode_to_vec()).await?;
         if expected == NodeId::Controller {
             self.wait_for_leader_hello(&mut stream).await?;
         }
-        let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await? };
+        let hello = Hello { lane, shard_key, ..Hello::read_from(&mut stream).await?? };
+        hello.validate_cluster_id(self.get_cluster_id())?;
 
         Ok(Established { stream, peer, certificate, hello, is_dialed: true, close_guard: None })
     }

@@ -9,7 +9,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use super::handshake::{Connector, Established, HandshakeError, Hello, identify_peer};
+use super::handshake::{Connector, Established, HandshakeError, identify_peer};
+use super::hello::{Hello, HelloError};
 use super::socket_options::{configure_controller_socket, configure_socket};
 use super::standby::{REPORT_BYTES, encode_report};
 use crate::accept::serve_tcp_connections;
@@ -67,7 +68,8 @@ async fn accept_peer(
         error = connector.credentials.wait_for_refusal(&certificate) => return Err(io::Error::other(error).into()),
         () = connector.credentials.wait_for_rotation(own_serial) => return Err(io::Error::other("rotated").into()),
     };
-    Hello { incarnation: connector.incarnation, leader_term, ..hello }.write_to(&mut stream).await?;
+    let reply = Hello { leader_term, ..connector.build_hello(hello.lane, hello.shard_key) };
+    stream.write_bytes(&reply.encode_to_vec()).await?;
 
     Ok(Established { stream, peer, certificate, hello, is_dialed: false, close_guard: None })
 }
@@ -91,18 +93,15 @@ async fn receive_hello(
         return Err(HandshakeError::DialedByController { identity: certificate.identity });
     }
 
-    let hello = Hello::read_from(&mut stream).await;
-    if let Err(HandshakeError::VersionMismatch { .. }) = hello {
-        // The reply lets the dialer report both versions too.
-        Hello {
-            lane: Lane::Foreground,
-            shard_key: Default::default(),
-            gateway_shard: Default::default(),
-            incarnation: connector.incarnation,
-            leader_term: 0,
-        }
-        .write_to(&mut stream)
-        .await?;
+    let hello = Hello::read_from(&mut stream).await?;
+    if !connector.is_controller() && hello.as_ref().is_ok_and(|hello| hello.cluster_id.is_some()) {
+        // A server without a cluster could otherwise accept a peer, and then join another cluster.
+        connector.cluster_id.subscribe().wait_for(Option::is_some).await.map_err(io::Error::other)?;
+    }
+    let hello = hello.and_then(|hello| hello.validate_cluster_id(connector.get_cluster_id()).map(|()| hello));
+    if let Err(HelloError::VersionMismatch { .. } | HelloError::ClusterMismatch { .. }) = hello {
+        // The reply lets the dialer report both values too.
+        stream.write_bytes(&connector.build_hello(Lane::Foreground, Default::default()).encode_to_vec()).await?;
     }
     let hello = hello?;
     if connector.is_controller() {

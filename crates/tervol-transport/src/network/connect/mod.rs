@@ -2,12 +2,14 @@
 
 mod dial;
 mod handshake;
+mod hello;
 mod leader;
 mod listener;
 mod socket_options;
 mod standby;
 
-pub(super) use self::handshake::{Connector, Established, HandshakeError, Hello};
+pub(super) use self::handshake::{Connector, Established, HandshakeError};
+pub(super) use self::hello::Hello;
 pub(super) use self::leader::maintain_connection;
 pub(super) use self::listener::{accept_connections, bind_listener};
 pub use self::standby::StandbyNodes;

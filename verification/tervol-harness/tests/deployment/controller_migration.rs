@@ -1,0 +1,137 @@
+//! Controllers that migrate a released directory reach equal states, whatever their logs hold and whenever they are killed.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use tervol_harness::process::run_command;
+use tervol_harness::{LocalCluster, wait_until};
+
+use crate::support::*;
+
+const FIXTURE_NAMES: [&str; 2] = ["used-cluster-0.1.0", "stored-data-ca7fcc2"];
+const TESTED_NAME: &str = "controller-1";
+const PEER_NAMES: [&str; 2] = ["controller-2", "controller-3"];
+/// Each call ends one step of the migration.
+const STEP_SYSCALLS: &str = "fsync,fdatasync,renameat";
+
+fn extract_directory(cluster: &LocalCluster, fixture_name: &str, name: &str) -> Result<()> {
+    fs::remove_dir_all(cluster.get_node(name)?.data_directory)?;
+    let archive_path = format!("{}/tests/fixtures/{fixture_name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--file", &archive_path, "--directory"]).arg(cluster.get_cluster_directory());
+    run_command(tar.arg(format!("data/{name}"))).map(drop)
+}
+
+fn has_converted_snapshot(directory: &Path) -> Result<bool> {
+    // A checksum and one line of JSON precede the state, which starts with its format version.
+    let content = fs::read(directory.join("controller.snapshot"))?;
+    Ok(content[4..].iter().skip_while(|byte| **byte != b'\n').nth(1) == Some(&7))
+}
+
+/// Fails if the running controller changes its files during the copy.
+fn read_encoded_state(directory: &Path) -> Result<Vec<u8>> {
+    let copy = tempfile::tempdir()?;
+    for file_name in ["controller.redb", "controller.snapshot"] {
+        fs::copy(directory.join(file_name), copy.path().join(file_name))?;
+    }
+    Ok(tokio::runtime::Runtime::new()?.block_on(tervol_controller::runtime::read_surviving_state(copy.path()))?)
+}
+
+fn wait_for_equal_states(cluster: &LocalCluster) -> Result<()> {
+    let directory = cluster.get_node(TESTED_NAME)?.data_directory;
+    let peer_directory = cluster.get_node(PEER_NAMES[0])?.data_directory;
+    wait_until(TIMEOUT, || {
+        ensure!(has_converted_snapshot(&directory)?, "the snapshot has a legacy format");
+        ensure!(read_encoded_state(&directory)? == read_encoded_state(&peer_directory)?, "the states differ");
+        Ok(())
+    })
+}
+
+/// Starts the tested controller, and kills it when it enters the call of `STEP_SYSCALLS` with `step_index`.
+fn kill_at_step(cluster: &LocalCluster, step_index: usize) -> Result<()> {
+    let tervol = cluster.create_tervol_command();
+    let mut strace = Command::new("strace");
+    // With `-D`, the child process is the controller and not the tracer.
+    strace.args(["-D", "-f", "-qq", "--seccomp-bpf", "--signal=none", &format!("--trace={STEP_SYSCALLS}")]);
+    strace.arg(format!("--inject={STEP_SYSCALLS}:delay_enter=20ms")).arg(tervol.get_program()).args(tervol.get_args());
+    let config_path = cluster.get_cluster_directory().join(format!("config/{TESTED_NAME}.toml"));
+    strace.args(["controller", "--config"]).arg(config_path);
+    let mut controller = strace.stderr(Stdio::piped()).spawn().context("cannot run strace")?;
+    // strace prints `name(` when a call is entered.
+    let mut segments = BufReader::new(controller.stderr.take().context("stderr is not piped")?).split(b'(');
+    let is_call = |segment: &Vec<u8>| STEP_SYSCALLS.split(',').any(|name| segment.ends_with(name.as_bytes()));
+    let call = segments.by_ref().map_while(Result::ok).filter(is_call).nth(step_index);
+    controller.kill()?;
+    controller.wait()?;
+    call.map(drop).context("the controller exited by itself")
+}
+
+fn kill_controller_at_each_step(fixture_name: &str) -> Result<()> {
+    let cluster = start_cluster()?;
+    cluster.stop_all_nodes()?;
+    for name in PEER_NAMES {
+        extract_directory(&cluster, fixture_name, name)?;
+        cluster.start_node(name)?;
+    }
+    for step_index in 0.. {
+        ensure!(step_index < 100, "the controller never converts its snapshot");
+        extract_directory(&cluster, fixture_name, TESTED_NAME)?;
+        kill_at_step(&cluster, step_index)?;
+        let is_last_step = has_converted_snapshot(&cluster.get_node(TESTED_NAME)?.data_directory)?;
+        cluster.start_node(TESTED_NAME)?;
+        wait_for_equal_states(&cluster).with_context(|| format!("step_index={step_index}"))?;
+        cluster.kill_node(TESTED_NAME)?;
+        if is_last_step {
+            println!("fixture_name={fixture_name} step_count={}", step_index + 1);
+            break;
+        }
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn kill_controller_at_each_step_of_format_2_migration() -> Result<()> {
+    kill_controller_at_each_step(FIXTURE_NAMES[0])
+}
+
+#[test]
+fn kill_controller_at_each_step_of_format_5_migration() -> Result<()> {
+    kill_controller_at_each_step(FIXTURE_NAMES[1])
+}
+
+fn remove_last_entries(directory: &Path, entry_count: usize) -> Result<()> {
+    let database = redb::Database::open(directory.join("controller.redb"))?;
+    let transaction = database.begin_write()?;
+    for _ in 0..entry_count {
+        transaction.open_table(redb::TableDefinition::<u64, &[u8]>::new("log"))?.pop_last()?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// The late controller either lacks committed legacy entries, or has legacy entries that were never committed.
+#[test]
+fn upgrade_controller_with_other_log_after_its_peers() -> Result<()> {
+    let cluster = start_cluster()?;
+    for fixture_name in FIXTURE_NAMES {
+        for (removed_count, peer_removed_count) in [(8, 0), (0, 8)] {
+            cluster.stop_all_nodes()?;
+            let upgrade_controller = |name, entry_count| {
+                extract_directory(&cluster, fixture_name, name)?;
+                remove_last_entries(&cluster.get_node(name)?.data_directory, entry_count)?;
+                cluster.start_node(name)
+            };
+            PEER_NAMES.into_iter().try_for_each(|name| upgrade_controller(name, peer_removed_count))?;
+            let peer_directory = cluster.get_node(PEER_NAMES[0])?.data_directory;
+            wait_until(TIMEOUT, || has_converted_snapshot(&peer_directory)?.then_some(()).context("no conversion"))?;
+            upgrade_controller(TESTED_NAME, removed_count)?;
+            wait_for_equal_states(&cluster)
+                .with_context(|| format!("fixture_name={fixture_name} removed_count={removed_count}"))?;
+        }
+    }
+    cluster.close();
+    Ok(())
+}
