@@ -67,6 +67,7 @@ its time; the [manual](../docs/README.md) describes the present one.
 - [The cost of a seed](simulator-speed.md)
 - [The simulator and what it found](simulator.md)
 - [One writer, lasting fences, and success that is true](single-writer.md)
+- [Attachment tokens, and one rule for plain names](attachment-tokens.md)
 - [Slow servers and hedged reads](slow-servers.md)
 - [Snapshots above the store](snapshots.md)
 - [The ledger of space](space-ledger.md)

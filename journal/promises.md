@@ -43,7 +43,7 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | D11 | A server exits on a flush error, and on any write error but ENOSPC | disk-format |
 | D12 | A start needs the WAL and one of the two manifests | disk-format |
 | D13 | A volume that may lack saved writes serves nothing until a forced recovery | volumes |
-| D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a TLS writer that the controllers have not recorded is now refused after 10 s | guarantees, guests |
+| D14† | Without a controller majority, attached volumes serve I/O and new connections, even if a backup fails. **Weaker:** a writer that the controllers have not recorded is now refused after 10 s | guarantees, guests |
 | D15 | One emptied or restored controller votes only after catching up | guarantees |
 | D16 | Servers ignore re-initialized controllers, and those that lack a change to one of their volumes, also after restarts; if that concerns most servers, the controllers accept no change to a volume. **Unstated:** the counter of such commands | guarantees, controller-recovery |
 | D17† | Requests complete under one lasting fault, and one slow replica adds no latency. **Weaker:** that was unconditional; guests now stop waiting for a slow server only if another could replace it | simulator, runbook, failures |
@@ -155,15 +155,16 @@ A member is an in-sync replica, and a learner is one that is being rebuilt. Dura
 | M1 | One gateway holds a volume at a time | guests |
 | M2 | A forced change gives the previous gateway EIO, even if it is unreachable; the command fails after 10 s if the servers have not confirmed the stored change | guests, CHANGELOG |
 | M3 | A reservation needs no client, and only force overrides a holder | guests |
-| M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway or a killed TLS writer now keeps the volume. **Unstated:** listings do not attach | guests, security |
-| M5† | A handoff's destination reads while its source writes. **Weaker:** its writable connection now needs the controllers, and while that is open, a TLS writer cannot reconnect to the source | guests |
+| M4† | The first connection attaches and the last one detaches. **Weaker:** a stopped gateway keeps the volume, and a process that has lost a connection keeps it until it exits. **Unstated:** listings do not attach | guests |
+| M5† | A handoff's destination reads while its source writes, and its first write or `--complete` ends the source's token. **Weaker:** its writable connection now needs the controllers | guests |
 | M6 | The destination takes the volume and its reservation at its first write, or when the source has no client | guests |
 | M7 | The source may resume after a successful `--cancel`, which fails after a takeover | guests |
 | M8 | *New.* A forced attach, detach or recovery, a handoff or its cancellation, a grant's removal and a gateway's revocation fence the gateway. A fence outlasts restarts and `force_attach`, and passes to the next volume of that name, until `volume attach` or `handoff` lifts it | guests, security |
-| M9† | *New.* Only the first process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent, and each TLS connection as a process | guests |
+| M9† | *New.* Under a plain name only the first local process may write, on any number of connections and across gateway restarts; others get a read-only disk. Forked workers count as their parent | guests |
 | M10 | *New.* `multi-writer on` admits several on one gateway; `off` needs a detached volume | guests |
-| M11 | *New.* A restarted gateway releases a volume 10 s after finding its writer gone, never while that runs or uses TLS, and after 5 minutes, with a fence, if it cannot tell | guests |
+| M11 | *New.* A restarted gateway releases a volume after about 10 s unless a process with the right to write may still run | guests |
 | M12 | *New.* Credentials, machine ID, host name and `socket_path` identify a gateway; a cloned machine fences its original | guests |
+| M13 | *New.* `volume attach` issues a token, and every earlier one is refused for good. A used token makes all other names read-only, outlasts every restart, and reaches no later volume of its name | guests |
 
 ## Forced recovery
 
@@ -274,7 +275,7 @@ All are new, and on the page controller-recovery.
 | G5 | A grant includes snapshots and excludes clones; one by name ends with its volume | security |
 | G6† | Expired and revoked credentials are refused, and a revocation closes connections; later credentials work | security |
 | G7 | Rotation takes no restart and causes no I/O error, also for open NBD connections of a dropped authority; first use revokes the predecessors | security |
-| G8 | A TLS client is confined to its patterns, and shares a volume with no other name or the socket | security |
+| G8 | A TLS client is confined to its patterns. **Weaker:** it needs a token to write, and other clients may read the volume | security |
 | G9 | Credentials, guest data and by default the socket have mode 0600, and data directories 0700. **Unstated:** the mode of exports and streams | security, configuration |
 | G10 | Metrics are optional, read-only, and free of addresses and guest data. **Weaker:** they had no names; they now name slow or full servers and volumes | security |
 | G11 | `tervol web` is read-only, on 127.0.0.1 and behind a random token. **Weaker:** the page had no script | monitoring |
@@ -336,14 +337,13 @@ All are new, and on the page controller-recovery.
 | X33 | A new leader forgets verifications and plans, and volume alerts need a leader | H3, H8 | api, runbook |
 | X34 | I/O limits exclude snapshot reads | V6 | volumes |
 | X35 | The kernel's client and libvirt's migration are untested; controller and gateway messages are not fuzzed | M5, G12 | guests, fault-tests |
-| X36 | *New.* A process with a disconnected TLS writer's name and IP address can replace it | M9 | guarantees |
+| X36 | *New.* All clients with one token are one writer, and over TLS only its newest connection works | M13 | guarantees |
 | X37 | *New.* A controller recovery loses events, reservations, handoffs and pending operations, and without a kept directory a purge that two replicas have missed | M3, L7 | controller-recovery |
 | X38 | *New.* Fences are kept for the last 16,384 deleted names | M8 | guests |
 | X39 | *New.* Earlier builds cannot open upgraded directories | U1 | CHANGELOG |
 | X40 | *New.* Restored controllers are not detected if no replica has stored the change that they lack | D16 | controller-recovery |
-| X41 | *New.* A gateway cannot see a process of another PID namespace exit, and before Linux 6.9 no such process can reconnect as the writer | M9, M11 | guests |
-| X42 | *New.* While the socket's directory is full, readers without IDs are refused and writers need the controllers; while it is read-only, writers are refused too | D14, N11 | guests |
-| X43 | *New.* Release 0.1.0 recorded no writers, so a new process can take a volume that it left attached after 17 s | M9, U5 | guests |
+| X41 | *New.* A plain name is read-only outside the gateway's PID namespace, and a gateway that changes its namespace cannot see the old writer exit | M9, M11 | guests |
+| X42 | *New.* While the socket's directory is not writable, readers without IDs are refused | N11 | guests |
 | X44 | *New.* A retry of a revocation with `includes_used` can revoke later credentials | A2, G6 | api |
 | X45 | *New.* Stored revocations also apply in a new cluster with the same authority, which does not list them | G16 | security |
 | X46 | *New.* After `volume delete` has failed with a timeout, a gateway that is partitioned together with the replicas can still read the snapshots | S6 | snapshots |

@@ -1,5 +1,7 @@
 # One writer, lasting fences, and success that is true
 
+[Attachment tokens](attachment-tokens.md) have since replaced the recording of writers and the rules for TLS. The fences remain.
+
 Generations made the primary refuse an old attachment, but nothing kept the old client from getting a new one. A QEMU whose
 gateway was fenced and restarted reconnected by itself and overwrote data from after a rollback.
 

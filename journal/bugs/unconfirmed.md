@@ -22,9 +22,7 @@ Model testers and model fixers noted these. None has a test.
 ## Reproduced, without a test
 
 - During a rolling upgrade, a primary of e34121e [removes a dispute that its volume shares with a clone](clone-served-disputed-block.md). It then served the wrong block for 1.4 to 1.7 s.
-- A guest over TLS gets EIO after its `reconnect-delay` if its gateway restarts during a migration, because it [cannot reconnect to the source](second-writer-on-migration-source.md) until `volume handoff --cancel`.
 - `server activate` before a replacement with the same name has registered [makes that server exit](name-reuse-procedure.md).
-- Beside a live, throttled TLS writer with 32 MiB writes, a second client [is refused instead of read-only](closed-tls-socket-counted-as-alive.md).
 
 ## By reading
 
@@ -46,14 +44,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 - A former member that is replaced before it returns [is never compared](copy-outvoted-intact-replica.md) with a wrong primary and its copy.
 - A copy can count as a second source after a catch-up that [followed the former member's last return](copy-outvoted-intact-replica.md), or that [had neither a witness nor a promotion](catch-up-counted-as-unconfirmed-copy.md).
 
-### Second writers
-
-- A migration's source with a read-only client [admits a second writer](second-writer-on-migration-source.md) while both it and the primary lack the config with the destination's writer.
-- After an upgrade from 0.1.0 by a restart, [the first of two earlier clients to connect](writer-lost-in-gateway-crash.md) becomes the writer. The other [is not fenced](second-client-of-first-release.md) if its start time is unknown.
-- A running writer [counts as exited](container-restart-counted-as-reboot.md) if an emulated `procfs` changes the boot ID, or if an earlier version recorded it under the boot ID of a container that the gateway has left.
-- A host process with the PID of an old record without a start time [is taken for that writer](container-restart-counted-as-reboot.md).
-- [Any new connection of a process counts as a returning one](writer-released-with-second-connection-lost.md), so its volume can be released while a lost connection may still resend writes.
-
 ### Restored or recovered controllers
 
 - A volume that neither the kept directory nor a reporting server knows [does not reserve its name](recovery-left-name-of-unconfirmed-volume-free.md).
@@ -66,7 +56,6 @@ These are the cases that fixes have left open, beyond the [known issues](../../R
 
 - Snapshot reads [wait for the controllers](reader-missed-new-members.md) if those fail just after a new member has joined, and it becomes the primary.
 - A catch-up on a full server [waits for space](catch-up-used-whole-reserve.md) although its result would fit.
-- A guest over TLS [reconnects read-only](reconnecting-tls-guest-is-read-only.md) if a proxy keeps its old connection open.
 - [One replica file that cannot be opened](unopenable-replica-file.md) stops its server's start.
 
 The simulator still [accepts three kinds of failure](simulator-excuses.md).

@@ -23,6 +23,10 @@ pub struct AttachRequest {
     /// Whether to fence another gateway that holds the volume.
     #[serde(default)]
     pub is_forced: bool,
+    /// Whether only the new token may write from the start. Otherwise a local process may use the plain name instead, and the
+    /// request lifts the fence of `gateway`.
+    #[serde(default)]
+    pub is_token_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

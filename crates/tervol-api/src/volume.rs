@@ -64,6 +64,12 @@ pub struct VolumeStatus {
     pub reserved_gateway: Option<String>,
     /// The gateway that may read the volume and take it over.
     pub handoff_gateway: Option<String>,
+    /// The token of the last `volume attach` or completed handoff.
+    #[serde(default)]
+    pub token: Option<TokenStatus>,
+    /// The token for `handoff_gateway`. It replaces `token` when the handoff completes.
+    #[serde(default)]
+    pub handoff_token: Option<TokenStatus>,
     /// The gateways with a grant that are refused until the volume is attached or handed off to them.
     pub fenced_gateways: Vec<String>,
     /// Whether several clients of the holding gateway may write at once.
@@ -114,6 +120,16 @@ pub struct AttachmentStatus {
     /// Hexadecimal hash of the gateway's name.
     pub gateway_id: String,
     pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenStatus {
+    /// The NBD export name that contains the token.
+    pub export_name: String,
+    /// The only gateway that accepts it. `None` only if the controllers have lost its grants.
+    pub gateway: Option<String>,
+    /// Whether all other export names of the volume are read-only. The token's first connection sets it.
+    pub is_required: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

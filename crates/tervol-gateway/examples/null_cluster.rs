@@ -1,6 +1,7 @@
 //! Measures the gateway alone: serves any volume name from servers on other threads, which discard writes and answer
 //! reads with zeros. The traffic between them is TLS over loopback TCP.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tervol_gateway::GatewayOptions;
@@ -17,7 +18,12 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 const SERVER_COUNT: usize = 7;
 const USAGE: &str = "usage: null_cluster SOCKET_PATH [SHARD_COUNT]";
 
-fn answer_message(message: Message, addresses: &[String], zeros: &bytes::Bytes) -> Option<Message> {
+fn answer_message(
+    message: Message,
+    addresses: &[String],
+    zeros: &bytes::Bytes,
+    configs: &mut BTreeMap<VolumeId, VolumeConfig>,
+) -> Option<Message> {
     match message {
         Message::GuestRequest(GuestRequest { volume_id, stream_id, body }) => {
             let body = match body {
@@ -38,8 +44,16 @@ fn answer_message(message: Message, addresses: &[String], zeros: &bytes::Bytes) 
                 ControlRequest::Attach { boot_id, request_id, name, .. } => ControlCommand::AttachResult {
                     boot_id,
                     request_id,
-                    result: Ok(build_config(request_id, name, addresses)),
+                    result: Ok(configs
+                        .entry(VolumeId(request_id))
+                        .or_insert_with(|| build_config(request_id, name, addresses))
+                        .clone()),
                 },
+                ControlRequest::UpdateWriter { volume_id, update, .. } => {
+                    let config = configs.get_mut(&volume_id)?;
+                    config.revision.0 += u64::from(config.apply_writer_update(false, &update));
+                    ControlCommand::Volume(config.clone())
+                }
                 ControlRequest::Detach { volume_id, .. } => ControlCommand::VolumeDeleted {
                     cluster_id: Default::default(),
                     volume_id,
@@ -88,12 +102,13 @@ fn build_config(volume_index: u64, name: String, addresses: &[String]) -> Volume
 async fn serve_node(mut network: Network, server_addresses: Vec<String>) {
     let zeros = vec![0; MAX_TRANSFER_BYTES as usize].into();
     let mut events = Vec::new();
+    let mut configs = BTreeMap::new();
     network.set_leader_term(Some(1));
     loop {
         network.receive_events(&mut events).await;
         for event in events.drain(..) {
             if let NetworkEvent::Message { source, message } = event
-                && let Some(reply) = answer_message(message, &server_addresses, &zeros)
+                && let Some(reply) = answer_message(message, &server_addresses, &zeros, &mut configs)
             {
                 network.send(source, Lane::Foreground, reply);
             }

@@ -1,5 +1,6 @@
 //! One attached volume and its stream to the primary.
 
+mod admission;
 mod flow_control;
 mod saved_state;
 mod size_queries;
@@ -11,16 +12,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tervol_protocol::{
-    Attachment, AttachmentGeneration, BootId, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane,
-    Message, NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig,
-    VolumeSummary, WriterRecord,
+    Attachment, AttachmentGeneration, ControlRequest, GuestReplyBody, GuestRequest, GuestRequestBody, Lane, Message,
+    NetworkOutput, NodeId, OperationOutput, PeerMonitor, Position, StreamId, Timestamp, VolumeConfig, VolumeSummary,
 };
 
+use self::admission::ProbeState;
 use self::flow_control::FlowControl;
 pub(crate) use self::saved_state::SavedAttachment;
 use self::size_queries::SizeQuery;
 use self::takeover::Role;
-pub(crate) use self::write_access::{ClientPeer, WriteAccess};
+pub(crate) use self::write_access::{WriteAccess, WriteClaim};
+use crate::control_requests::WaitingClient;
 use crate::failure_detector::FailureDetector;
 use crate::outputs::Outputs;
 use crate::request_queue::RequestQueue;
@@ -41,8 +43,8 @@ pub(crate) struct AttachedVolume {
     /// That of all its clients.
     pub lock_token: Option<u64>,
     pub write_access: WriteAccess,
-    /// The last one that was sent to the controller.
-    reported_writer: Option<WriterRecord>,
+    /// They count in `client_count`. At most one for each connection in its handshake.
+    waiting_clients: Vec<(WaitingClient, ProbeState)>,
     timeouts: Timeouts,
     role: Role,
     queue: RequestQueue,
@@ -76,13 +78,13 @@ impl AttachedVolume {
             role: if is_standby { Role::Standby } else { Role::Holder },
             flow: FlowControl::new(),
             stream_id: StreamId { epoch: config.epoch, generation, sequence: 0 },
+            write_access: WriteAccess::new(config.get_writer_record(is_standby)),
             config,
             is_config_stale: false,
             size_queries: VecDeque::new(),
             client_count: 0,
             lock_token: None,
-            write_access: WriteAccess::default(),
-            reported_writer: None,
+            waiting_clients: Vec::new(),
             timeouts,
             queue: RequestQueue::default(),
             last_saved: Position::default(),
@@ -120,8 +122,16 @@ impl AttachedVolume {
         self.client_count > 0 || !self.queue.is_empty()
     }
 
+    /// Returns false if no process can use or resend a write of this attachment.
+    pub fn may_have_writing_process(&self) -> bool {
+        self.client_count > 0 || !self.write_access.get_disconnected_processes().is_empty()
+    }
+
     pub fn is_unused(&self) -> bool {
-        !self.has_clients_or_requests() && !self.write_access.has_absent_writers() && self.size_queries.is_empty()
+        // The token's client can then reconnect while the controllers are down.
+        let is_kept_for_token =
+            self.is_config_stale && self.config.get_writer_record(!self.is_holder()).is_token_required();
+        !self.may_have_writing_process() && self.queue.is_empty() && self.size_queries.is_empty() && !is_kept_for_token
     }
 
     pub fn release_client(&mut self, client_id: ClientId) {
@@ -148,9 +158,6 @@ impl AttachedVolume {
         outputs: &mut Outputs,
     ) {
         self.take_over_for_write(request, outputs);
-        if request.is_mutation() {
-            outputs.have_writers_changed |= self.write_access.record_write(client_id);
-        }
         self.detector.record_activity();
         outputs.counters.restricted_requests += u64::from(self.flow.is_window_full());
         self.queue.push_request(client_id, tag, request, range, self.config.lineage_id, outputs);
@@ -288,19 +295,6 @@ impl AttachedVolume {
         let volume_id = self.config.volume_id;
         let epoch = self.config.epoch;
         outputs.send_control(ControlRequest::SuspectPrimary { volume_id, epoch, is_provisional });
-    }
-
-    /// Sends a change of the writer to the controller, and repeats it at each tick until the config shows it. Must precede
-    /// [`Self::send_due_requests`].
-    pub fn report_writer(&mut self, now: Timestamp, boot_id: BootId, outputs: &mut Outputs) {
-        let writer = self.write_access.build_record(boot_id);
-        let recorded_writer = if self.is_holder() { &self.config.writer } else { &self.config.standby_writer };
-        let is_due = writer != self.reported_writer || now >= self.next_tick;
-        if is_due && writer != *recorded_writer {
-            self.reported_writer = writer.clone();
-            let volume_id = self.config.volume_id;
-            outputs.send_control(ControlRequest::RecordWriter { volume_id, generation: self.get_generation(), writer });
-        }
     }
 
     pub fn send_due_requests(&mut self, now: Timestamp, servers: &PeerMonitor, outputs: &mut Outputs) {

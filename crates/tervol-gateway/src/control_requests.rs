@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tervol_protocol::{
-    AttachmentGeneration, BootId, ClusterId, ControlRequest, GatewayInstance, Revision, Timestamp, VolumeConfig,
-    VolumeId, VolumeSummary, Writer,
+    AttachmentGeneration, AttachmentToken, BootId, ClusterId, ControlRequest, GatewayInstance, Revision, Timestamp,
+    VolumeConfig, VolumeId, VolumeSummary,
 };
 
 use crate::outputs::Outputs;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, ControlError, GuestEvent, QueryId};
+use crate::{ClientId, ControlError, ExportRequest, GuestEvent, QueryId};
 
 /// Limit on unanswered listings, and separately on unanswered attaches.
 const MAX_PENDING_CONTROL_REQUESTS: usize = 1024;
@@ -29,40 +29,48 @@ struct PendingQuery {
 
 pub(crate) struct WaitingClient {
     pub client_id: ClientId,
-    is_forced: bool,
-    deadline: Timestamp,
+    pub request: ExportRequest,
+    pub deadline: Timestamp,
+}
+
+/// The fields of a `ControlRequest::Attach` that outlast its clients.
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct AttachTarget {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub lock_token: Option<u64>,
+    #[n(2)]
+    pub token: Option<AttachmentToken>,
+    #[n(3)]
+    released_generation: Option<AttachmentGeneration>,
 }
 
 /// Outlives its clients: the controller may have granted the attachment, which must then be detached.
 pub(crate) struct PendingAttach {
-    pub name: String,
-    pub lock_token: Option<u64>,
-    /// The controller may have checked the token of clients that have left, so its answer does not admit these.
-    pub has_token_changed: bool,
+    pub target: AttachTarget,
+    /// The controller may have checked the lock token of clients that have left, so its answer does not admit these.
+    pub has_lock_changed: bool,
     pub clients: Vec<WaitingClient>,
-    /// The absent writers of an attachment that has ended while this request was unanswered.
-    pub absent_writers: Vec<(VolumeId, Writer)>,
     next_send: Timestamp,
 }
 
 impl PendingAttach {
-    pub fn new(now: Timestamp, name: String, lock_token: Option<u64>) -> Self {
-        Self {
-            name,
-            lock_token,
-            has_token_changed: false,
-            clients: Vec::new(),
-            absent_writers: Vec::new(),
-            next_send: now,
-        }
+    pub fn new(now: Timestamp, target: AttachTarget) -> Self {
+        Self { target, has_lock_changed: false, clients: Vec::new(), next_send: now }
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(crate) struct Detach {
+    #[n(0)]
     pub volume_id: VolumeId,
+    #[n(1)]
+    pub name: String,
+    #[n(2)]
     pub generation: AttachmentGeneration,
     /// A revision at which the attachment existed.
+    #[n(3)]
     pub revision: Revision,
 }
 
@@ -114,40 +122,39 @@ impl ControlRequests {
         }
     }
 
-    /// Joins the pending attach of `name`, if there is one.
+    /// Joins the pending attach of the client's volume, if there is one. `released_generation` is an attachment of that volume
+    /// without a writing process.
     pub fn start_attach(
         &mut self,
         now: Timestamp,
-        client_id: ClientId,
-        name: &str,
-        lock_token: Option<u64>,
-        is_forced: bool,
+        request_id: u64,
+        client: WaitingClient,
+        released_generation: Option<AttachmentGeneration>,
         outputs: &mut Outputs,
     ) {
-        let client = WaitingClient { client_id, is_forced, deadline: now + self.timeouts.control_timeout };
-        if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == name) {
-            attach.has_token_changed |= attach.lock_token != lock_token;
-            attach.lock_token = lock_token;
+        let export = &client.request.name;
+        let (name, lock_token, token) = (export.volume.clone(), export.find_lock_token(), export.find_token());
+        if let Some(attach) = self.attaches.values_mut().find(|attach| attach.target.name == name) {
+            attach.has_lock_changed |= attach.target.lock_token != lock_token;
+            attach.target.lock_token = lock_token;
             attach.clients.push(client);
         } else if self.attaches.len() < MAX_PENDING_CONTROL_REQUESTS {
-            let attach =
-                PendingAttach { clients: vec![client], ..PendingAttach::new(now, name.to_owned(), lock_token) };
-            self.attaches.insert(client_id.0, attach);
+            let released_generation = released_generation.or(self.find_detach(&name).map(|detach| detach.generation));
+            let attach = PendingAttach::new(now, AttachTarget { name, lock_token, token, released_generation });
+            self.attaches.insert(request_id, PendingAttach { clients: vec![client], ..attach });
         } else {
-            outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(TOO_MANY_REQUESTS) });
+            outputs
+                .events
+                .push_back(GuestEvent::Attached { client_id: client.client_id, result: Err(TOO_MANY_REQUESTS) });
         }
     }
 
-    /// Passes the absent `writers` of an ending attachment to the pending attach of its volume, which may have ended it.
-    pub fn pass_absent_writers(&mut self, config: &VolumeConfig, writers: impl Iterator<Item = Writer>) {
-        if let Some(attach) = self.attaches.values_mut().find(|attach| attach.name == config.name) {
-            attach.absent_writers.extend(writers.map(|writer| (config.volume_id, writer)));
+    /// Sends an answered `attach` again under the new `request_id`, with the token of its oldest client.
+    pub fn restart_attach(&mut self, now: Timestamp, request_id: u64, mut attach: PendingAttach) {
+        if let Some(client) = attach.clients.first() {
+            attach.target.token = client.request.name.find_token();
         }
-    }
-
-    /// Sends an answered `attach` again under the new `request_id`.
-    pub fn restart_attach(&mut self, now: Timestamp, request_id: u64, attach: PendingAttach) {
-        self.attaches.insert(request_id, PendingAttach { has_token_changed: false, next_send: now, ..attach });
+        self.attaches.insert(request_id, PendingAttach { has_lock_changed: false, next_send: now, ..attach });
     }
 
     /// The controller answers an attach with an empty `VolumeList` while a rollback or the start of a clone delays it.
@@ -158,8 +165,8 @@ impl ControlRequests {
         }
     }
 
-    pub fn list_attaches(&self) -> Vec<(String, Option<u64>)> {
-        self.attaches.values().map(|attach| (attach.name.clone(), attach.lock_token)).collect()
+    pub fn list_attaches(&self) -> Vec<AttachTarget> {
+        self.attaches.values().map(|attach| attach.target.clone()).collect()
     }
 
     pub fn count_attaches(&self) -> usize {
@@ -171,13 +178,13 @@ impl ControlRequests {
     }
 
     pub fn has_pending_attach(&self, name: &str) -> bool {
-        self.attaches.values().any(|attach| attach.name == name)
+        self.attaches.values().any(|attach| attach.target.name == name)
     }
 
     /// Returns the `lock_token` of the clients that wait for `name`, if there are any.
     pub fn find_pending_lock(&self, name: &str) -> Option<Option<u64>> {
-        let attach = self.attaches.values().find(|attach| attach.name == name && !attach.clients.is_empty())?;
-        Some(attach.lock_token)
+        let attach = self.attaches.values().find(|attach| attach.target.name == name && !attach.clients.is_empty())?;
+        Some(attach.target.lock_token)
     }
 
     pub fn release_client(&mut self, client_id: ClientId) {
@@ -188,6 +195,10 @@ impl ControlRequests {
 
     pub fn start_detach(&mut self, now: Timestamp, detach: Detach) {
         self.detaches.insert(detach.volume_id, PendingDetach { detach, next_send: now });
+    }
+
+    pub fn find_detach(&self, name: &str) -> Option<&Detach> {
+        self.detaches.values().map(|pending| &pending.detach).find(|detach| detach.name == name)
     }
 
     /// The controller also promotes a standby whose detach it has yet to receive.
@@ -218,16 +229,16 @@ impl ControlRequests {
         &mut self,
         cluster_id: ClusterId,
         volume_id: VolumeId,
-        is_finished: impl FnOnce(Detach) -> bool,
+        is_finished: impl FnOnce(&Detach) -> bool,
     ) {
-        let detach = self.detaches.get(&volume_id).map(|pending| pending.detach);
+        let detach = self.detaches.get(&volume_id).map(|pending| &pending.detach);
         if self.cluster_id.is_none_or(|own_id| own_id == cluster_id) && detach.is_some_and(is_finished) {
             self.detaches.remove(&volume_id);
         }
     }
 
     pub fn list_detaches(&self) -> Vec<Detach> {
-        self.detaches.values().map(|pending| pending.detach).collect()
+        self.detaches.values().map(|pending| pending.detach.clone()).collect()
     }
 
     pub fn has_attachment_changes(&self) -> bool {
@@ -269,14 +280,16 @@ impl ControlRequests {
             }
             if schedule_send(&mut attach.next_send) && !self.are_attaches_paused {
                 // A client that has left must not fence another gateway.
-                let is_forced = attach.clients.iter().any(|client| client.is_forced);
+                let is_forced = attach.clients.iter().any(|client| client.request.is_forced);
                 outputs.send_control(ControlRequest::Attach {
                     boot_id: self.boot_id,
                     request_id,
-                    name: attach.name.clone(),
+                    name: attach.target.name.clone(),
                     is_forced,
                     instance: self.instance,
-                    lock_token: attach.lock_token,
+                    lock_token: attach.target.lock_token,
+                    token: attach.target.token,
+                    released_generation: attach.target.released_generation,
                 });
             }
         }

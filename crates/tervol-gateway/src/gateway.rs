@@ -1,10 +1,9 @@
 //! The gateway's state machine: its clients, and the routing of their requests to attached volumes.
 
+mod clients;
 mod commands;
-pub(crate) mod pinned_name;
 pub(crate) mod saved_state;
 pub(crate) mod shards;
-mod writers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,17 +12,16 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tervol_protocol::{
     AttachmentGeneration, BootId, ControlCommand, GatewayId, GatewayInstance, GuestReply, GuestReplyBody, Message,
-    NetworkOutput, Node, NodeId, PING_INTERVAL, PeerMonitor, SNAPSHOT_SEPARATOR, SnapshotListing, Timestamp, VolumeId,
+    NetworkOutput, Node, NodeId, PING_INTERVAL, PeerMonitor, SnapshotListing, Timestamp, VolumeId,
 };
 
 use crate::attachment::AttachedVolume;
 use crate::common_state::CommonState;
 use crate::control_requests::{ControlRequests, Detach};
-use crate::lock_token::split_locked_name;
 use crate::outputs::Outputs;
 use crate::readers::ReaderSet;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, ControlError, Counters, GuestEvent, IoError, IoRequest, QueryId};
+use crate::{ClientId, Counters, GuestEvent, IoError, IoRequest, QueryId};
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
@@ -95,35 +93,6 @@ impl GatewayCore {
         query_id
     }
 
-    /// Joins this gateway's attachment of `name`, or requests one. `is_forced` fences another gateway that holds the
-    /// volume. A `name` of the form `VOLUME@SNAPSHOT` opens that snapshot for reading, without an attachment. One of
-    /// the form `VOLUME+TOKEN` excludes all clients without that token, and never fences. Answered by
-    /// [`GuestEvent::Attached`].
-    pub fn attach_volume(&mut self, now: Timestamp, name: &str, is_forced: bool) -> ClientId {
-        let client_id = ClientId(self.common.allocate_id());
-        if let Some(names) = name.split_once(SNAPSHOT_SEPARATOR) {
-            self.readers.open_snapshot(now, client_id, names, &mut self.outputs);
-            return client_id;
-        }
-        let (name, lock_token) = split_locked_name(name);
-        let is_forced = is_forced && lock_token.is_none();
-        // The controller admits each token separately, because it refuses all but one while a volume is incomplete.
-        let is_match = |volume: &&mut AttachedVolume| volume.config.name == name && volume.lock_token == lock_token;
-        // Its answer ends the present attachment.
-        let has_pending_attach = self.control_requests.has_pending_attach(name);
-        if let Err(error) = self.check_lock(name, lock_token) {
-            self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Err(error) });
-        } else if let Some(volume) = self.volumes.values_mut().find(is_match).filter(|_| !has_pending_attach) {
-            volume.client_count += 1;
-            self.clients.insert(client_id, Ok(volume.config.volume_id));
-            self.outputs.events.push_back(GuestEvent::Attached { client_id, result: Ok(volume.get_summary()) });
-        } else {
-            self.control_requests.start_attach(now, client_id, name, lock_token, is_forced, &mut self.outputs);
-            self.deadline = now;
-        }
-        client_id
-    }
-
     pub(crate) fn is_volume_attached(&self, name: &str) -> bool {
         self.volumes.values().any(|volume| volume.config.name == name)
     }
@@ -132,48 +101,10 @@ impl GatewayCore {
         self.control_requests.has_pending_attach(name)
     }
 
-    fn check_lock(&self, name: &str, token: Option<u64>) -> Result<(), ControlError> {
-        let volumes = self.volumes.values().filter(|volume| volume.config.name == name);
-        // An absent process may have exited, which the runtime checks before `admit_client`.
-        let absent_writer = volumes.clone().find_map(|volume| volume.write_access.find_absent_remote_writer());
-        if let Some(writer) = absent_writer.filter(|writer| writer.lock_token != token) {
-            return Err(ControlError::AbsentWriter { name: name.to_owned(), peer: writer.peer });
-        }
-        let volumes = volumes.filter(|volume| volume.has_clients_or_requests());
-        let pending_token = self.control_requests.find_pending_lock(name);
-        let mut tokens = volumes.map(|volume| volume.lock_token).chain(pending_token);
-        match tokens.find(|other| *other != token) {
-            None => Ok(()),
-            Some(None) => Err(ControlError::InUse { name: name.to_owned() }),
-            Some(Some(_)) => Err(ControlError::Locked { name: name.to_owned() }),
-        }
-    }
-
-    /// Ends a client, attached or still waiting. Its requests continue. The volume is detached once it has neither
-    /// clients nor requests.
-    pub fn release_client(&mut self, client_id: ClientId) {
-        match self.clients.remove(&client_id) {
-            Some(Ok(volume_id)) => {
-                let volume = self.volumes.get_mut(&volume_id).expect("a client's volume is attached");
-                volume.release_client(client_id);
-                self.outputs.have_writers_changed = true;
-                self.deadline = Timestamp::default();
-            }
-            Some(Err(_)) => {}
-            None => {
-                self.readers.release_client(client_id, &mut self.outputs);
-                self.control_requests.release_client(client_id);
-            }
-        }
-    }
-
     /// For a shutdown: forgets the volumes that have clients, without detaching them or answering their requests. Those
     /// clients may reconnect after a restart and resend writes, so their volumes must not look free in between.
     pub fn abandon_clients(&mut self) {
-        for volume in self.volumes.values() {
-            self.control_requests.pass_absent_writers(&volume.config, volume.write_access.iter_absent_writers());
-        }
-        self.volumes.retain(|_, volume| volume.client_count == 0 && !volume.write_access.has_absent_writers());
+        self.volumes.retain(|_, volume| !volume.may_have_writing_process());
         self.clients.clear();
     }
 
@@ -188,7 +119,9 @@ impl GatewayCore {
             Ok(volume_id) => self.volumes.get_mut(volume_id).expect("a client's volume is attached"),
             Err(error) => return self.outputs.complete_request(client_id, tag, Err(*error)),
         };
-        volume.write_access.record_request(client_id);
+        if request.is_mutation() && volume.write_access.find_claim(client_id).is_none() {
+            return self.outputs.complete_request(client_id, tag, Err(IoError::ReadOnly));
+        }
         let Some(end) = offset.checked_add(length).filter(|end| *end <= volume.config.size_bytes) else {
             return self.outputs.complete_request(client_id, tag, Err(IoError::InvalidRange { offset, length }));
         };
@@ -277,16 +210,21 @@ impl GatewayCore {
         }
         // Generations never decrease, so `Fenced` is final on whichever stream it arrives.
         if matches!(reply.body, GuestReplyBody::Fenced) && volume.is_holder() {
-            return self.end_attachment(reply.volume_id, IoError::Fenced);
+            return self.end_attachment(now, reply.volume_id, IoError::Fenced);
         }
         volume.handle_reply(now, source, reply.stream_id, reply.body, &mut self.outputs);
         self.deadline = self.deadline.min(if volume.is_unused() { now } else { volume.get_deadline() });
     }
 
-    /// Fails all current and future requests of the volume's clients.
-    fn end_attachment(&mut self, volume_id: VolumeId, error: IoError) {
+    /// Fails all current and future requests of the volume's clients. Those that wait for their admission request a new attachment.
+    fn end_attachment(&mut self, now: Timestamp, volume_id: VolumeId, error: IoError) {
         let Some(mut volume) = self.volumes.remove(&volume_id) else { return };
-        self.control_requests.pass_absent_writers(&volume.config, volume.write_access.iter_absent_writers());
+        for mut client in volume.drain_waiting_clients() {
+            self.clients.remove(&client.client_id);
+            // It must not undo the fence that has just ended the attachment.
+            client.request.is_forced = false;
+            self.join_attachment(now, self.common.allocate_id(), client);
+        }
         let name = volume.config.name.clone();
         for query in volume.drain_size_queries() {
             self.control_requests.start_query(query.start_time, query.query_id, Some(name.clone()), &mut self.outputs);
@@ -311,14 +249,18 @@ impl GatewayCore {
 
     fn advance_volumes(&mut self, now: Timestamp) {
         self.volumes.retain(|&volume_id, volume| {
+            let ended = volume.admit_clients(now, &mut self.outputs);
+            for &client_id in ended.refused_ids.iter().chain(&ended.superseded_ids) {
+                volume.release_client(client_id);
+                self.clients.remove(&client_id);
+            }
+            self.clients.extend(ended.superseded_ids.into_iter().map(|client_id| (client_id, Err(IoError::Fenced))));
             if volume.is_unused() {
                 let generation = volume.get_generation();
-                let revision = volume.config.revision;
-                self.control_requests.start_detach(now, Detach { volume_id, generation, revision });
-                self.outputs.have_writers_changed = true;
+                let (name, revision) = (volume.config.name.clone(), volume.config.revision);
+                self.control_requests.start_detach(now, Detach { volume_id, name, generation, revision });
                 return false;
             }
-            volume.report_writer(now, self.boot_id, &mut self.outputs);
             volume.send_due_requests(now, &self.servers, &mut self.outputs);
             self.deadline = self.deadline.min(volume.get_deadline());
             true

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tervol_protocol::{AttachError, SnapshotId, VolumeSummary};
+use minicbor::{Decode, Encode};
+use tervol_protocol::{AttachError, ExportName, ProcessId, SnapshotId, VolumeSummary, WriterConflict};
 
 /// One user of a volume, such as an NBD connection. All clients of a volume share its attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -11,6 +12,52 @@ pub struct ClientId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExportRequest {
+    pub name: ExportName,
+    pub peer: ClientPeer,
+    /// Whether to fence another gateway that holds the volume, and to lift this gateway's fence. A name with IDs or a lock token
+    /// never does.
+    pub is_forced: bool,
+}
+
+/// The other end of a client's connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+pub enum ClientPeer {
+    #[display("{}", _0.id)]
+    Process(ClientProcess),
+    /// A local process that the kernel does not identify to the gateway, such as one outside its PID namespace.
+    #[display("an unidentified process")]
+    Unidentified,
+    #[display("a client over TLS")]
+    Tls(TlsConnection),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ClientProcess {
+    #[n(0)]
+    pub id: ProcessId,
+    /// The process that has forked this one as a worker of the same program. They share the right to write.
+    #[n(1)]
+    pub parent_id: Option<ProcessId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TlsConnection {
+    /// The hash of the name in the client's credentials.
+    #[n(0)]
+    pub credentials_id: u64,
+    /// Increases in the order in which the gateway's process has accepted the connections.
+    #[n(1)]
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenedExport {
+    pub size_bytes: u64,
+    pub is_read_only: bool,
+}
 
 /// Offsets and lengths are in bytes, need no alignment and are limited only by the volume's size.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,25 +128,42 @@ pub struct Extent {
 }
 
 /// After an error, any part of a write or trim may or may not have taken effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Encode, Decode)]
 pub enum IoError {
     #[error("offset={offset} length={length} is outside the volume")]
-    InvalidRange { offset: u64, length: u64 },
+    #[n(0)]
+    InvalidRange {
+        #[n(0)]
+        offset: u64,
+        #[n(1)]
+        length: u64,
+    },
     #[error("a replica's disk is full")]
+    #[n(1)]
     NoSpace,
     #[error("no reachable replica has an intact copy of a requested block")]
+    #[n(2)]
     Unreadable,
     #[error("the data failed verification in attempt_count={attempt_count} transfers")]
-    CorruptTransfer { attempt_count: u32 },
-    #[error("the attachment was revoked or replaced by a later one")]
+    #[n(3)]
+    CorruptTransfer {
+        #[n(0)]
+        attempt_count: u32,
+    },
+    #[error("the attachment was revoked, or a later attachment or connection has replaced it")]
+    #[n(4)]
     Fenced,
     #[error("the volume was deleted, or is no longer granted to this gateway")]
+    #[n(5)]
     VolumeDeleted,
     #[error("the snapshot was deleted")]
+    #[n(6)]
     SnapshotDeleted,
-    #[error("a snapshot is read-only")]
+    #[error("the export is read-only")]
+    #[n(7)]
     ReadOnly,
     #[error("the client is not attached to a volume")]
+    #[n(8)]
     NotAttached,
 }
 
@@ -117,29 +181,20 @@ pub enum ControlError {
     UnknownSnapshot { name: String },
     #[error("reader_limit={reader_limit} connections to snapshots are already open")]
     TooManyReaders { reader_limit: usize },
-    #[error("volume {name:?} is locked by an import, an export or a client over TLS")]
+    #[error("volume {name:?} is locked by an import or an export")]
     Locked { name: String },
     #[error("volume {name:?} cannot be locked, because it has another client on this gateway")]
     InUse { name: String },
+    #[error("volume {name:?} has another writer: {conflict}")]
+    OtherWriter { name: String, conflict: WriterConflict },
+    #[error("a later connection over TLS has opened volume {name:?} with this token")]
+    ConnectionSuperseded { name: String },
     #[error(
-        "volume {name:?} is locked for {peer}, which may reconnect: if it is gone, run `tervol volume detach --force`"
+        "export \"{name}\" has other IDs: it was replaced or detached, a handoff is pending, or this gateway belongs to another cluster"
     )]
-    AbsentWriter { name: String, peer: tervol_protocol::NbdPeer },
-    #[error(
-        "volume {name:?} is locked for a disconnected writer that the gateway cannot identify: stop that process, and run \
-         `tervol volume detach --force` and `tervol volume attach`"
-    )]
-    UnidentifiedWriter { name: String },
-    #[error("export {name:?} was replaced since {peer} opened it: to use the new one, open {pinned_name:?}")]
-    ExportReplaced { name: String, pinned_name: String, peer: tervol_protocol::NbdPeer },
-    #[error(
-        "another connection of the {peer} has the right to write, but may not be the writer's: retry, or open VOLUME+read-only"
-    )]
-    AmbiguousWriter { peer: tervol_protocol::NbdPeer },
-    #[error(
-        "{peer} may be a second guest: the destination of the handoff has a writer; if the guest has not migrated, run `volume handoff --cancel`"
-    )]
-    StandbyWriter { peer: tervol_protocol::NbdPeer },
+    OtherIds { name: ExportName },
+    #[error("the export was replaced since {peer} lost a connection to it: to use the new one, open \"{name}\"")]
+    ExportReplaced { name: Box<ExportName>, peer: Box<ClientPeer> },
     #[error("the gateway cannot record the client for its next process: {reason}")]
     StateNotSaved { reason: String },
 }
@@ -148,8 +203,10 @@ pub enum ControlError {
 pub enum GuestEvent {
     /// Answers `list_volumes` and `describe_volume`.
     Listed { query_id: QueryId, result: Result<Vec<VolumeSummary>, ControlError> },
-    /// Answers `attach_volume`. After an error, the client needs no release.
-    Attached { client_id: ClientId, result: Result<VolumeSummary, ControlError> },
+    /// Answers `open_export`. After an error, the client needs no release.
+    Attached { client_id: ClientId, result: Result<OpenedExport, ControlError> },
+    /// The client waits until the driver has checked which of `processes` have exited, and has called `finish_probe`.
+    ProbeRequested { client_id: ClientId, processes: Vec<ProcessId> },
     /// Answers `submit_request`, exactly once, also if the client was released since.
     Completed { client_id: ClientId, tag: u64, result: Result<IoOutput, IoError> },
 }

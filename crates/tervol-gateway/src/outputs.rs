@@ -12,8 +12,6 @@ pub(crate) struct Outputs {
     pub network: VecDeque<NetworkOutput>,
     pub events: VecDeque<GuestEvent>,
     pub counters: Counters,
-    /// A volume may have lost a writer since the driver last cleared this.
-    pub have_writers_changed: bool,
 }
 
 impl Outputs {

@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    ClusterId, ControlCommand, ControlRequest, MAX_TRANSFER_BYTES, NodeId, ReaderReply, Revision, SnapshotListing,
-    SnapshotSummary, Timestamp, VolumeId, VolumeSummary, format_snapshot_name,
+    ClusterId, ControlCommand, ControlRequest, ExportMode, ExportName, MAX_TRANSFER_BYTES, NodeId, ReaderReply,
+    Revision, SnapshotListing, SnapshotSummary, Timestamp,
 };
 
 use crate::common_state::CommonState;
 use crate::outputs::Outputs;
 use crate::reader::SnapshotReader;
 use crate::timeouts::Timeouts;
-use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest};
+use crate::{ClientId, ControlError, GuestEvent, IoError, IoRequest, OpenedExport};
 
 const MAX_READER_COUNT: usize = 1024;
 /// The busy readers of all shards get equal shares of this many unanswered bytes.
@@ -21,7 +20,7 @@ const MAX_TOTAL_BYTES: u64 = 32 << 20;
 const MAX_READER_BYTES: u64 = 8 << 20;
 
 enum ReaderState {
-    Opening { snapshot_name: String, deadline: Timestamp },
+    Opening { name: ExportName, deadline: Timestamp },
     Open(Box<SnapshotReader>),
     Failed(IoError),
 }
@@ -31,13 +30,6 @@ struct ReaderClient {
     state: ReaderState,
     /// The earliest time of the next listing request.
     next_query_time: Timestamp,
-}
-
-/// A client across a restart of the gateway.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum SavedClient {
-    Volume(Result<VolumeId, IoError>),
-    Reader(Box<(SnapshotListing, SnapshotSummary)>),
 }
 
 pub(crate) struct ReaderSet {
@@ -64,24 +56,24 @@ impl ReaderSet {
         self.clients.len()
     }
 
-    pub fn open_snapshot(&mut self, now: Timestamp, client_id: ClientId, names: (&str, &str), outputs: &mut Outputs) {
+    pub fn open_snapshot(&mut self, now: Timestamp, client_id: ClientId, name: ExportName, outputs: &mut Outputs) {
         if self.clients.len() >= MAX_READER_COUNT {
             let result = Err(ControlError::TooManyReaders { reader_limit: MAX_READER_COUNT });
             return outputs.events.push_back(GuestEvent::Attached { client_id, result });
         }
         let deadline = now + self.timeouts.control_timeout;
-        let state = ReaderState::Opening { snapshot_name: names.1.to_owned(), deadline };
-        self.clients.insert(client_id, ReaderClient { volume_name: names.0.to_owned(), state, next_query_time: now });
+        let volume_name = name.volume.clone();
+        let state = ReaderState::Opening { name, deadline };
+        self.clients.insert(client_id, ReaderClient { volume_name, state, next_query_time: now });
     }
 
-    pub fn save_client(&self, client_id: ClientId) -> Option<SavedClient> {
-        Some(match &self.clients.get(&client_id)?.state {
-            ReaderState::Open(reader) => {
-                SavedClient::Reader(Box::new((reader.listing.clone(), reader.snapshot.clone())))
-            }
-            ReaderState::Failed(error) => SavedClient::Volume(Err(*error)),
-            ReaderState::Opening { .. } => return None,
-        })
+    /// Returns the client's reader, or the error that has ended it.
+    pub fn find_opened_client(&self, client_id: ClientId) -> Option<Result<&SnapshotReader, IoError>> {
+        match &self.clients.get(&client_id)?.state {
+            ReaderState::Open(reader) => Some(Ok(reader)),
+            ReaderState::Failed(error) => Some(Err(*error)),
+            ReaderState::Opening { .. } => None,
+        }
     }
 
     pub fn restore_client(
@@ -104,8 +96,7 @@ impl ReaderSet {
     }
 
     pub fn find_reader(&self, client_id: ClientId) -> Option<&SnapshotReader> {
-        let ReaderState::Open(reader) = &self.clients.get(&client_id)?.state else { return None };
-        Some(reader)
+        self.find_opened_client(client_id)?.ok()
     }
 
     /// Reads have no effect, so the unanswered ones fail at once.
@@ -145,22 +136,24 @@ impl ReaderSet {
         };
         let Some((&client_id, client)) = self.clients.iter_mut().find(is_requester) else { return };
         match &mut client.state {
-            ReaderState::Opening { snapshot_name, .. } => {
-                let name = format_snapshot_name(&client.volume_name, snapshot_name);
-                let mut snapshots = listing.iter().flat_map(|listing| &listing.snapshots);
-                let snapshot = snapshots.find(|snapshot| snapshot.name == *snapshot_name).cloned();
+            ReaderState::Opening { name, .. } => {
+                let is_match = |snapshot: &&SnapshotSummary| matches!(&name.mode, ExportMode::Snapshot(name) if *name == snapshot.name);
+                let snapshot = listing.iter().flat_map(|listing| &listing.snapshots).find(is_match).cloned();
                 let result = match listing.zip(snapshot) {
-                    Some((listing, snapshot)) => {
-                        let summary = VolumeSummary { name, size_bytes: snapshot.size_bytes };
+                    Some((listing, snapshot)) if name.matches_ids(&listing.config, snapshot.id.0) => {
+                        let export = OpenedExport { size_bytes: snapshot.size_bytes, is_read_only: true };
                         let reader = SnapshotReader::new(client_id, self.timeouts, listing, snapshot);
                         client.state = ReaderState::Open(Box::new(reader));
-                        Ok(summary)
+                        Ok(export)
                     }
-                    None => {
-                        self.clients.remove(&client_id);
-                        Err(ControlError::UnknownSnapshot { name })
-                    }
+                    Some(_) => Err(ControlError::OtherIds { name: name.clone() }),
+                    None => Err(ControlError::UnknownSnapshot {
+                        name: ExportName { ids: None, ..name.clone() }.to_string(),
+                    }),
                 };
+                if result.is_err() {
+                    self.clients.remove(&client_id);
+                }
                 outputs.events.push_back(GuestEvent::Attached { client_id, result });
             }
             ReaderState::Open(reader) if reader.listing.config.cluster_id == cluster_id => {

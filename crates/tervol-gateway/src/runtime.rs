@@ -8,17 +8,15 @@ mod backend;
 mod controller_link;
 mod driver;
 mod export_filter;
+mod processes;
 mod reader_file;
-mod release;
 mod reporter;
 mod restart;
 mod servers;
 mod shards;
-mod socket_peer;
 mod state_file;
+mod tcp_liveness;
 mod tls_listener;
-mod tls_writers;
-mod writer_file;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -32,16 +30,14 @@ use tokio::task::{JoinError, JoinSet};
 
 use self::backend::VolumeBackend;
 use self::controller_link::{CONTROL_QUEUE_CAPACITY, relay_messages};
+pub use self::processes::get_kernel_boot_id;
 use self::reader_file::ReaderFile;
 pub use self::restart::{RestartError, Restarter, tolerate_error};
 use self::servers::Servers;
 pub use self::shards::Shards;
-pub use self::socket_peer::get_kernel_boot_id;
 pub use self::tls_listener::TlsConfig;
 use self::tls_listener::TlsListener;
-use self::writer_file::WriterFile;
 use crate::GatewayOptions;
-use crate::timeouts::Timeouts;
 
 #[derive(Clone, Debug)]
 pub struct RuntimeConfig {
@@ -89,14 +85,12 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), RuntimeError> {
     let drain_timeout = config.options.failure_timeout * 2;
-    let timeouts = Timeouts::new(config.options.failure_timeout);
-    let writer_file = WriterFile::load(&config.socket_path, shards.clone(), timeouts);
     let remote_file_name = format!("readers.{:016x}", tervol_protocol::GatewayId::from_name(&config.options.name).0);
     let remote_path = config.tls.as_ref().map(|tls| tls.state_directory.join(remote_file_name));
-    let reader_file = ReaderFile::load(&config.socket_path, remote_path);
+    let inherited_entries = restarter.as_ref().map(Restarter::list_reader_entries).unwrap_or_default();
+    let reader_file = ReaderFile::load(&config.socket_path, remote_path, inherited_entries);
     let backend = Arc::new(VolumeBackend::new(
         shards.clone(),
-        writer_file.clone(),
         reader_file.clone(),
         config.is_attach_forced,
         config.is_user_isolated,
@@ -116,12 +110,10 @@ pub async fn run(
     let result = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
     result.unwrap_or_else(|error| tracing::warn!(%error, "cannot send READY=1 to NOTIFY_SOCKET"));
     let (control_sender, control_receiver) = mpsc::channel(CONTROL_QUEUE_CAPACITY);
-    writer_file.start_replay();
     let mut drivers = shards.start_drivers(&config, &network, &control_sender);
     let mut controller_link = JoinSet::new();
     let (list_sender, list_receiver) = mpsc::channel(1);
-    controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone(), writer_file.clone()));
-    controller_link.spawn(writer_file.synchronize_writers(control_sender.clone()));
+    controller_link.spawn(relay_messages(network, control_receiver, list_sender, shards.clone()));
     controller_link.spawn(reader_file.synchronize_clients());
     let reporter = reporter::Reporter::new(config.options.clone(), control_sender, list_receiver);
     controller_link.spawn(reporter.send_reports(shards.clone()));

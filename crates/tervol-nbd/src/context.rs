@@ -1,6 +1,6 @@
 //! The metadata contexts of BLOCK_STATUS, and the queries that list and select them.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{Bitmap, Command, Extent};
 
@@ -13,10 +13,15 @@ const STATE_HOLE: u32 = 1 << 0;
 pub(crate) const STATE_ZERO: u32 = 1 << 1;
 pub(crate) const STATE_DIRTY: u32 = 1 << 0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) enum MetaContext {
+    #[n(0)]
     Allocation,
-    DirtyBitmap { bitmap_id: u64 },
+    #[n(1)]
+    DirtyBitmap {
+        #[n(0)]
+        bitmap_id: u64,
+    },
 }
 
 impl MetaContext {

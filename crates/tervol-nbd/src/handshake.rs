@@ -234,7 +234,7 @@ impl Handshake {
     /// Returns what applies if the export was opened.
     pub fn answer_export(&mut self, query: &ExportQuery, size_bytes: u64, is_read_only: bool) -> Negotiated {
         let write_flags = FLAG_SEND_FUA | FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO;
-        // Over TCP, a second connection of the writer cannot be told from a second writer.
+        // Over TCP, a new writable connection replaces the previous one.
         let is_multi_conn = is_read_only || self.tls == TlsState::Unsupported;
         let flags = FLAG_HAS_FLAGS
             | FLAG_SEND_FLUSH

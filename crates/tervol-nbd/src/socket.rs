@@ -13,14 +13,12 @@ use std::task::{Context, Poll, ready};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::unix::UCred;
 
 /// A backlog ends after this many writes in a row that did not block, so a stream of large replies registers once.
 const BACKLOG_WRITE_COUNT: u32 = 64;
 
 pub(crate) struct ClientSocket {
     stream: Arc<UnixStream>,
-    peer_credentials: UCred,
     /// `None` after a failed registration.
     registration: Option<AsyncFd<Arc<UnixStream>>>,
     /// The writes until the backlog ends. `registration` includes writability unless this is zero.
@@ -31,16 +29,10 @@ pub(crate) struct ClientSocket {
 
 impl ClientSocket {
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
-        let peer_credentials = stream.peer_cred()?;
         let stream = Arc::new(stream.into_std()?);
-        let mut socket =
-            Self { stream, peer_credentials, registration: None, backlog_write_count: 0, has_unread_input: false };
+        let mut socket = Self { stream, registration: None, backlog_write_count: 0, has_unread_input: false };
         socket.register_interest(Interest::READABLE)?;
         Ok(socket)
-    }
-
-    pub fn get_peer_credentials(&self) -> UCred {
-        self.peer_credentials
     }
 
     /// Whether the client has closed its end, even if some of its input is unread.

@@ -1,17 +1,23 @@
 //! Limits, negotiated features and errors shared by both phases of the protocol.
 
+use minicbor::{Decode, Encode};
+
 use crate::context::MetaContext;
 
 /// The protocol's limit on export names and error messages.
 pub(crate) const MAX_STRING_BYTES: usize = 4096;
 
 /// The outcome of the handshake.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Negotiated {
+    #[n(0)]
     pub size_bytes: u64,
+    #[n(1)]
     pub is_read_only: bool,
+    #[n(2)]
     pub has_structured_replies: bool,
     /// The selected contexts. Their IDs count from 1.
+    #[n(3)]
     pub contexts: Vec<MetaContext>,
 }
 

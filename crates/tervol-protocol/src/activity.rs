@@ -5,7 +5,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachmentGeneration, BootId, GatewayInstance, NbdPeer, VolumeId};
+use crate::{AttachmentGeneration, BootId, GatewayInstance, ProcessId, VolumeId};
 
 pub const GATEWAY_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// Limit on the volumes in one report of a gateway, and in the delays of one heartbeat. The busiest are kept.
@@ -125,13 +125,11 @@ pub struct RecordedAttachment {
     #[n(1)]
     pub generation: AttachmentGeneration,
     #[n(2)]
-    pub writers: Vec<NbdPeer>,
-    #[n(3)]
-    pub is_multi_writer: bool,
+    pub processes: Vec<ProcessId>,
 }
 
 /// Ends an attachment that an earlier process of the gateway has left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Release {
     #[n(0)]
     pub volume_id: VolumeId,
@@ -139,7 +137,7 @@ pub struct Release {
     pub generation: AttachmentGeneration,
     #[n(2)]
     pub instance: GatewayInstance,
-    /// The only writer can never reconnect. Otherwise the release fences the gateway.
+    /// The release has no effect if the attachment has any other process.
     #[n(3)]
-    pub has_writer_exited: bool,
+    pub exited_processes: Vec<ProcessId>,
 }

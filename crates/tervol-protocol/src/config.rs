@@ -2,6 +2,7 @@
 
 mod disputes;
 mod snapshots;
+mod writers;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -89,12 +90,12 @@ pub struct VolumeConfig {
     /// Whether the volume's rebuilds start first and do not yield to guests.
     #[n(25)]
     pub has_rebuild_priority: bool,
-    /// The client that may write through the gateway of `attachment`. It keeps that right if the gateway restarts.
+    /// Who may write through the holding gateway. It keeps that right if the gateway restarts.
     #[n(26)]
-    pub writer: Option<crate::WriterRecord>,
+    pub writer: crate::WriterRecord,
     /// Like `writer`, for the standby.
     #[n(27)]
-    pub standby_writer: Option<crate::WriterRecord>,
+    pub standby_writer: crate::WriterRecord,
     /// The timeline that has allocated `revision`.
     #[n(28)]
     pub timeline_id: crate::TimelineId,
@@ -220,8 +221,8 @@ impl VolumeConfig {
             has_failed_proof: false,
             is_multi_writer: false,
             has_rebuild_priority: false,
-            writer: None,
-            standby_writer: None,
+            writer: Default::default(),
+            standby_writer: Default::default(),
             timeline_id: crate::TimelineId::default(),
             has_unfinished_import: false,
             disputes: Vec::new(),
@@ -246,15 +247,6 @@ impl VolumeConfig {
     /// Returns the holder, then the standby.
     pub fn iter_attachments(&self) -> impl Iterator<Item = Attachment> + use<> {
         self.attachment.into_iter().chain(self.standby)
-    }
-
-    pub fn find_writer_record(&self, gateway_id: GatewayId) -> Option<&crate::WriterRecord> {
-        let records = [(self.attachment, &self.writer), (self.standby, &self.standby_writer)];
-        records
-            .into_iter()
-            .find(|(attachment, _)| attachment.is_some_and(|own| own.gateway_id == gateway_id))?
-            .1
-            .as_ref()
     }
 
     pub fn has_attachment(&self, attachment: Attachment) -> bool {

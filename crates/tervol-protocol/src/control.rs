@@ -127,16 +127,22 @@ pub enum ControlRequest {
         instance: crate::GatewayInstance,
         #[n(5)]
         lock_token: Option<u64>,
+        /// The request is refused if this token has ended.
+        #[n(6)]
+        token: Option<crate::AttachmentToken>,
+        /// An attachment of the sender whose processes have all given up the right to write. Its `Detach` may be lost or late.
+        #[n(7)]
+        released_generation: Option<AttachmentGeneration>,
     },
     /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
     #[n(17)]
-    RecordWriter {
+    UpdateWriter {
         #[n(0)]
         volume_id: VolumeId,
         #[n(1)]
         generation: AttachmentGeneration,
         #[n(2)]
-        writer: Option<crate::WriterRecord>,
+        update: crate::WriterUpdate,
     },
     /// From a gateway. Ignored unless `generation` is current; answered like `GetVolume`.
     #[n(18)]
@@ -747,6 +753,20 @@ pub enum AttachError {
     #[error("volume {name:?} is incomplete and locked by an import: wait for it, or delete or roll back the volume")]
     #[n(5)]
     Incomplete {
+        #[n(0)]
+        name: String,
+    },
+    #[error(
+        "the token for volume {name:?} has ended, or belongs to another volume or gateway: `tervol volume attach` issues a new one"
+    )]
+    #[n(6)]
+    TokenEnded {
+        #[n(0)]
+        name: String,
+    },
+    #[error("volume {name:?} cannot be locked, because its writer has a token: run `tervol volume detach` first")]
+    #[n(7)]
+    TokenRequired {
         #[n(0)]
         name: String,
     },

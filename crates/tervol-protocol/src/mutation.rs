@@ -18,6 +18,14 @@ pub enum Mutation {
     SkipHedgeCatchUp,
     SkipTailTruncation,
     SkipAttachmentFencing,
+    AcceptEndedToken,
+    WriteBesideToken,
+    KeepEarlierTlsConnection,
+    AdmitUnrecordedWriter,
+    ForgetDisconnectedWriter,
+    ReleaseReconnectedWriter,
+    SkipWriterVersionCheck,
+    AdmitWriterOnHandoffSource,
     SkipVoterWait,
     SkipOldDiskCheck,
     SkipLearnerRepair,
@@ -35,7 +43,7 @@ compile_error!("the `mutations` feature must not be enabled in a release build")
 
 #[cfg(feature = "mutations")]
 thread_local! {
-    static ENABLED_MASK: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+    static ENABLED_MASK: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
 /// Enables exactly `mutations` on the calling thread.

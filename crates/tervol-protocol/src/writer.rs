@@ -1,11 +1,13 @@
-//! Identifies a gateway's machine and the client that may write, so that both outlast a gateway's process.
-
-use std::net::IpAddr;
+//! Who may write to a volume. The controllers store it in the volume's config, so it outlasts a gateway's process.
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::BootId;
+use crate::mutation::{self, Mutation};
+use crate::{ClusterId, GatewayId, Revision, VolumeId};
+
+/// Limit on [`WriterRecord::processes`].
+pub const MAX_WRITER_PROCESS_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GatewayInstance {
@@ -17,158 +19,124 @@ pub struct GatewayInstance {
     pub kernel_boot_id: u64,
 }
 
-/// The other end of an NBD connection.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    derive_more::Display,
-    Encode,
-    Decode,
-)]
-pub enum NbdPeer {
-    /// A [`Self::LocalProcess`] as earlier versions recorded it. The PID namespace of `pid` is unknown.
-    #[display("process {pid}")]
-    #[n(0)]
-    Process {
-        #[n(0)]
-        pid: i32,
-        #[n(1)]
-        start_id: u64,
-    },
-    /// A client over TLS. Its lock token is derived from the name in its credentials.
-    #[display("TLS client at {_0}")]
-    #[n(1)]
-    Host(#[n(0)] IpAddr),
-    /// A process whose identification has failed, or an [`Self::UnidentifiedProcess`] as earlier versions recorded it.
-    #[display("unknown process")]
-    #[n(2)]
-    Unknown,
-    /// Any client of version 0.1.0, which recorded no writers.
-    #[display("a client from before the upgrade")]
-    #[n(3)]
-    Unrecorded,
-    /// A process outside the gateway's PID namespace. `pidfd_inode` is unique during one boot of the kernel.
-    #[display("a process in another PID namespace")]
-    #[n(4)]
-    ForeignProcess {
-        #[n(0)]
-        kernel_boot_id: u64,
-        #[n(1)]
-        pidfd_inode: u64,
-    },
-    /// A process with `pid` in the gateway's PID namespace, which has `namespace_inode`. `start_id` tells apart two uses of
-    /// one `pid`, and is 0 if `/proc` hides the process.
-    #[display("process {pid}")]
-    #[n(5)]
-    LocalProcess {
-        #[n(0)]
-        kernel_boot_id: u64,
-        #[n(1)]
-        namespace_inode: u64,
-        #[n(2)]
-        pid: i32,
-        #[n(3)]
-        start_id: u64,
-    },
-    /// A process outside the gateway's PID namespace, if the kernel gives it no unique ID.
-    #[display("an unidentified process in another PID namespace")]
-    #[n(6)]
-    UnidentifiedProcess {
-        #[n(0)]
-        kernel_boot_id: u64,
-    },
-}
-
-impl NbdPeer {
-    /// `PROC_PID_INIT_INO` in the kernel. That PID namespace contains every process.
-    pub const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
-    /// Exceeds every uptime, so a greater difference between a `start_id` and the kernel's boot ID shows another boot.
-    pub const MAX_UPTIME_TICKS: u64 = 1 << 36;
-
-    /// Returns the `kernel_boot_id` of a gateway whose container hides or replaces the kernel's.
-    pub fn compute_unknown_boot_id() -> u64 {
-        crate::GatewayId::from_name("").0
-    }
-
-    /// Whether no other process equals it.
-    pub fn is_identified(self) -> bool {
-        matches!(self, Self::Process { .. } | Self::ForeignProcess { .. } | Self::LocalProcess { .. })
-    }
-
-    /// Whether this connecting peer equals `recorded`, or is the peer that an earlier gateway process has recorded so.
-    pub fn matches_record(self, recorded: Self) -> bool {
-        match (self, recorded) {
-            // The recorded start time includes a container's boot ID or time offset, so only the PID is comparable.
-            (
-                Self::LocalProcess { kernel_boot_id, namespace_inode, pid, start_id },
-                Self::Process { pid: recorded_pid, start_id: recorded_id @ 1.. },
-            ) if start_id == 0 && namespace_inode == Self::INITIAL_NAMESPACE_INODE
-                || kernel_boot_id == Self::compute_unknown_boot_id()
-                    && recorded_id.wrapping_sub(kernel_boot_id) > Self::MAX_UPTIME_TICKS =>
-            {
-                pid == recorded_pid
-            }
-            // A record without a start time is taken for one of the initial namespace.
-            (Self::LocalProcess { pid, start_id, namespace_inode, .. }, Self::Process { .. })
-                if start_id != 0 || namespace_inode == Self::INITIAL_NAMESPACE_INODE =>
-            {
-                recorded == Self::Process { pid, start_id }
-            }
-            // Two running processes never share these IDs, so the gateway's access to `/proc` may have changed in between.
-            (Self::ForeignProcess { pidfd_inode, .. }, Self::ForeignProcess { pidfd_inode: recorded_inode, .. }) => {
-                pidfd_inode == recorded_inode
-            }
-            (
-                Self::LocalProcess { kernel_boot_id, namespace_inode, pid, start_id },
-                Self::LocalProcess { kernel_boot_id: recorded_boot_id, start_id: recorded_id, .. },
-            ) if kernel_boot_id != recorded_boot_id || start_id == 0 || recorded_id == 0 => {
-                recorded
-                    == Self::LocalProcess {
-                        kernel_boot_id: recorded_boot_id,
-                        namespace_inode,
-                        pid,
-                        start_id: recorded_id,
-                    }
-            }
-            (Self::Host(address), Self::Host(recorded_address)) => address == recorded_address.to_canonical(),
-            _ => self == recorded,
-        }
-    }
-}
-
+/// The right to write to one volume. No two tokens are equal, even across volumes and clusters. A token is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
-pub struct Writer {
+pub struct AttachmentToken {
     #[n(0)]
-    pub peer: NbdPeer,
+    pub cluster_id: ClusterId,
     #[n(1)]
-    pub lock_token: Option<u64>,
+    pub volume_id: VolumeId,
+    /// Every config that has the token, or has ended it, has a greater revision.
+    #[n(2)]
+    pub revision: Revision,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
-pub struct WriterRecord {
-    /// Sorted, and not empty. Only a multi-writer volume, a shared lock token or a process with forked workers has several.
-    /// A restarted gateway repeats a writer for each of its lost connections.
+/// A token that has not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct IssuedToken {
     #[n(0)]
-    pub writers: Vec<Writer>,
-    /// The gateway's process that reported `writers`.
+    pub token: AttachmentToken,
+    /// The only gateway that accepts `token`.
     #[n(1)]
-    pub boot_id: BootId,
+    pub gateway_id: GatewayId,
+    /// Whether every writer needs `token`. It is set before the token's first write, and never cleared.
+    #[n(2)]
+    pub is_required: bool,
+    /// The update token of the command that has issued `token`. Only the response to that command contains `token`.
+    #[n(3)]
+    pub update_token: u64,
+}
+
+/// A process on the gateway's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct ProcessId {
+    /// `None` if the gateway's container hides or replaces the kernel's boot ID.
+    #[n(0)]
+    pub kernel_boot_id: Option<u64>,
+    /// The inode of the gateway's PID namespace, in which the process has `pid`.
+    #[n(1)]
+    pub namespace_inode: u64,
+    #[n(2)]
+    pub pid: i32,
+    /// Clock ticks from the kernel's boot to the start of the process. `None` if `/proc` hides it.
+    #[n(3)]
+    pub start_ticks: Option<u64>,
+    /// Unique during one boot of the kernel. `None` before Linux 6.9.
+    #[n(4)]
+    pub pidfd_inode: Option<u64>,
+}
+
+impl ProcessId {
+    /// Returns true only if both are one process, or if the earlier one has exited and the later one reuses its PID.
+    pub fn is_same_process(self, other: Self) -> bool {
+        let is_compatible = |left: Option<u64>, right| left.zip(right).is_none_or(|(left, right)| left == right);
+        (self.namespace_inode, self.pid) == (other.namespace_inode, other.pid)
+            && is_compatible(self.start_ticks, other.start_ticks)
+            && is_compatible(self.pidfd_inode, other.pidfd_inode)
+    }
+}
+
+impl std::fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "process {}", self.pid)
+    }
+}
+
+/// The writer on one gateway: a required `token`, or `processes`, but never both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct WriterRecord {
+    /// It outlasts the gateway's attachment. Only an operator's command issues or ends one.
+    #[n(0)]
+    pub token: Option<IssuedToken>,
+    /// They may write without a token. Sorted. Only a process with forked workers or a multi-writer volume has several.
+    #[n(1)]
+    pub processes: Vec<ProcessId>,
+    /// That of the last applied [`WriterUpdate`].
+    #[n(2)]
+    pub version: u64,
 }
 
 impl WriterRecord {
-    pub fn iter_peers(&self) -> impl Iterator<Item = NbdPeer> {
-        self.writers.iter().map(|writer| writer.peer)
+    pub fn is_token_required(&self) -> bool {
+        self.token.is_some_and(|issued| issued.is_required)
+    }
+
+    pub fn has_writer(&self) -> bool {
+        self.is_token_required() || !self.processes.is_empty()
+    }
+
+    pub fn has_token(&self, token: AttachmentToken) -> bool {
+        self.token.is_some_and(|issued| issued.token == token || mutation::is_enabled(Mutation::AcceptEndedToken))
     }
 }
 
-impl Writer {
-    pub const UNRECORDED: Self = Self { peer: NbdPeer::Unrecorded, lock_token: None };
+/// A gateway's change of its [`WriterRecord`]. A new writer gets no writable connection before it is committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct WriterUpdate {
+    /// Increases with every update, so that a delayed one has no effect.
+    #[n(0)]
+    pub version: u64,
+    /// Replaces [`WriterRecord::processes`].
+    #[n(1)]
+    pub processes: Vec<ProcessId>,
+    /// The token that becomes required.
+    #[n(2)]
+    pub used_token: Option<AttachmentToken>,
+}
+
+/// Why the controllers refuse a [`WriterUpdate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriterConflict {
+    #[error("the token has ended")]
+    TokenEnded,
+    #[error("its writer has a token: see `tervol volume attach` and `tervol volume detach`")]
+    TokenRequired,
+    #[error("{0} has the right to write, and may reconnect: stop it, or run `tervol volume detach --force`")]
+    OtherProcess(ProcessId),
+    #[error(
+        "the destination of its handoff has a writer: if the guest has not migrated, run `tervol volume handoff --cancel`"
+    )]
+    StandbyWriter,
+    #[error("process_limit={MAX_WRITER_PROCESS_COUNT} processes have the right to write")]
+    TooManyProcesses,
 }

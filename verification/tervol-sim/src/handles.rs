@@ -13,7 +13,15 @@ pub struct Client {
     pub volume: usize,
     pub(crate) boot_id: BootId,
     pub(crate) id: ClientId,
+    /// `None` unless the client is from `Simulation::connect_guest`.
+    pub guest_id: Option<GuestId>,
+    /// Counts the guest's connections, if they use TLS.
+    pub(crate) tls_sequence: Option<u64>,
 }
+
+/// A writer that outlives its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GuestId(pub(crate) usize);
 
 /// Also the tag of the request. Counts from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]

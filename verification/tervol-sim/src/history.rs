@@ -1,5 +1,7 @@
 //! What guests submitted and received, and the checks that need nothing else.
 
+mod writers;
+
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::ops::Range;
@@ -205,6 +207,7 @@ impl History {
 
     /// Checks that `volume` is linearizable per cell, and that no attachment has any effect after a later one served.
     pub fn check_volume(&self, volume: usize) -> Result<(), Violation> {
+        self.check_writers(volume)?;
         let mut first_generation = AttachmentGeneration(0);
         let mut initial_blocks = &Image::new();
         for (generation, restart) in self.iter_restarts(volume) {

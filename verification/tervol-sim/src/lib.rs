@@ -23,12 +23,12 @@ mod server_process;
 mod statistics;
 mod violation;
 
-pub use cluster::{CrashKind, RuleAction, RuleId, Simulation, Slowdown, SnapshotQuery};
+pub use cluster::{CrashKind, GuestKind, RuleAction, RuleId, Simulation, Slowdown, SnapshotQuery};
 pub use config::{FabricConfig, MessageFaults, SimulationConfig, WorkloadConfig};
 pub use content::WriteId;
 pub use disk::DiskSnapshot;
 pub use disk_throttle::DiskLimits;
-pub use handles::{Client, OperationId};
+pub use handles::{Client, GuestId, OperationId};
 pub use message_kind::MessageKind;
 pub use network::{Address, Envelope, LinkFault};
 pub use run::{RunReport, run_seed};

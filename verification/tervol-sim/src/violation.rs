@@ -15,6 +15,8 @@ pub enum Violation {
     CorruptRead { operation: OperationId, offset: u64 },
     #[error("fencing failed: {operation} succeeded, but was submitted after a later attachment had served I/O")]
     FencedOperationSucceeded { operation: OperationId },
+    #[error("second writer: {operation} succeeded, although another writer had superseded its writer with {successor}")]
+    SupersededWriter { operation: OperationId, successor: OperationId },
     #[error("unexpected guest error: {operation}: {error}")]
     UnexpectedError { operation: OperationId, error: IoError },
     #[error("not durable: volume_id={volume_id} {position:?} was acknowledged while flushed only on {holders:?}")]

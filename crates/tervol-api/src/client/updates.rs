@@ -56,9 +56,9 @@ impl ApiClient {
         self.update_volume(Method::DELETE, name, "/parent", |request| request).await
     }
 
-    pub async fn attach_volume(&self, name: &str, gateway: &str, is_forced: bool) -> UpdateResult {
-        let body = AttachRequest { gateway: gateway.into(), is_forced };
-        self.update_volume(Method::PUT, name, "/attachment", |request| request.json(&body)).await
+    /// The result has no `token` if a later request has already ended the new one.
+    pub async fn attach_volume(&self, name: &str, request: &AttachRequest) -> UpdateResult {
+        self.put_volume_resource(name, "/attachment", request).await
     }
 
     pub async fn detach_volume(&self, name: &str, is_forced: bool) -> UpdateResult {
@@ -69,6 +69,10 @@ impl ApiClient {
     pub async fn start_handoff(&self, name: &str, gateway: &str) -> UpdateResult {
         let body = HandoffRequest { gateway: gateway.into() };
         self.update_volume(Method::PUT, name, "/handoff", |request| request.json(&body)).await
+    }
+
+    pub async fn complete_handoff(&self, name: &str) -> UpdateResult {
+        self.update_volume(Method::POST, name, "/handoff/completion", |request| request).await
     }
 
     pub async fn cancel_handoff(&self, name: &str) -> UpdateResult {

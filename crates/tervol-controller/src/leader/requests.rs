@@ -344,15 +344,33 @@ impl Leader {
                 };
                 self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes });
             }
-            ControlRequest::Attach { boot_id, request_id, name, is_forced, instance, lock_token } => {
+            ControlRequest::Attach {
+                boot_id,
+                request_id,
+                name,
+                is_forced,
+                instance,
+                lock_token,
+                token,
+                released_generation,
+            } => {
                 if state.is_granted(gateway_id, &name)
                     && state.find_volume(&name).is_some_and(VolumeRecord::is_attachment_delayed)
                 {
                     // Tells the gateway that its request is delayed rather than lost, so that its clients keep waiting.
                     self.outbox.send(source, ControlCommand::VolumeList { request_id, volumes: Vec::new() });
                 }
-                let instance = Some(instance);
-                let command = AttachCommand { gateway_id, boot_id, request_id, name, is_forced, instance, lock_token };
+                let command = AttachCommand {
+                    gateway_id,
+                    boot_id,
+                    request_id,
+                    name,
+                    is_forced,
+                    instance,
+                    lock_token,
+                    token,
+                    released_generation,
+                };
                 self.outbox.propose(Command::Attach(command));
             }
             ControlRequest::Detach { volume_id, generation } => {
@@ -364,12 +382,13 @@ impl Leader {
                     self.outbox.send_volume(state, source, volume_id);
                 }
             }
-            ControlRequest::RecordWriter { volume_id, generation, writer } => {
+            ControlRequest::UpdateWriter { volume_id, generation, update } => {
                 let attachment = Attachment { gateway_id, generation };
                 if find_attached_config(volume_id).is_some_and(|config| {
-                    config.has_attachment(attachment) && config.find_writer_record(gateway_id) != writer.as_ref()
+                    config.has_attachment(attachment)
+                        && config.accepts_writer_update(config.standby == Some(attachment), &update)
                 }) {
-                    self.outbox.propose(Command::RecordWriter { volume_id, generation, writer });
+                    self.outbox.propose(Command::UpdateWriter { volume_id, generation, update });
                 } else {
                     self.outbox.send_volume(state, source, volume_id);
                 }

@@ -175,6 +175,30 @@ impl<'a> StatusReader<'a> {
         Ok(self.describe_volume(record))
     }
 
+    /// Omits each token that a command other than the one with `update_token` has issued.
+    pub fn get_volume_with_own_token(&self, name: &str, update_token: u64) -> Result<VolumeStatus, ApiError> {
+        let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
+        let mut volume = self.describe_volume(record);
+        for (status, is_standby) in [(&mut volume.token, false), (&mut volume.handoff_token, true)] {
+            let issued = record.config.get_writer_record(is_standby).token;
+            status.take_if(|_| issued.is_none_or(|issued| issued.update_token != update_token));
+        }
+        Ok(volume)
+    }
+
+    fn describe_token(
+        &self,
+        config: &tervol_protocol::VolumeConfig,
+        is_standby: bool,
+    ) -> Option<crate::api::TokenStatus> {
+        let issued = config.get_writer_record(is_standby).token?;
+        Some(crate::api::TokenStatus {
+            export_name: tervol_protocol::ExportName::from_token(&config.name, issued.token).to_string(),
+            gateway: self.state.find_gateway_name(issued.gateway_id).map(str::to_owned),
+            is_required: issued.is_required,
+        })
+    }
+
     pub fn list_snapshots(&self, name: &str) -> Result<Vec<crate::api::SnapshotStatus>, ApiError> {
         let record = self.state.find_volume(name).ok_or_else(|| ApiError::UnknownVolume { name: name.to_owned() })?;
         let space = self.build_view(record).find_space();
@@ -245,6 +269,8 @@ impl<'a> StatusReader<'a> {
             limits: config.limits,
             reserved_gateway: record.reserved_gateway.clone(),
             handoff_gateway: record.handoff_gateway.clone(),
+            token: self.describe_token(config, false),
+            handoff_token: self.describe_token(config, true),
             fenced_gateways: (record.fences.iter_gateways())
                 .filter_map(|gateway_id| self.state.find_gateway_name(gateway_id).map(str::to_owned))
                 .collect(),
@@ -265,8 +291,10 @@ impl<'a> StatusReader<'a> {
             replicas: members.chain(learners).collect(),
             rebuilds: config.learners.iter().filter_map(|learner| self.describe_rebuild(record, learner)).collect(),
             attachment: config.attachment.map(|attachment| AttachmentStatus {
-                writer: (config.writer.as_ref())
-                    .map(|record| Vec::from_iter(record.iter_peers().map(|peer| peer.to_string())).join(", ")),
+                writer: match config.writer.processes.as_slice() {
+                    [] => config.writer.is_token_required().then(|| "the client with the token".into()),
+                    processes => Some(Vec::from_iter(processes.iter().map(ToString::to_string)).join(", ")),
+                },
                 gateway: self.state.find_gateway_name(attachment.gateway_id).map(str::to_owned),
                 gateway_id: format!("{:x}", attachment.gateway_id.0),
                 generation: attachment.generation.0,

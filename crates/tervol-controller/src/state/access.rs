@@ -56,11 +56,12 @@ impl VolumeRecord {
     /// Ends the gateway's attachment and reservation, and a handoff to it.
     fn release_gateway(&mut self, gateway_id: GatewayId) {
         if self.config.attachment.take_if(|attachment| attachment.gateway_id == gateway_id).is_some() {
-            self.config.writer = None;
+            self.config.writer.processes.clear();
         }
         self.config.standby.take_if(|standby| standby.gateway_id == gateway_id);
         if self.is_reserved_for(gateway_id) {
             self.reserved_gateway = None;
+            self.config.writer.token = None;
         }
         if self.is_handoff_destination(gateway_id) {
             self.cancel_handoff();

@@ -3,7 +3,8 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::{
-    AttachError, Attachment, AttachmentGeneration, BootId, GatewayId, GatewayInstance, Takeover, VolumeId, WriterRecord,
+    AttachError, Attachment, AttachmentGeneration, AttachmentToken, BootId, GatewayId, GatewayInstance, Takeover,
+    VolumeId, WriterUpdate,
 };
 
 use super::{Transaction, VolumeRecord};
@@ -38,11 +39,14 @@ pub struct AttachCommand {
     pub name: String,
     #[n(4)]
     pub is_forced: bool,
-    /// `None` only in log entries of format 2.
     #[n(5)]
-    pub instance: Option<GatewayInstance>,
+    pub instance: GatewayInstance,
     #[n(6)]
     pub lock_token: Option<u64>,
+    #[n(7)]
+    pub token: Option<AttachmentToken>,
+    #[n(8)]
+    pub released_generation: Option<AttachmentGeneration>,
 }
 
 impl VolumeRecord {
@@ -50,38 +54,59 @@ impl VolumeRecord {
         self.handoff_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
     }
 
-    /// Whether a handoff is pending although its source has no attachment, and so no guest that could migrate.
+    /// Whether a handoff is pending although its source has no guest that could migrate. A token's guest may only be reconnecting.
     fn is_handoff_source_detached(&self) -> bool {
-        self.handoff_gateway.is_some() && self.config.attachment.is_none()
+        self.handoff_gateway.is_some() && self.config.attachment.is_none() && !self.config.writer.is_token_required()
+    }
+
+    /// Ends `attachment`, if it is current, and the right of its processes to write. Its token remains.
+    fn remove_attachment(&mut self, attachment: Attachment) {
+        let config = &mut self.config;
+        for (slot, writer) in
+            [(&mut config.attachment, &mut config.writer), (&mut config.standby, &mut config.standby_writer)]
+        {
+            if slot.take_if(|current| *current == attachment).is_some() {
+                writer.processes.clear();
+            }
+        }
     }
 
     /// Returns the destination, if a handoff was pending.
     pub(super) fn cancel_handoff(&mut self) -> Option<String> {
         let gateway = self.handoff_gateway.take()?;
         self.config.standby = None;
+        self.config.standby_writer = Default::default();
         self.cancelled_destination_id = Some(GatewayId::from_name(&gateway));
         Some(gateway)
     }
 
     /// `is_admitted` says that the operator vouches for the gateway after a controller recovery.
     fn validate_attach(&self, command: &AttachCommand, is_admitted: bool) -> Result<(), AttachError> {
-        let AttachCommand { gateway_id, ref name, is_forced, instance, lock_token, .. } = *command;
+        let AttachCommand { gateway_id, ref name, is_forced, instance, lock_token, token, .. } = *command;
+        let writer = self.config.get_writer_record(self.is_handoff_destination(gateway_id));
+        let is_own_token = writer.token.is_some_and(|issued| issued.gateway_id == gateway_id);
+        if token.is_some_and(|token| !(is_own_token && writer.has_token(token))) {
+            return Err(AttachError::TokenEnded { name: name.clone() });
+        }
         if self.import_token.is_some() && self.import_token != lock_token {
             return Err(AttachError::Incomplete { name: name.clone() });
         }
         if is_forced {
             return Ok(());
         }
-        if self.fences.may_have_lost_fence(gateway_id) && !is_admitted {
+        // A fence is against old clients, and none of them has the current token or the lock token of this import.
+        let is_new_client = token.is_some() && writer.is_token_required();
+        let is_fenced = self.fences.may_have_lost_fence(gateway_id) && !is_admitted
+            || self.fences.is_fenced(gateway_id) && self.import_token.is_none();
+        if is_fenced && !is_new_client {
             return Err(AttachError::Fenced { name: name.clone() });
         }
-        match self.fences.check_gateway(&self.config, gateway_id, instance) {
-            // A fence is against old clients, and none of them has the token of this import.
-            Err(AttachError::Fenced { .. }) if self.import_token.is_some() => {}
-            result => result?,
-        }
+        self.fences.check_instance(&self.config, gateway_id, instance)?;
         if self.is_held_by_other(gateway_id) && !self.is_handoff_destination(gateway_id) {
             return Err(AttachError::AttachedElsewhere { name: name.clone() });
+        }
+        if lock_token.is_some() && writer.is_token_required() {
+            return Err(AttachError::TokenRequired { name: name.clone() });
         }
         Ok(())
     }
@@ -129,15 +154,17 @@ impl Transaction<'_> {
             self.applied.attach_result = Some(refusal);
             return None;
         };
-        if let Some(instance) = instance {
-            if record.fences.has_format_2_attachment(&record.config, gateway_id) {
-                let writers = vec![tervol_protocol::Writer::UNRECORDED];
-                record.config.writer.get_or_insert(WriterRecord { writers, boot_id: BootId::default() });
-            }
-            if record.import_token.is_none() {
-                record.fences.lift_fence(gateway_id);
-            }
-            record.fences.record_attachment(&record.config, gateway_id, instance);
+        if record.import_token.is_none() && command.token.is_none() {
+            record.fences.lift_fence(gateway_id);
+        }
+        record.fences.record_attachment(&record.config, gateway_id, instance);
+        // The new attachment inherits the processes of the one that it replaces, unless the gateway has released that one.
+        if let Some(generation) = command.released_generation {
+            let takeover = record.config.takeover.filter(|takeover| takeover.standby_generation == generation);
+            record.remove_attachment(Attachment {
+                gateway_id,
+                generation: takeover.map_or(generation, |takeover| takeover.generation),
+            });
         }
         record.cancelled_destination_id.take_if(|destination_id| *destination_id == gateway_id);
         record.registry.is_unwritten_by_import = false;
@@ -163,19 +190,17 @@ impl Transaction<'_> {
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
         record.config.standby.filter(|standby| standby.generation == standby_generation)?;
-        self.promote_standby(&mut record)?;
+        self.complete_handoff(&mut record)?;
         self.publish_with_fences(record)
     }
 
-    /// Keeps `config.attachment` the holder whenever any gateway is attached: a standby exists only beside its source's
-    /// attachment, and a handoff without a standby only beside that attachment or a reservation.
+    /// Completes or cancels a handoff whose source has no guest, unless that source has a reservation and the destination has not attached.
     pub(super) fn resolve_handoff(&mut self, record: &mut VolumeRecord) {
-        record.config.standby_writer.take_if(|_| record.config.standby.is_none());
         if !record.is_handoff_source_detached() {
             return;
         }
         if record.config.standby.is_some() {
-            self.promote_standby(record);
+            self.complete_handoff(record);
         } else if record.reserved_gateway.is_none()
             && let Some(gateway) = record.cancel_handoff()
         {
@@ -184,35 +209,42 @@ impl Transaction<'_> {
         }
     }
 
-    /// The standby gets a generation above the source's, however often the source has attached since.
-    fn promote_standby(&mut self, record: &mut VolumeRecord) -> Option<()> {
-        let standby = record.config.standby?;
+    /// Gives the destination the attachment, the reservation and the right to write, which ends the source's token.
+    pub(super) fn complete_handoff(&mut self, record: &mut VolumeRecord) -> Option<()> {
         let gateway = record.handoff_gateway.take()?;
-        let generation = AttachmentGeneration(self.allocate_id());
-        record.config.attachment = Some(Attachment { generation, ..standby });
-        record.config.writer = record.config.standby_writer.take();
-        record.config.standby = None;
-        record.config.takeover = Some(Takeover { standby_generation: standby.generation, generation });
-        for request in record.attach_requests.iter_mut().filter(|request| request.granted == Some(standby)) {
-            request.granted = record.config.attachment;
+        let gateway_id = GatewayId::from_name(&gateway);
+        let config = &mut record.config;
+        config.writer = std::mem::take(&mut config.standby_writer);
+        record.reserved_gateway =
+            (record.reserved_gateway.is_some() || config.writer.is_token_required()).then_some(gateway);
+        // An unused token must not keep the volume on this gateway after its guest has stopped.
+        config.writer.token.take_if(|_| record.reserved_gateway.is_none());
+        config.attachment = None;
+        let mut detail = "took over".to_owned();
+        if let Some(standby) = config.standby.take() {
+            // It exceeds the source's generation, however often the source has attached since.
+            let generation = AttachmentGeneration(self.allocate_id());
+            config.attachment = Some(Attachment { generation, ..standby });
+            config.takeover = Some(Takeover { standby_generation: standby.generation, generation });
+            for request in record.attach_requests.iter_mut().filter(|request| request.granted == Some(standby)) {
+                request.granted = config.attachment;
+            }
+            detail += &format!(" with generation={generation}");
         }
-        let detail = format!("took over with generation={generation}");
-        record.reserved_gateway = record.reserved_gateway.take().and(Some(gateway));
-        self.log_gateway_event(EventKind::Handoff, &record.config.name, standby.gateway_id, &detail);
+        self.log_gateway_event(EventKind::Handoff, &config.name, gateway_id, &detail);
         Some(())
     }
 
-    pub(super) fn record_writer(
+    pub(super) fn update_writer(
         &mut self,
         volume_id: VolumeId,
         generation: AttachmentGeneration,
-        writer: Option<WriterRecord>,
+        update: &WriterUpdate,
     ) -> Option<()> {
         let mut record = self.copy_volume(volume_id)?;
         let config = &mut record.config;
         let attachment = config.iter_attachments().find(|attachment| attachment.generation == generation)?;
-        let slot = if config.standby == Some(attachment) { &mut config.standby_writer } else { &mut config.writer };
-        (*slot != writer).then(|| *slot = writer)?;
+        config.apply_writer_update(config.standby == Some(attachment), update).then_some(())?;
         self.publish_volume(record)
     }
 
@@ -224,12 +256,7 @@ impl Transaction<'_> {
     ) -> Option<VolumeRecord> {
         let mut record = self.copy_volume(volume_id)?;
         let attachment = record.config.iter_attachments().find(|attachment| attachment.generation == generation)?;
-        if record.config.standby == Some(attachment) {
-            record.config.standby = None;
-        } else {
-            record.config.attachment = None;
-            record.config.writer = None;
-        }
+        record.remove_attachment(attachment);
         self.log_gateway_event(
             EventKind::Detached,
             &record.config.name,

@@ -299,13 +299,13 @@ pub enum Command {
     },
     /// The gateway corrects the effect of a stale one.
     #[n(38)]
-    RecordWriter {
+    UpdateWriter {
         #[n(0)]
         volume_id: VolumeId,
         #[n(1)]
         generation: AttachmentGeneration,
         #[n(2)]
-        writer: Option<tervol_protocol::WriterRecord>,
+        update: tervol_protocol::WriterUpdate,
     },
     /// Deletes a volume reversibly.
     #[n(39)]

@@ -1,7 +1,7 @@
 //! Keeps a gateway off a volume that was taken from it.
 //!
 //! An NBD client can reconnect by itself and resend old writes, and a restarted gateway cannot tell it from a new
-//! client. So only an operator may readmit the gateway.
+//! client unless it has a token. So only an operator may readmit the gateway.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -66,6 +66,9 @@ pub(crate) struct Fences {
     /// reboot. One that attaches again is therefore another machine, whose clients are stale. Newest first.
     #[n(3)]
     pub(super) displaced_instances: VecDeque<GatewayInstance>,
+    /// A new token has ended the last attachment. Its gateway has no fence, but the primary must enforce that end like one.
+    #[n(4)]
+    pub has_replaced_writer: bool,
 }
 
 fn has_gateway(config: &VolumeConfig, gateway_id: GatewayId) -> bool {
@@ -77,21 +80,21 @@ impl Fences {
         self.fenced_gateways.iter().copied()
     }
 
-    pub(super) fn check_gateway(
+    pub(super) fn is_fenced(&self, gateway_id: GatewayId) -> bool {
+        self.fenced_gateways.contains(&gateway_id)
+    }
+
+    pub(super) fn check_instance(
         &self,
         config: &VolumeConfig,
         gateway_id: GatewayId,
-        instance: Option<GatewayInstance>,
+        instance: GatewayInstance,
     ) -> Result<(), AttachError> {
-        let name = config.name.clone();
-        if self.fenced_gateways.contains(&gateway_id) {
-            return Err(AttachError::Fenced { name });
-        }
-        let installation_id = instance.map(|instance| instance.installation_id);
-        let is_other_installation =
-            self.find_holder(config, gateway_id).is_some_and(|holder| Some(holder.installation_id) != installation_id);
-        if is_other_installation || instance.is_some_and(|instance| self.displaced_instances.contains(&instance)) {
-            return Err(AttachError::OtherInstance { name });
+        let is_other_installation = self
+            .find_holder(config, gateway_id)
+            .is_some_and(|holder| holder.installation_id != instance.installation_id);
+        if is_other_installation || self.displaced_instances.contains(&instance) {
+            return Err(AttachError::OtherInstance { name: config.name.clone() });
         }
         Ok(())
     }
@@ -138,13 +141,7 @@ impl Fences {
         self.displaced_instances.truncate(DISPLACED_INSTANCE_CAPACITY);
         self.instances.retain(|other_id, _| has_gateway(config, *other_id));
         self.instances.insert(gateway_id, instance);
-    }
-
-    /// Format 2 recorded no instances. A controller recovery loses them too, but sets `cleared_gateways`.
-    pub(super) fn has_format_2_attachment(&self, config: &VolumeConfig, gateway_id: GatewayId) -> bool {
-        config.attachment.is_some_and(|holder| holder.gateway_id == gateway_id)
-            && !self.instances.contains_key(&gateway_id)
-            && self.cleared_gateways.is_none()
+        self.has_replaced_writer = false;
     }
 
     fn find_holder(&self, config: &VolumeConfig, gateway_id: GatewayId) -> Option<GatewayInstance> {
@@ -153,11 +150,23 @@ impl Fences {
 }
 
 impl Transaction<'_> {
-    /// Publishes `record`, and fences each gateway that thereby loses its attachment.
+    /// Publishes `record`. Fences each gateway that thereby loses its attachment, and ends its token. A new token that plain names
+    /// may share lifts the fence again.
     pub(super) fn publish_with_fences(&mut self, mut record: VolumeRecord) -> Option<()> {
-        let previous = self.state.volumes[&record.config.volume_id].config.iter_attachments();
-        let lost_ids = previous.map(|holder| holder.gateway_id).filter(|id| !has_gateway(&record.config, *id));
-        record.fences.fenced_gateways.extend(lost_ids);
+        let previous = &self.state.volumes[&record.config.volume_id].config;
+        for attachment in previous.iter_attachments() {
+            let (config, gateway_id) = (&mut record.config, attachment.gateway_id);
+            if has_gateway(config, gateway_id) {
+                continue;
+            }
+            let previous_token = previous.get_writer_record(previous.standby == Some(attachment)).token;
+            for writer in [&mut config.writer, &mut config.standby_writer] {
+                writer.token.take_if(|issued| Some(*issued) == previous_token);
+            }
+            if config.writer.token.is_none_or(|issued| issued.gateway_id != gateway_id || issued.is_required) {
+                record.fences.add_fence(gateway_id);
+            }
+        }
         self.publish_volume(record)
     }
 }

@@ -142,9 +142,9 @@ impl VolumeRecord {
         match step {
             ImportStep::Abort(AbortImportQuery { base_snapshot_id: None }) => self.revoke_gateways(None),
             ImportStep::Abort(_) | ImportStep::Start(StartImportRequest { should_roll_back: true, .. }) => {
-                let reserved_gateway = self.reserved_gateway.take();
+                let reservation = (self.reserved_gateway.take(), self.config.writer.token);
                 self.revoke_gateways(None);
-                self.reserved_gateway = reserved_gateway;
+                (self.reserved_gateway, self.config.writer.token) = reservation;
             }
             ImportStep::Start(_) | ImportStep::Finish(_) => {}
         }

@@ -6,6 +6,7 @@ mod api;
 pub(super) mod convert;
 mod protocol;
 mod records;
+mod writers;
 
 use tervol_legacy_state as legacy;
 
@@ -15,5 +16,7 @@ use super::ClusterState;
 pub(crate) fn convert_legacy_state(mut state: legacy::ClusterState) -> ClusterState {
     // Resolves the handoffs of a state of format 2. It has no effect on a later state.
     state.apply(&legacy::Command::EnableFences);
-    state.convert()
+    let mut state: ClusterState = state.convert();
+    state.volumes.values_mut().for_each(writers::fence_unknown_writers);
+    state
 }

@@ -26,6 +26,7 @@ mod slowness;
 mod snapshot;
 mod space;
 mod timeline;
+mod token;
 mod transaction;
 mod update;
 mod volume;

@@ -13,29 +13,26 @@ impl VolumeRecord {
     ) -> Option<RecordedAttachment> {
         let config = &self.config;
         let attachment = config.iter_attachments().find(|attachment| attachment.gateway_id == gateway_id)?;
-        self.fences.check_gateway(config, gateway_id, Some(instance)).ok()?;
-        Some(RecordedAttachment {
-            volume_id: config.volume_id,
-            generation: attachment.generation,
-            writers: config.find_writer_record(gateway_id).into_iter().flat_map(|record| record.iter_peers()).collect(),
-            is_multi_writer: config.is_multi_writer,
-        })
+        let writer = config.get_writer_record(config.standby == Some(attachment));
+        (writer.is_token_required() || !self.fences.is_fenced(gateway_id)).then_some(())?;
+        self.fences.check_instance(config, gateway_id, instance).ok()?;
+        let processes = writer.processes.clone();
+        Some(RecordedAttachment { volume_id: config.volume_id, generation: attachment.generation, processes })
     }
 }
 
 impl Transaction<'_> {
     pub(super) fn release_attachment(&mut self, gateway_id: GatewayId, release: &Release) -> Option<()> {
-        let Release { volume_id, generation, instance, has_writer_exited } = *release;
+        let Release { volume_id, generation, instance, ref exited_processes } = *release;
         let attachment = self.state.volumes.get(&volume_id)?.find_releasable_attachment(gateway_id, instance)?;
-        (attachment.generation == generation).then_some(())?;
+        (attachment.generation == generation && attachment.processes == *exited_processes).then_some(())?;
         let sequence = self.state.event_log.get_next_sequence();
         let mut record = self.end_attachment(volume_id, generation)?;
-        let cause = if has_writer_exited { "its writer has exited" } else { "no client has returned, so it is fenced" };
         for event in self.state.event_log.iter_mut_from(sequence) {
-            event.detail += &format!(": the gateway restarted and {cause}");
+            event.detail += ": the gateway restarted, and no running process has the right to write";
         }
         // The writer only seems to have exited if the sender is a clone of its machine. So another kernel boot is fenced.
         record.fences.record_attachment(&self.state.volumes[&volume_id].config, gateway_id, instance);
-        if has_writer_exited { self.publish_volume(record) } else { self.publish_with_fences(record) }
+        self.publish_volume(record)
     }
 }

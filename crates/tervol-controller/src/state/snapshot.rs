@@ -201,7 +201,7 @@ impl ClusterState {
                 if record.import_token.is_none() {
                     record.validate_unprotected()?;
                 }
-                if record.config.iter_attachments().next().is_some() {
+                if record.config.iter_attachments().next().is_some() || record.config.writer.is_token_required() {
                     return Err(ApiError::VolumeAttached { name: volume.clone() });
                 }
                 if command.kind == SnapshotCommandKind::ReversibleRollback {

@@ -118,8 +118,8 @@ impl Transaction<'_> {
                 let record = self.end_attachment(*volume_id, *generation)?;
                 self.publish_volume(record)
             }
-            Command::RecordWriter { volume_id, generation, writer } => {
-                self.record_writer(*volume_id, *generation, writer.clone())
+            Command::UpdateWriter { volume_id, generation, update } => {
+                self.update_writer(*volume_id, *generation, update)
             }
             Command::RecordOutages(outages) => {
                 self.state.outages.clone_from(outages);

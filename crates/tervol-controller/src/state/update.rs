@@ -20,15 +20,18 @@ pub enum VolumeUpdate {
     },
     #[n(1)]
     SetLimits(#[n(0)] IoLimits),
-    /// Reserves the volume for `gateway`, and lifts its fence. `is_forced` fences another one.
+    /// Reserves the volume for `gateway`, and replaces its token. `is_forced` fences another gateway.
     #[n(2)]
     Attach {
         #[n(0)]
         gateway: String,
         #[n(1)]
         is_forced: bool,
+        /// Whether the token is required at once. Otherwise the update lifts the fence of `gateway`, for clients without a token.
+        #[n(2)]
+        is_token_only: bool,
     },
-    /// Ends the reservation and any handoff. `is_forced` fences the connected gateways.
+    /// Ends the reservation, the token and any handoff. `is_forced` fences the connected gateways.
     #[n(3)]
     Detach {
         #[n(0)]
@@ -58,22 +61,34 @@ pub enum VolumeUpdate {
     /// Like `SetHandoff` without a gateway, but also fences a destination that has not connected yet.
     #[n(11)]
     CancelHandoff,
+    /// Has the effect of the destination's first write.
+    #[n(12)]
+    CompleteHandoff,
 }
 
 impl VolumeRecord {
     /// Whether a gateway is connected, or the operator has reserved the volume for one.
     pub(crate) fn is_attached(&self) -> bool {
-        self.config.attachment.is_some() || self.reserved_gateway.is_some() || self.handoff_gateway.is_some()
+        self.config.attachment.is_some() || self.find_reserved_id().is_some() || self.handoff_gateway.is_some()
+    }
+
+    /// A controller recovery keeps the token, but not the name in `reserved_gateway`.
+    fn find_reserved_id(&self) -> Option<GatewayId> {
+        self.reserved_gateway.as_deref().map(GatewayId::from_name).or(self
+            .config
+            .writer
+            .token
+            .map(|issued| issued.gateway_id))
     }
 
     pub(super) fn is_reserved_for(&self, gateway_id: GatewayId) -> bool {
-        self.reserved_gateway.as_deref().map(GatewayId::from_name) == Some(gateway_id)
+        self.find_reserved_id() == Some(gateway_id)
     }
 
     /// Whether a gateway other than `gateway_id` holds the volume or its reservation.
     pub(super) fn is_held_by_other(&self, gateway_id: GatewayId) -> bool {
         self.config.attachment.is_some_and(|holder| holder.gateway_id != gateway_id)
-            || self.reserved_gateway.as_ref().is_some_and(|name| GatewayId::from_name(name) != gateway_id)
+            || self.find_reserved_id().is_some_and(|reserved_id| reserved_id != gateway_id)
     }
 
     fn can_source_resume(&self) -> bool {
@@ -118,9 +133,19 @@ impl VolumeRecord {
                     return Err(ApiError::InvalidLimit { parameter: parameter.into() });
                 }
             }
-            VolumeUpdate::Attach { ref gateway, is_forced } => {
+            VolumeUpdate::Attach { ref gateway, is_forced, is_token_only } => {
                 if self.is_held_by_other(identify_gateway(gateway)?) && !is_forced {
                     return Err(ApiError::AttachedElsewhere { name });
+                }
+                if is_token_only && !config.writer.processes.is_empty() && !is_forced {
+                    return Err(ApiError::VolumeInUse { name });
+                }
+            }
+            VolumeUpdate::CompleteHandoff => {
+                // The destination may have taken over by itself.
+                let is_completed = self.handoff_source_id.is_some_and(|source_id| self.is_held_by_other(source_id));
+                if self.handoff_gateway.is_none() && (self.cancelled_destination_id.is_some() || !is_completed) {
+                    return Err(ApiError::NoHandoff { name });
                 }
             }
             VolumeUpdate::Detach { is_forced } => {
@@ -163,9 +188,15 @@ impl VolumeRecord {
 
     /// Fences every gateway but `kept_id`, and ends a handoff to another one.
     pub(super) fn revoke_gateways(&mut self, kept_id: Option<GatewayId>) {
-        self.config.attachment.take_if(|attachment| Some(attachment.gateway_id) != kept_id);
-        self.config.writer = self.config.attachment.and(self.config.writer.take());
-        self.config.standby.take_if(|standby| Some(standby.gateway_id) != kept_id);
+        let config = &mut self.config;
+        for (slot, writer) in
+            [(&mut config.attachment, &mut config.writer), (&mut config.standby, &mut config.standby_writer)]
+        {
+            if slot.take_if(|attachment| Some(attachment.gateway_id) != kept_id).is_some() {
+                writer.processes.clear();
+            }
+            writer.token.take_if(|issued| Some(issued.gateway_id) != kept_id);
+        }
         self.reserved_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
         self.handoff_gateway.take_if(|name| Some(GatewayId::from_name(name)) != kept_id);
     }
@@ -201,26 +232,30 @@ impl Transaction<'_> {
                     ),
                 )
             }
-            VolumeUpdate::Attach { gateway, is_forced } => {
-                let gateway_id = GatewayId::from_name(gateway);
-                if record.is_held_by_other(gateway_id) || *is_forced {
-                    record.revoke_gateways(Some(gateway_id));
-                }
-                record.fences.lift_fence(gateway_id);
-                record.fences.readmit_displaced_machines();
-                record.reserved_gateway = Some(gateway.clone());
-                (EventKind::Attached, format!("reserved for gateway={gateway} is_forced={is_forced}"))
+            VolumeUpdate::Attach { gateway, is_forced, is_token_only } => {
+                self.reserve_volume(&mut record, gateway, *is_forced, *is_token_only);
+                (
+                    EventKind::Attached,
+                    format!("reserved for gateway={gateway} is_forced={is_forced} is_token_only={is_token_only}"),
+                )
+            }
+            VolumeUpdate::CompleteHandoff => {
+                self.complete_handoff(&mut record);
+                return self.publish_with_fences(record);
             }
             VolumeUpdate::Detach { is_forced } => {
                 record.revoke_gateways(None);
                 (EventKind::Detached, format!("by the operator, is_forced={is_forced}"))
             }
             VolumeUpdate::SetHandoff { gateway: Some(gateway) } => {
-                record.fences.lift_fence(GatewayId::from_name(gateway));
+                self.issue_handoff_token(&mut record, GatewayId::from_name(gateway));
+                if !record.config.standby_writer.is_token_required() {
+                    record.fences.lift_fence(GatewayId::from_name(gateway));
+                }
                 record.handoff_gateway = Some(gateway.clone());
                 record.cancelled_destination_id = None;
                 let holder_id = record.config.attachment.map(|holder| holder.gateway_id);
-                record.handoff_source_id = holder_id.or(record.reserved_gateway.as_deref().map(GatewayId::from_name));
+                record.handoff_source_id = holder_id.or(record.find_reserved_id());
                 (EventKind::Handoff, format!("gateway={gateway} may take over"))
             }
             VolumeUpdate::SetHandoff { gateway: None } => {

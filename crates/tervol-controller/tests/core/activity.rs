@@ -96,18 +96,17 @@ fn withhold_attachment_list_while_two_processes_report() {
 fn fence_every_client_that_could_return_after_a_release() {
     let original = GatewayInstance::default();
     let name = String::from("db");
-    for (instance, has_writer_exited, is_released, expected_error) in [
-        (original, true, true, None),
-        (original, false, true, Some(AttachError::Fenced { name: name.clone() })),
-        (GatewayInstance { kernel_boot_id: 1, ..original }, true, true, Some(AttachError::OtherInstance { name })),
-        (GatewayInstance { installation_id: 1, ..original }, true, false, None),
+    for (instance, is_released, expected_error) in [
+        (original, true, None),
+        (GatewayInstance { kernel_boot_id: 1, ..original }, true, Some(AttachError::OtherInstance { name })),
+        (GatewayInstance { installation_id: 1, ..original }, false, None),
     ] {
         let (mut fixture, gateway, _) = start_fixture();
         let config = fixture.get_config();
         let current = config.attachment.unwrap().generation;
         for (generation, is_free) in [(AttachmentGeneration(current.0 - 1), false), (current, is_released)] {
-            let release = Release { volume_id: config.volume_id, generation, instance, has_writer_exited };
-            fixture.deliver(gateway, ControlRequest::Release(release));
+            let release = Release { volume_id: config.volume_id, generation, instance, exited_processes: Vec::new() };
+            fixture.deliver(gateway, ControlRequest::Release(release.clone()));
             fixture.run_until_idle();
             assert_eq!(fixture.get_config().attachment.is_none(), is_free, "{release:?}");
         }

@@ -389,6 +389,8 @@ impl Fixture {
                 is_forced,
                 instance,
                 lock_token: None,
+                token: None,
+                released_generation: None,
             },
         );
         self.run_until_idle();

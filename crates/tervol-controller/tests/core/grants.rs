@@ -114,7 +114,7 @@ fn refuse_machine_that_its_clone_has_displaced() {
 fn refuse_reservation_that_commits_after_grant_removal() {
     let gateway_id = GatewayId::from_name("h2");
     for update in [
-        VolumeUpdate::Attach { gateway: "h2".into(), is_forced: true },
+        VolumeUpdate::Attach { gateway: "h2".into(), is_forced: true, is_token_only: false },
         VolumeUpdate::SetHandoff { gateway: Some("h2".into()) },
     ] {
         let (mut fixture, _) = Fixture::with_volume(3);

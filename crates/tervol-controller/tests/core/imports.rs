@@ -51,6 +51,8 @@ fn attach_import(fixture: &mut Fixture, import_token: u64) -> ImportStep {
         is_forced: false,
         instance: Default::default(),
         lock_token: Some(import_token),
+        token: None,
+        released_generation: None,
     };
     fixture.deliver(GATEWAY, request);
     fixture.run_until_idle();

@@ -105,7 +105,7 @@ async fn refuse_retried_update_of_replaced_volume() {
         client.set_rebuild_priority("db", true).await.map(|_| proxy.take_request()),
         client.set_protection("db", false).await.map(|_| proxy.take_request()),
         client.flatten_volume("db").await.map(|_| proxy.take_request()),
-        client.attach_volume("db", "h1", true).await.map(|_| proxy.take_request()),
+        client.attach_volume("db", &build_attach_request("h1", true)).await.map(|_| proxy.take_request()),
         client.detach_volume("db", true).await.map(|_| proxy.take_request()),
     ];
     client.delete_volume("db", false, true).await.unwrap();
@@ -113,6 +113,30 @@ async fn refuse_retried_update_of_replaced_volume() {
     for request in requests.map(Result::unwrap) {
         assert_eq!(proxy.send_request(&request).await.0, StatusCode::NOT_FOUND, "request={request:?}");
     }
+}
+
+fn build_attach_request(gateway: &str, is_forced: bool) -> tervol_controller::api::AttachRequest {
+    tervol_controller::api::AttachRequest { gateway: gateway.into(), is_forced, is_token_only: false }
+}
+
+#[tokio::test]
+async fn return_no_later_token_to_retried_attach() {
+    let cluster = Cluster::start();
+    let (proxy, client) = RecordingProxy::start(&cluster).await;
+    cluster.start_servers(&client).await;
+    client.create_volume("db", 1 << 20).await.unwrap();
+    client.add_grant("h1", "db").await.unwrap();
+    let first_token = client.attach_volume("db", &build_attach_request("h1", false)).await.unwrap().token.unwrap();
+    let request = proxy.take_request();
+    assert!(String::from_utf8_lossy(&proxy.send_request(&request).await.1).contains(&first_token.export_name));
+    let second_token = client.attach_volume("db", &build_attach_request("h1", false)).await.unwrap().token.unwrap();
+    assert_ne!(first_token, second_token);
+    let (status, body) = proxy.send_request(&request).await;
+    assert!(
+        status == StatusCode::OK && !String::from_utf8_lossy(&body).contains("+token"),
+        "status={status} body={body:?}"
+    );
+    assert_eq!(client.get_volume("db").await.unwrap().token, Some(second_token));
 }
 
 #[tokio::test]
@@ -177,7 +201,7 @@ async fn keep_grant_removed_after_retried_addition() -> anyhow::Result<()> {
     let addition = proxy.take_request();
     client.remove_grant("h2", "db", false).await?;
     proxy.send_request(&addition).await;
-    let result = client.attach_volume("db", "h2", false).await;
+    let result = client.attach_volume("db", &build_attach_request("h2", false)).await;
     assert!(matches!(result, Err(ClientError::Api(ApiError::NotGranted { .. }))), "result={result:?}");
     Ok(())
 }

@@ -1,42 +1,79 @@
 //! The part of an attachment that survives a restart of the gateway.
 
-use tervol_protocol::{Position, StreamId, Timestamp, VolumeConfig, Writer};
+use minicbor::{Decode, Encode};
+use tervol_protocol::{AttachmentGeneration, Position, Timestamp, VolumeConfig};
 
 use super::{AttachedVolume, WriteAccess};
 use crate::outputs::Outputs;
 use crate::timeouts::Timeouts;
 
 /// What another process needs to continue an attachment.
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) struct SavedAttachment {
+    #[n(0)]
     config: VolumeConfig,
-    stream_id: StreamId,
+    #[n(1)]
+    generation: AttachmentGeneration,
+    #[n(2)]
+    stream_sequence: u64,
+    #[n(3)]
     last_saved: Position,
+    #[n(4)]
     lock_token: Option<u64>,
-    /// `None` in format 1.
-    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
-    absent_writers: Option<Vec<Writer>>,
+    #[n(5)]
+    write_access: WriteAccess,
 }
 
 impl AttachedVolume {
     pub fn save_state(&self) -> SavedAttachment {
         SavedAttachment {
             config: self.config.clone(),
-            stream_id: self.stream_id,
+            generation: self.stream_id.generation,
+            stream_sequence: self.stream_id.sequence,
             last_saved: self.last_saved,
             lock_token: self.lock_token,
-            absent_writers: Some(self.write_access.list_writers_absent_after_restart()),
+            write_access: self.write_access.clone(),
         }
     }
 
     pub fn restore_state(now: Timestamp, saved: SavedAttachment, timeouts: Timeouts, outputs: &mut Outputs) -> Self {
-        let mut volume = Self::new(now, saved.config, saved.stream_id.generation, timeouts, outputs);
-        volume.stream_id.sequence = saved.stream_id.sequence + 1;
+        let mut volume = Self::new(now, saved.config, saved.generation, timeouts, outputs);
+        volume.stream_id.sequence = saved.stream_sequence + 1;
         volume.last_saved = saved.last_saved;
         volume.lock_token = saved.lock_token;
-        // The reload closes the connections over TLS, each of which has a lock token.
-        let unrecorded_writer = saved.lock_token.map(|_| Writer::UNRECORDED);
-        volume.write_access = WriteAccess::new(saved.absent_writers.unwrap_or(Vec::from_iter(unrecorded_writer)));
+        volume.write_access = saved.write_access;
         volume
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tervol_protocol::encoding::{decode_tagged_exact, encode_tagged};
+
+    use super::*;
+
+    #[test]
+    fn keep_bytes_of_saved_attachment() {
+        let config =
+            encode_tagged(&VolumeConfig::new(Default::default(), Default::default(), "db".into(), 0, Vec::new()));
+        let process = b"\x85\x01\x02\x03\x04\x05";
+        let parts: [&[u8]; _] = [
+            b"\x86",
+            &config,
+            b"\x01\x02\x82\x03\x04\x05\x83\x81",
+            process,
+            b"\x82\x07\x81",
+            process,
+            b"\xa1",
+            process,
+            b"\x06",
+        ];
+        let saved: SavedAttachment = decode_tagged_exact(&parts.concat()).unwrap();
+        assert_eq!(
+            (saved.generation.0, saved.stream_sequence, saved.last_saved.lsn.0, saved.lock_token),
+            (1, 2, 4, Some(5))
+        );
+        assert_eq!(saved.write_access.get_disconnected_processes().first().unwrap().pid, 3);
+        assert_eq!(saved.write_access.find_uncommitted_update(&saved.config.writer).unwrap().version, 7);
     }
 }

@@ -3,9 +3,9 @@
 use tervol_protocol::{AttachError, Attachment, ControlCommand, Timestamp, VolumeConfig};
 
 use super::GatewayCore;
-use crate::attachment::{AttachedVolume, WriteAccess};
+use crate::attachment::AttachedVolume;
 use crate::control_requests::PendingAttach;
-use crate::{ControlError, GuestEvent, IoError, QueryId};
+use crate::{GuestEvent, IoError, QueryId};
 
 impl GatewayCore {
     /// Returns the cluster of all attached volumes and open snapshots.
@@ -25,19 +25,17 @@ impl GatewayCore {
             return;
         }
         self.readers.handle_volume_change(&command);
-        // The command may finish a detach, which is saved with the writers.
-        self.outputs.have_writers_changed |= self.control_requests.has_attachment_changes();
         match command {
             ControlCommand::Volume(config) => self.handle_config(now, config),
             ControlCommand::VolumeDeleted { cluster_id, volume_id, .. } => {
                 self.control_requests.finish_detach_if(cluster_id, volume_id, |_| true);
-                self.end_attachment(volume_id, IoError::VolumeDeleted);
+                self.end_attachment(now, volume_id, IoError::VolumeDeleted);
             }
             // A deposed leader may not know the grant yet, but its revision then precedes the attachment.
             ControlCommand::NotGranted { cluster_id, volume_id, revision, .. } => {
                 self.control_requests.finish_detach_if(cluster_id, volume_id, |detach| revision > detach.revision);
                 if self.volumes.get(&volume_id).is_some_and(|volume| revision > volume.config.revision) {
-                    self.end_attachment(volume_id, IoError::Fenced);
+                    self.end_attachment(now, volume_id, IoError::Fenced);
                 }
             }
             ControlCommand::SnapshotList { cluster_id, request_id, revision, listing } => {
@@ -75,40 +73,48 @@ impl GatewayCore {
             let own = Attachment { gateway_id, generation: volume.get_generation() };
             let is_attached = volume.update_config(now, own, config, &mut self.outputs);
             if !is_attached {
-                self.end_attachment(volume_id, IoError::Fenced);
+                self.end_attachment(now, volume_id, IoError::Fenced);
             }
         }
     }
 
-    fn finish_attach(&mut self, now: Timestamp, attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
-        if attach.has_token_changed {
-            let request_id = self.common.allocate_id();
-            return self.control_requests.restart_attach(now, request_id, attach);
+    fn finish_attach(&mut self, now: Timestamp, mut attach: PendingAttach, result: Result<VolumeConfig, AttachError>) {
+        if attach.has_lock_changed {
+            return self.control_requests.restart_attach(now, self.common.allocate_id(), attach);
         }
         let result = result.and_then(|config| {
             match config.iter_attachments().find(|attachment| attachment.gateway_id == self.gateway_id) {
                 Some(attachment) => Ok((config, attachment.generation)),
-                _ => Err(AttachError::AttachedElsewhere { name: attach.name }),
+                _ => Err(AttachError::AttachedElsewhere { name: attach.target.name.clone() }),
             }
         });
-        let result = result.map_err(ControlError::from).map(|(config, generation)| {
-            let volume_id = config.volume_id;
-            let absent_writers = self.list_inherited_writers(&config, &attach.absent_writers);
-            self.end_attachment(volume_id, IoError::Fenced);
-            self.control_requests.set_cluster_id(config.cluster_id);
-            self.control_requests.finish_detach_if(config.cluster_id, volume_id, |_| true);
-            self.outputs.counters.attachments += 1;
-            let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
-            volume.client_count = attach.clients.len();
-            volume.lock_token = attach.lock_token;
-            volume.write_access = WriteAccess::new(absent_writers);
-            self.clients.extend(attach.clients.iter().map(|client| (client.client_id, Ok(volume_id))));
-            let summary = volume.get_summary();
-            self.volumes.insert(volume_id, volume);
-            summary
-        });
-        for client in attach.clients {
-            self.outputs.events.push_back(GuestEvent::Attached { client_id: client.client_id, result: result.clone() });
+        let (config, generation) = match result {
+            Ok(attachment) => attachment,
+            Err(error) => {
+                // The refusal says nothing about the clients with another token, or with none.
+                let token = attach.target.token;
+                for client in attach.clients.extract_if(.., |client| client.request.name.find_token() == token) {
+                    let result = Err(error.clone().into());
+                    self.outputs.events.push_back(GuestEvent::Attached { client_id: client.client_id, result });
+                }
+                if !attach.clients.is_empty() {
+                    self.control_requests.restart_attach(now, self.common.allocate_id(), attach);
+                }
+                return;
+            }
+        };
+        let volume_id = config.volume_id;
+        self.end_attachment(now, volume_id, IoError::Fenced);
+        self.control_requests.set_cluster_id(config.cluster_id);
+        self.control_requests.finish_detach_if(config.cluster_id, volume_id, |_| true);
+        self.outputs.counters.attachments += 1;
+        let mut volume = AttachedVolume::new(now, config, generation, self.timeouts, &mut self.outputs);
+        volume.lock_token = attach.target.lock_token;
+        for mut client in attach.clients {
+            self.clients.insert(client.client_id, Ok(volume_id));
+            client.deadline = now + self.timeouts.control_timeout;
+            volume.add_waiting_client(client);
         }
+        self.volumes.insert(volume_id, volume);
     }
 }

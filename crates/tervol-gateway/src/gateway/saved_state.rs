@@ -4,27 +4,40 @@
 //! client that was fenced stays fenced, even if its volume is free again. The state names no shard, so the successor
 //! may have another number of them.
 
-use serde::{Deserialize, Serialize};
-use tervol_protocol::{ClusterId, Timestamp};
+use minicbor::{Decode, Encode};
+use tervol_protocol::{ClusterId, SnapshotListing, SnapshotSummary, Timestamp, VolumeId};
 
 use super::GatewayCore;
 use super::shards::select_shard;
-use crate::attachment::{AttachedVolume, SavedAttachment};
-use crate::control_requests::{Detach, PendingAttach};
-use crate::readers::SavedClient;
+use crate::attachment::{AttachedVolume, SavedAttachment, WriteClaim};
+use crate::control_requests::{AttachTarget, Detach, PendingAttach};
 use crate::{ClientId, IoError};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct SavedState {
+    #[n(0)]
     attachments: Vec<SavedAttachment>,
+    #[n(1)]
     detaches: Vec<Detach>,
+    #[n(2)]
     clients: Vec<SavedClient>,
-    /// The name and lock token of each unanswered attach. The controller may grant it, and it must then be detached.
-    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
-    attaches: Vec<(String, Option<u64>)>,
+    /// The unanswered attaches. The controller may grant them, and they must then be detached.
+    #[n(3)]
+    attaches: Vec<AttachTarget>,
     /// The cluster of `detaches`.
-    #[serde(deserialize_with = "tervol_protocol::decode_since_version_4")]
+    #[n(4)]
     cluster_id: Option<ClusterId>,
+}
+
+#[derive(Encode, Decode)]
+enum SavedClient {
+    /// With the claim of a client that may write.
+    #[n(0)]
+    Volume(#[n(0)] VolumeId, #[n(1)] Option<WriteClaim>),
+    #[n(1)]
+    Reader(#[n(0)] Box<SnapshotListing>, #[n(1)] SnapshotSummary),
+    #[n(2)]
+    Failed(#[n(0)] IoError),
 }
 
 impl GatewayCore {
@@ -32,10 +45,8 @@ impl GatewayCore {
     /// released. Once the state is restored elsewhere, `shards` must send nothing more.
     pub fn save_state(shards: &[&Self], client_ids: &[ClientId]) -> SavedState {
         let save_client = |client_id: &ClientId| {
-            let find_client = |shard: &&Self| {
-                shard.clients.get(client_id).copied().map(SavedClient::Volume).or(shard.readers.save_client(*client_id))
-            };
-            shards.iter().find_map(find_client).unwrap_or(SavedClient::Volume(Err(IoError::NotAttached)))
+            let client = shards.iter().find_map(|shard| shard.save_client(*client_id));
+            client.unwrap_or(SavedClient::Failed(IoError::NotAttached))
         };
         let volumes = shards.iter().flat_map(|shard| shard.volumes.values());
         let detaching_shard = shards.iter().find(|shard| !shard.control_requests.list_detaches().is_empty());
@@ -46,6 +57,17 @@ impl GatewayCore {
             attaches: shards.iter().flat_map(|shard| shard.control_requests.list_attaches()).collect(),
             clients: client_ids.iter().map(save_client).collect(),
         }
+    }
+
+    fn save_client(&self, client_id: ClientId) -> Option<SavedClient> {
+        let result = match self.clients.get(&client_id) {
+            Some(result) => {
+                result.map(|id| SavedClient::Volume(id, self.volumes[&id].write_access.find_claim(client_id)))
+            }
+            None => (self.readers.find_opened_client(client_id)?)
+                .map(|reader| SavedClient::Reader(Box::new(reader.listing.clone()), reader.snapshot.clone())),
+        };
+        Some(result.unwrap_or_else(SavedClient::Failed))
     }
 
     /// `shards` must have no client yet. Returns the shard index and the new ID of each saved client, in order.
@@ -60,15 +82,15 @@ impl GatewayCore {
         for detach in state.detaches {
             shards[0].control_requests.start_detach(now, detach);
         }
-        for (name, lock_token) in state.attaches {
-            let shard = &mut shards[select_shard(&*shards, &name)];
+        for target in state.attaches {
+            let shard = &mut shards[select_shard(&*shards, &target.name)];
             let request_id = shard.common.allocate_id();
-            shard.control_requests.restart_attach(now, request_id, PendingAttach::new(now, name, lock_token));
+            shard.control_requests.restart_attach(now, request_id, PendingAttach::new(now, target));
         }
         shards.iter_mut().for_each(|shard| shard.deadline = now);
         let restore_client = |client| {
             let shard_index = match client {
-                SavedClient::Volume(Ok(volume_id)) => {
+                SavedClient::Volume(volume_id, _) => {
                     shards.iter().position(|shard| shard.volumes.contains_key(&volume_id)).expect("it is attached")
                 }
                 _ => select_emptiest(shards),
@@ -89,13 +111,16 @@ impl GatewayCore {
     fn restore_client(&mut self, now: Timestamp, client: SavedClient) -> ClientId {
         let client_id = ClientId(self.common.allocate_id());
         match client {
-            SavedClient::Reader(reader) => self.readers.restore_client(now, client_id, reader.0, reader.1),
-            SavedClient::Volume(client) => {
-                if let Ok(volume_id) = client {
-                    self.volumes.get_mut(&volume_id).expect("a client's volume is attached").client_count += 1;
+            SavedClient::Reader(listing, snapshot) => self.readers.restore_client(now, client_id, *listing, snapshot),
+            SavedClient::Volume(volume_id, claim) => {
+                let volume = self.volumes.get_mut(&volume_id).expect("a client's volume is attached");
+                volume.client_count += 1;
+                if let Some(claim) = claim {
+                    volume.write_access.add_writer(client_id, claim, volume.config.is_multi_writer);
                 }
-                self.clients.insert(client_id, client);
+                self.clients.insert(client_id, Ok(volume_id));
             }
+            SavedClient::Failed(error) => _ = self.clients.insert(client_id, Err(error)),
         }
         client_id
     }

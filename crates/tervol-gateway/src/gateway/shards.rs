@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use super::{GatewayCore, GatewayOptions};
 use crate::common_state::CommonState;
-use crate::lock_token::split_locked_name;
 
 impl GatewayCore {
     pub fn create_shards(options: &GatewayOptions, shard_count: usize) -> Vec<Self> {
@@ -18,15 +17,15 @@ impl GatewayCore {
     }
 }
 
-/// Returns the index of the shard that must attach or describe the export `name`: the one that has its volume, or else
+/// Returns the index of the shard that must attach or describe `volume_name`: the one that has that volume, or else
 /// the one with the fewest exports. No other attach may start in between.
 pub fn select_shard(
     shards: impl IntoIterator<Item = impl Deref<Target = impl AsRef<GatewayCore>>>,
-    name: &str,
+    volume_name: &str,
 ) -> usize {
-    let (volume_name, _) = split_locked_name(name);
     let compute_rank = |core: &GatewayCore| {
         let has_volume = core.control_requests.has_pending_attach(volume_name)
+            || core.control_requests.find_detach(volume_name).is_some()
             || core.volumes.values().any(|volume| volume.config.name == volume_name);
         (!has_volume, core.volumes.len() + core.control_requests.count_attaches() + core.readers.count_clients())
     };

@@ -1,6 +1,5 @@
 //! Presents the core's volumes as NBD exports.
 
-use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -8,23 +7,19 @@ use std::time::Duration;
 use tervol_nbd::{
     Backend, Bitmap, Command, CommandError, CommandOutput, CommandResult, ErrorCode, Export, ExportError, ExportMemory,
 };
-use tervol_protocol::{AttachError, LatencyKind, NbdPeer, SNAPSHOT_SEPARATOR, SnapshotId, VolumeSummary};
+use tervol_protocol::{AttachError, ExportMode, ExportName, ExportNameError, LatencyKind, SnapshotId, VolumeSummary};
 use tokio::net::UnixStream;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::driver::{Mailbox, SharedCore};
+use super::driver::{Mailbox, OpenStep, SharedCore};
 use super::export_filter::ExportFilter;
-use super::reader_file::{ReaderFile, ReadingClient};
-use super::release::remove_exited_writers;
+use super::processes::{identify_peer, select_exited_processes};
+use super::reader_file::{ReaderEntry, ReaderFile};
 use super::shards::Shards;
-use super::socket_peer::{build_user_filter, identify_process};
-use super::tls_writers::TlsWriters;
-use super::writer_file::{WriterFile, wait_until};
-use crate::attachment::ClientPeer;
-use crate::gateway::pinned_name::strip_pin;
-use crate::lock_token::{FORCE_SUFFIX, READ_ONLY_SUFFIX, format_locked_name, split_locked_name};
-use crate::{ClientId, ControlError, IoError, IoOutput, IoRequest};
+use crate::{
+    ClientId, ClientPeer, ControlError, ExportRequest, IoError, IoOutput, IoRequest, OpenedExport, TlsConnection,
+};
 
 /// How long a client waits for the answer to another client's attach with another lock token.
 const LOCK_CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,82 +27,56 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct VolumeBackend {
     pub shards: Arc<Shards>,
-    writer_file: Arc<WriterFile>,
     pub reader_file: Arc<ReaderFile>,
-    pub tls_writers: Arc<TlsWriters>,
     is_attach_forced: bool,
     is_user_isolated: bool,
-    peer: NbdPeer,
-    /// The connecting process, if `peer` has forked it.
-    worker: Option<NbdPeer>,
-    /// Added to the name of every volume that the client opens.
-    lock_token: Option<u64>,
+    peer: ClientPeer,
     filter: Option<ExportFilter>,
-    /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is released.
+    /// Set only for a connection over TLS. It outlives the export, so that the connection's result can decide whether it is lost.
     tls_client: OnceLock<Arc<ClientGuard>>,
 }
 
 impl VolumeBackend {
     pub fn new(
         shards: Arc<Shards>,
-        writer_file: Arc<WriterFile>,
         reader_file: Arc<ReaderFile>,
         is_attach_forced: bool,
         is_user_isolated: bool,
     ) -> Self {
-        Self {
-            shards,
-            writer_file,
-            reader_file,
-            tls_writers: Arc::default(),
-            is_attach_forced,
-            is_user_isolated,
-            peer: NbdPeer::Unknown,
-            worker: None,
-            lock_token: None,
-            filter: None,
-            tls_client: OnceLock::new(),
-        }
+        let (peer, tls_client) = (ClientPeer::Unidentified, OnceLock::new());
+        Self { shards, reader_file, is_attach_forced, is_user_isolated, peer, filter: None, tls_client }
+    }
+
+    fn bind_connection(&self, peer: ClientPeer, filter: Option<ExportFilter>) -> Self {
+        let (shards, reader_file) = (self.shards.clone(), self.reader_file.clone());
+        Self { shards, reader_file, peer, filter, tls_client: OnceLock::new(), ..*self }
     }
 
     /// Returns the backend for one connection over TLS.
-    pub fn bind_tls_peer(&self, peer: NbdPeer, lock_token: u64, filter: ExportFilter) -> Self {
-        Self {
-            shards: self.shards.clone(),
-            writer_file: self.writer_file.clone(),
-            reader_file: self.reader_file.clone(),
-            tls_writers: self.tls_writers.clone(),
-            peer,
-            lock_token: Some(lock_token),
-            filter: Some(filter),
-            tls_client: OnceLock::new(),
-            ..*self
-        }
+    pub fn bind_tls_peer(&self, connection: TlsConnection, filter: ExportFilter) -> Self {
+        Self { is_attach_forced: false, ..self.bind_connection(ClientPeer::Tls(connection), Some(filter)) }
     }
 
-    pub fn mark_peer_unreachable(&self) {
+    pub fn mark_connection_lost(&self) {
         if let Some(client) = self.tls_client.get() {
-            client.mark_unreachable();
+            client.mark_connection_lost();
         }
     }
 
-    fn check_export(&self, name: &str) -> Result<(), ExportError> {
-        self.filter.as_ref().map_or(Ok(()), |filter| filter.check_export(name))
+    /// Fails unless the client may use the export.
+    fn parse_name(&self, text: &str) -> Result<ExportName, ExportError> {
+        let name: ExportName =
+            text.parse().map_err(|error: ExportNameError| ExportError::Refused { reason: error.to_string() })?;
+        self.filter.as_ref().map_or(Ok(()), |filter| filter.check_volume(&name.volume))?;
+        Ok(name)
     }
 
-    fn build_locked_name(&self, name: &str) -> String {
-        let volume_name = name.strip_suffix(READ_ONLY_SUFFIX).or(name.strip_suffix(FORCE_SUFFIX)).unwrap_or(name);
-        self.lock_token.map_or(volume_name.into(), |token| format_locked_name(volume_name, token))
-    }
-
-    /// Returns a read-only export.
-    async fn attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
+    async fn open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
         let deadline = Instant::now() + LOCK_CONFLICT_TIMEOUT;
-        let is_attached = || {
-            self.shards.select_shard(name, Arc::clone).lock_state().core.is_volume_attached(split_locked_name(name).0)
-        };
+        let volume = &name.volume;
+        let is_attached = || self.shards.select_shard(volume, Arc::clone).lock_state().core.is_volume_attached(volume);
         loop {
-            match self.try_attach_client(name, is_forced).await {
+            match self.try_open_client(name, is_forced).await {
                 // The controllers may yet refuse the other client.
                 Err(ControlError::InUse { .. } | ControlError::Locked { .. })
                     if Instant::now() < deadline && !is_attached() =>
@@ -119,10 +88,11 @@ impl VolumeBackend {
         }
     }
 
-    async fn try_attach_client(&self, name: &str, is_forced: bool) -> Result<VolumeExport, ControlError> {
-        let (sender, receiver) = oneshot::channel();
-        let shard = self.shards.select_shard(name, Arc::clone);
-        let (volume_name, _) = split_locked_name(name);
+    async fn try_open_client(&self, name: &ExportName, is_forced: bool) -> Result<VolumeExport, ControlError> {
+        let (sender, mut receiver) = mpsc::channel(OpenStep::MAX_COUNT);
+        // Any shard can read a snapshot.
+        let volume_name = if name.is_snapshot() { "" } else { &name.volume };
+        let shard = self.shards.select_shard(volume_name, Arc::clone);
         let was_attached = shard.lock_state().core.is_volume_attached(volume_name);
         if was_attached {
             // The query updates the attachment's size.
@@ -131,19 +101,27 @@ impl VolumeBackend {
         shard.wait_for_socket_events().await;
         let mut may_have_old_size = false;
         // Created before the wait, so that its drop releases the client if the wait fails or is cancelled.
-        let mut export = self.shards.select_shard(name, |shard| {
+        let mut export = self.shards.select_shard(volume_name, |shard| {
             let client_id = shard.update_state(|state| {
                 // The answer to an earlier client's attach may precede a resize.
                 may_have_old_size = state.core.has_pending_attach(volume_name)
                     || !was_attached && state.core.is_volume_attached(volume_name);
-                let client_id = state.core.attach_volume(shard.get_time(), name, is_forced);
-                state.mailboxes.insert(client_id, Mailbox { attach_sender: Some(sender), ..Mailbox::default() });
+                let request = ExportRequest { name: name.clone(), peer: self.peer, is_forced };
+                let client_id = state.core.open_export(shard.get_time(), request);
+                state.mailboxes.insert(client_id, Mailbox { open_sender: Some(sender), ..Mailbox::default() });
                 client_id
             });
             VolumeExport::new(self, shard, client_id)
         });
-        let result = receiver.await.expect("the mailbox holds the sender");
-        export.size_bytes = result?.size_bytes;
+        OpenedExport { size_bytes: export.size_bytes, is_read_only: export.is_read_only } = loop {
+            match receiver.recv().await.expect("the mailbox holds the sender") {
+                OpenStep::Probe(processes) => {
+                    let exited_processes = select_exited_processes(processes).await;
+                    export.shared.update_state(|state| state.core.finish_probe(export.client_id, &exited_processes));
+                }
+                OpenStep::Finish(result) => break result?,
+            }
+        };
         if may_have_old_size {
             self.query_volumes(Some(volume_name)).await?;
             let size_bytes = export.shared.lock_state().core.find_size_bytes(export.client_id);
@@ -152,32 +130,9 @@ impl VolumeBackend {
         Ok(export)
     }
 
-    /// Has no effect on the cluster.
-    async fn open_snapshot(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
-        let name = strip_pin(pinned_name);
-        self.check_export(name)?;
-        if !is_snapshot_name(name) {
-            return Err(ExportError::Unknown { name: pinned_name.to_owned() });
-        }
-        self.attach_client(name, false).await.map_err(convert_control_error)?.check_pin(pinned_name)
-    }
-
-    fn describe_client(&self, export: &VolumeExport, export_name: &str) -> Result<ReadingClient, ExportError> {
-        let peer = self.worker.unwrap_or(self.peer);
-        ReadingClient::describe_client(
-            &export.shared.lock_state().core,
-            export.client_id,
-            export_name,
-            peer,
-            self.lock_token,
-        )
-        .ok_or_else(|| ExportError::Refused { reason: format!("export {export_name:?} was just deleted or detached") })
-    }
-
-    fn retain_tls_client(&self, export: &VolumeExport) {
-        if matches!(self.peer, NbdPeer::Host(_)) {
-            self.tls_client.get_or_init(|| export.guard.clone());
-        }
+    fn describe_client(&self, export: &VolumeExport, name: &ExportName) -> Result<ReaderEntry, ExportError> {
+        ReaderEntry::describe_client(&export.shared.lock_state().core, export.client_id, name, self.peer)
+            .ok_or_else(|| ExportError::Refused { reason: format!("export \"{name}\" was just deleted or detached") })
     }
 
     async fn query_volumes(&self, name: Option<&str>) -> Result<Vec<VolumeSummary>, ControlError> {
@@ -200,21 +155,12 @@ impl Backend for VolumeBackend {
 
     async fn bind_peer(self: Arc<Self>, stream: &UnixStream) -> std::io::Result<Arc<Self>> {
         let credentials = stream.peer_cred()?;
-        let socket = stream.as_fd().try_clone_to_owned()?;
         let build_backend = move || {
-            let ClientPeer { peer, worker } = identify_process(socket.as_fd(), credentials)?;
-            let filter = if self.is_user_isolated { build_user_filter(credentials) } else { None };
-            Ok(Arc::new(Self {
-                shards: self.shards.clone(),
-                writer_file: self.writer_file.clone(),
-                reader_file: self.reader_file.clone(),
-                tls_writers: self.tls_writers.clone(),
-                peer,
-                worker,
-                filter,
-                tls_client: OnceLock::new(),
-                ..*self
-            }))
+            let peer = identify_peer(credentials.pid()).inspect_err(
+                |error| tracing::warn!(pid = credentials.pid(), %error, "cannot identify a client's process"),
+            )?;
+            let filter = if self.is_user_isolated { ExportFilter::build_for_user(credentials.uid()) } else { None };
+            Ok(Arc::new(self.bind_connection(peer, filter)))
         };
         tokio::task::spawn_blocking(build_backend).await?
     }
@@ -223,20 +169,23 @@ impl Backend for VolumeBackend {
         self.filter.as_ref().map_or(Ok(()), ExportFilter::check_listing)?;
         let names =
             self.query_volumes(None).await.map_err(convert_control_error)?.into_iter().map(|volume| volume.name);
-        Ok(names.filter(|name| self.check_export(name).is_ok()).collect())
+        Ok(names.filter(|name| self.parse_name(name).is_ok()).collect())
     }
 
     fn is_read_only(&self, name: &str) -> bool {
-        is_snapshot_name(name) || strip_pin(name).ends_with(READ_ONLY_SUFFIX)
+        self.parse_name(name).is_ok_and(|name| {
+            name.is_read_only() || matches!(self.peer, ClientPeer::Tls(_)) && name.mode != ExportMode::Token
+        })
     }
 
     /// A snapshot has a bitmap for each snapshot of its volume, in which the changes between the two are dirty.
     async fn list_bitmaps(&self, name: &str) -> Result<Vec<Bitmap>, ExportError> {
-        if !is_snapshot_name(name) {
+        let name = self.parse_name(name)?;
+        if !name.is_snapshot() {
             return Ok(Vec::new());
         }
-        let export = self.open_snapshot(name).await?;
-        let last_base_id = self.reader_file.find_last_base_id(&self.describe_client(&export, name)?);
+        let export = self.open_client(&name, false).await.map_err(convert_control_error)?;
+        let last_base_id = self.reader_file.find_last_base_id(&self.describe_client(&export, &name)?);
         let state = export.shared.lock_state();
         let snapshots =
             state.core.find_snapshot_listing(export.client_id).into_iter().flat_map(|listing| &listing.snapshots);
@@ -248,70 +197,37 @@ impl Backend for VolumeBackend {
         Ok(snapshots.map(build_bitmap).collect())
     }
 
-    async fn describe_export(&self, name: &str) -> Result<u64, ExportError> {
-        if is_snapshot_name(name) {
-            return Ok(self.open_snapshot(name).await?.get_size_bytes());
+    async fn describe_export(&self, text: &str) -> Result<u64, ExportError> {
+        let name = self.parse_name(text)?;
+        if name.is_snapshot() {
+            return Ok(self.open_client(&name, false).await.map_err(convert_control_error)?.size_bytes);
         }
-        self.check_export(strip_pin(name))?;
-        let locked_name = self.build_locked_name(strip_pin(name));
-        let volumes =
-            self.query_volumes(Some(split_locked_name(&locked_name).0)).await.map_err(convert_control_error)?;
-        volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: name.to_owned() })
+        let volumes = self.query_volumes(Some(&name.volume)).await.map_err(convert_control_error)?;
+        volumes.first().map(|volume| volume.size_bytes).ok_or_else(|| ExportError::Unknown { name: text.to_owned() })
     }
 
-    async fn open_export(&self, pinned_name: &str) -> Result<VolumeExport, ExportError> {
-        let name = strip_pin(pinned_name);
-        self.check_export(name)?;
-        if is_snapshot_name(name) {
-            let mut export = self.open_snapshot(pinned_name).await?;
-            export.is_first_request_awaited = true;
-            let client = self.describe_client(&export, pinned_name)?;
-            self.reader_file.check_client(&client).map_err(convert_control_error)?;
-            self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
-            self.retain_tls_client(&export);
-            return Ok(export);
-        }
-        let is_writer = !name.ends_with(READ_ONLY_SUFFIX);
-        // The IDs are known only after the attach, which must not fence a guest for a client that is then refused.
-        let may_force = self.is_attach_forced && is_writer && name == pinned_name;
-        let locked_name = self.build_locked_name(name);
-        let mut export = loop {
-            // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
-            let result = match self.attach_client(&locked_name, may_force && name.ends_with(FORCE_SUFFIX)).await {
-                Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
-                    self.attach_client(&locked_name, true).await
-                }
-                result => result,
-            };
-            let export = result.map_err(convert_control_error)?.check_pin(pinned_name)?;
-            let shard = export.shared.clone();
-            remove_exited_writers(&shard).await;
-            let deadline = self.writer_file.find_unrecorded_writer_deadline(&shard, &locked_name, self.peer);
-            let Some(deadline) = deadline.filter(|_| is_writer) else { break export };
-            // A client on the socket would exclude an old guest over TLS.
-            drop(export);
-            wait_until(deadline, || !shard.lock_state().core.is_unrecorded_writer_awaited(&locked_name)).await;
-        };
-        let client = self.describe_client(&export, pinned_name)?;
-        self.reader_file.check_client(&client).map_err(convert_control_error)?;
-        if is_writer && matches!(self.peer, NbdPeer::Host(_)) {
-            let resolution = self.tls_writers.resolve_conflict(&export.shared, export.client_id, self.peer);
-            resolution.await.map_err(convert_control_error)?;
-        }
-        let may_write = match is_writer {
-            true => {
-                self.writer_file
-                    .admit_writer(&export.shared, export.client_id, ClientPeer { peer: self.peer, worker: self.worker })
-                    .await
+    async fn open_export(&self, text: &str) -> Result<VolumeExport, ExportError> {
+        let name = self.parse_name(text)?;
+        let may_force = self.is_attach_forced && matches!(self.peer, ClientPeer::Process(_));
+        // A forced request lifts this gateway's fence, which a client that reconnects by itself must not do.
+        let result = match self.open_client(&name, may_force && name.mode == ExportMode::Force).await {
+            Err(ControlError::Refused(AttachError::AttachedElsewhere { .. })) if may_force => {
+                self.open_client(&name, true).await
             }
-            false => export.shared.update_state(|state| state.core.admit_client(export.client_id, None)),
+            result => result,
         };
-        export.is_read_only = !may_write.map_err(convert_control_error)?;
-        if export.is_read_only {
-            export.is_first_request_awaited = true;
-            self.reader_file.record_client(export.client_id, client).await.map_err(convert_control_error)?;
+        let export = result.map_err(convert_control_error)?;
+        let entry = self.describe_client(&export, &name)?;
+        if self.reader_file.is_export_replaced(&entry) {
+            let (name, peer) = (Box::new(name.with_ids(entry.ids)), Box::new(self.peer));
+            return Err(convert_control_error(ControlError::ExportReplaced { name, peer }));
         }
-        self.retain_tls_client(&export);
+        if export.is_read_only {
+            self.reader_file.record_client(export.client_id, entry).await.map_err(convert_control_error)?;
+        }
+        if matches!(self.peer, ClientPeer::Tls(_)) {
+            self.tls_client.get_or_init(|| export.guard.clone());
+        }
         Ok(export)
     }
 }
@@ -324,9 +240,9 @@ struct ClientGuard {
 }
 
 impl ClientGuard {
-    fn mark_unreachable(&self) {
-        self.shared.lock_state().core.mark_client_unreachable(self.client_id);
-        self.reader_file.mark_client_absent(self.client_id);
+    fn mark_connection_lost(&self) {
+        self.shared.lock_state().core.mark_connection_lost(self.client_id);
+        self.reader_file.mark_connection_lost(self.client_id);
     }
 }
 
@@ -336,8 +252,6 @@ pub(super) struct VolumeExport {
     pub client_id: ClientId,
     pub size_bytes: u64,
     is_read_only: bool,
-    /// Set for a read-only client whose handshake this process has performed.
-    is_first_request_awaited: bool,
     memory: OnceLock<Arc<ExportMemory>>,
 }
 
@@ -346,15 +260,7 @@ impl VolumeExport {
     fn new(backend: &VolumeBackend, shared: &Arc<SharedCore>, client_id: ClientId) -> Self {
         let guard =
             Arc::new(ClientGuard { shared: shared.clone(), reader_file: backend.reader_file.clone(), client_id });
-        Self {
-            guard,
-            shared: shared.clone(),
-            client_id,
-            size_bytes: 0,
-            is_read_only: true,
-            is_first_request_awaited: false,
-            memory: OnceLock::new(),
-        }
+        Self { guard, shared: shared.clone(), client_id, size_bytes: 0, is_read_only: true, memory: OnceLock::new() }
     }
 
     /// `client_id` is one that the core has restored.
@@ -369,15 +275,8 @@ impl VolumeExport {
         Self { size_bytes, is_read_only, ..Self::new(backend, shared, client_id) }
     }
 
-    fn check_pin(self, pinned_name: &str) -> Result<Self, ExportError> {
-        if self.shared.lock_state().core.matches_pin(self.client_id, pinned_name) {
-            return Ok(self);
-        }
-        let reason = format!(
-            "export {pinned_name:?} has other IDs: it was replaced or detached, a handoff is pending, or this gateway \
-             belongs to another cluster"
-        );
-        Err(ExportError::Refused { reason })
+    pub fn find_reader_entry(&self) -> Option<ReaderEntry> {
+        self.guard.reader_file.find_entry(self.client_id)
     }
 }
 
@@ -408,13 +307,10 @@ impl Export for VolumeExport {
     }
 
     fn mark_client_unreachable(&self) {
-        self.guard.mark_unreachable();
+        self.guard.mark_connection_lost();
     }
 
     fn submit_command(&mut self, tag: usize, command: Command) {
-        if std::mem::take(&mut self.is_first_request_awaited) {
-            self.guard.reader_file.record_first_request(self.client_id);
-        }
         let request = match command {
             Command::Read { offset, length } => IoRequest::Read { offset, length: length.into() },
             Command::Write { offset, data } => IoRequest::Write { offset, data },
@@ -471,10 +367,6 @@ impl Drop for ClientGuard {
     }
 }
 
-fn is_snapshot_name(name: &str) -> bool {
-    name.contains(SNAPSHOT_SEPARATOR)
-}
-
 fn convert_output(output: IoOutput) -> CommandOutput {
     match output {
         IoOutput::Done => CommandOutput::Done,
@@ -510,8 +402,9 @@ fn convert_control_error(error: ControlError) -> ExportError {
         | ControlError::Locked { .. }
         | ControlError::ExportReplaced { .. }
         | ControlError::InUse { .. }
-        | ControlError::UnidentifiedWriter { .. }
-        | ControlError::AbsentWriter { .. } => ExportError::Refused { reason: error.to_string() },
+        | ControlError::OtherIds { .. }
+        | ControlError::ConnectionSuperseded { .. }
+        | ControlError::OtherWriter { .. } => ExportError::Refused { reason: error.to_string() },
         error => ExportError::Unavailable { reason: error.to_string() },
     }
 }

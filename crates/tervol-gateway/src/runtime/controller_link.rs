@@ -8,7 +8,6 @@ use tokio::sync::mpsc;
 
 use super::reporter::AttachmentList;
 use super::shards::Shards;
-use super::writer_file::WriterFile;
 
 /// Exceeds one message for each volume and listing. The shards repeat a message that is lost.
 pub(super) const CONTROL_QUEUE_CAPACITY: usize = 8192;
@@ -18,7 +17,6 @@ pub(super) async fn relay_messages(
     mut requests: mpsc::Receiver<Message>,
     attachment_lists: mpsc::Sender<AttachmentList>,
     shards: Arc<Shards>,
-    writer_file: Arc<WriterFile>,
 ) {
     let mut events = Vec::new();
     loop {
@@ -31,10 +29,7 @@ pub(super) async fn relay_messages(
                     });
                 }
                 for command in events.drain(..).filter_map(find_command) {
-                    writer_file.handle_command(&command);
-                    // During the replay, a list may lack writers for which its attachments must be kept.
                     if let ControlCommand::AttachmentList { boot_id, attachments } = *command
-                        && !writer_file.is_replaying()
                     {
                         let _ = attachment_lists.try_send((boot_id, attachments));
                     }

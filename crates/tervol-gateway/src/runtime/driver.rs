@@ -8,17 +8,30 @@ use std::task::{Poll, Waker};
 
 use rustc_hash::FxHashMap;
 use tervol_nbd::MemoryPool;
-use tervol_protocol::{GuestLatency, LatencyKind, Message, NetworkOutput, Node, NodeId, Timestamp, VolumeSummary};
+use tervol_protocol::{
+    GuestLatency, LatencyKind, Message, NetworkOutput, Node, NodeId, ProcessId, Timestamp, VolumeSummary,
+};
 use tervol_transport::{Network, NetworkEvent};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, QueryId};
+use crate::{ClientId, ControlError, Counters, GatewayCore, GuestEvent, IoError, IoOutput, OpenedExport, QueryId};
+
+/// What the task of a client that opens an export must do next.
+pub(super) enum OpenStep {
+    Probe(Vec<ProcessId>),
+    Finish(Result<OpenedExport, ControlError>),
+}
+
+impl OpenStep {
+    /// A client gets one probe for each attachment that it joins. The last entry of its queue is kept for `Finish`.
+    pub const MAX_COUNT: usize = 4;
+}
 
 #[derive(Default)]
 pub(super) struct Mailbox {
-    pub attach_sender: Option<oneshot::Sender<Result<VolumeSummary, ControlError>>>,
+    pub open_sender: Option<mpsc::Sender<OpenStep>>,
     /// Bounded by the connection's request limit.
     pub completions: VecDeque<(u64, Result<IoOutput, IoError>)>,
     pub waker: Option<Waker>,
@@ -126,8 +139,14 @@ impl State {
                 }
                 GuestEvent::Attached { client_id, result } => {
                     let mailbox = self.mailboxes.get_mut(&client_id);
-                    if let Some(sender) = mailbox.and_then(|mailbox| mailbox.attach_sender.take()) {
-                        let _ = sender.send(result);
+                    if let Some(sender) = mailbox.and_then(|mailbox| mailbox.open_sender.take()) {
+                        let _ = sender.try_send(OpenStep::Finish(result));
+                    }
+                }
+                GuestEvent::ProbeRequested { client_id, processes } => {
+                    let sender = self.mailboxes.get(&client_id).and_then(|mailbox| mailbox.open_sender.as_ref());
+                    if let Some(sender) = sender.filter(|sender| sender.capacity() > 1) {
+                        let _ = sender.try_send(OpenStep::Probe(processes));
                     }
                 }
                 GuestEvent::Completed { client_id, tag, result } => {
@@ -146,12 +165,7 @@ impl State {
 }
 
 /// Returns once `is_stopping` is set and all volumes are detached.
-pub(super) async fn drive_core(
-    shared: Arc<SharedCore>,
-    mut network: Network,
-    control_sender: mpsc::Sender<Message>,
-    writer_changes: Arc<Notify>,
-) {
+pub(super) async fn drive_core(shared: Arc<SharedCore>, mut network: Network, control_sender: mpsc::Sender<Message>) {
     let mut events: Vec<NetworkEvent> = Vec::new();
     let mut timer = pin!(tokio::time::sleep_until(shared.origin));
     poll_fn(|context| {
@@ -165,9 +179,6 @@ pub(super) async fn drive_core(
             let deadline = shared.origin + state.core.advance(now).0;
             state.send_outputs(&mut network, &control_sender);
             state.route_events(now);
-            if state.core.take_writer_change() {
-                writer_changes.notify_one();
-            }
             // The connections send these replies before the next batch is read, so that their guests work in parallel.
             if has_events {
                 context.waker().wake_by_ref();

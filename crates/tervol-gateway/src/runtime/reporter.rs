@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use tervol_protocol::{
     BootId, ControlRequest, GATEWAY_REPORT_INTERVAL, GatewayReport, GuestActivity, MAX_ACTIVE_VOLUME_COUNT, Message,
-    RecordedAttachment,
+    RecordedAttachment, Release,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::release::{plan_release, remove_exited_writers};
+use super::processes::select_exited_processes;
 use super::shards::Shards;
 use crate::GatewayOptions;
 
@@ -22,8 +22,6 @@ pub(super) struct Reporter {
     attachment_lists: mpsc::Receiver<AttachmentList>,
     /// The recorded attachments that no client of this process has used. `None` while the list is requested.
     unused_attachments: Option<Vec<RecordedAttachment>>,
-    /// Before it, clients may have been unable to attach.
-    first_list_time: Option<Instant>,
 }
 
 impl Reporter {
@@ -32,7 +30,7 @@ impl Reporter {
         requests: mpsc::Sender<Message>,
         attachment_lists: mpsc::Receiver<AttachmentList>,
     ) -> Self {
-        Self { options, requests, attachment_lists, unused_attachments: None, first_list_time: None }
+        Self { options, requests, attachment_lists, unused_attachments: None }
     }
 
     pub async fn send_reports(mut self, shards: Arc<Shards>) {
@@ -49,7 +47,11 @@ impl Reporter {
         let GatewayOptions { name, boot_id, instance, .. } = self.options.clone();
         let mut report = GatewayReport { name, boot_id, instance, duration, ..GatewayReport::default() };
         for shard in shards.get_all() {
-            remove_exited_writers(shard).await;
+            let processes = shard.lock_state().core.list_disconnected_processes();
+            let exited_processes = select_exited_processes(processes).await;
+            if !exited_processes.is_empty() {
+                shard.update_state(|state| state.core.remove_exited_processes(&exited_processes));
+            }
             let mut state = shard.lock_state();
             // A shard that stops has dropped the volumes of its clients.
             if state.is_stopping {
@@ -67,19 +69,18 @@ impl Reporter {
         self.send_request(ControlRequest::GatewayReport(report));
     }
 
-    /// `report` lists every volume that this process has attached.
+    /// Releases each unused attachment whose writing processes have all exited. `report` lists every volume that this process has
+    /// attached.
     async fn release_attachments(&mut self, report: &GatewayReport) {
         let new_list = self.attachment_lists.try_recv().ok().filter(|(boot_id, _)| *boot_id == report.boot_id);
         let attachments = new_list.map(|(_, attachments)| attachments).or(self.unused_attachments.take());
         let Some(mut attachments) = attachments else { return };
         attachments.retain(|attachment| report.volumes.iter().all(|(volume_id, _)| *volume_id != attachment.volume_id));
-        let unused_duration = self.first_list_time.get_or_insert_with(Instant::now).elapsed();
         let instance = report.instance;
         self.unused_attachments = Some(attachments.clone());
-        for attachment in attachments {
-            let result =
-                tokio::task::spawn_blocking(move || plan_release(&attachment, instance, unused_duration)).await;
-            if let Ok(Some(release)) = result {
+        for RecordedAttachment { volume_id, generation, processes } in attachments {
+            if select_exited_processes(processes.clone()).await == processes {
+                let release = Release { volume_id, generation, instance, exited_processes: processes };
                 self.send_request(ControlRequest::Release(release));
                 // The next list shows whether the release has taken effect.
                 self.unused_attachments = None;

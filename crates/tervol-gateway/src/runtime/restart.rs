@@ -14,10 +14,11 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
-use serde::{Deserialize, Serialize};
 use tervol_protocol::Revocation;
+use tervol_protocol::encoding::decode_tagged;
 use tervol_transport::Credentials;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -25,9 +26,9 @@ use tokio::time::timeout;
 use super::RuntimeConfig;
 use super::backend::VolumeBackend;
 use super::driver::State;
+use super::reader_file::ReaderEntry;
 use super::servers::{SavedServers, Servers};
 use super::shards::Shards;
-use super::state_file::decode_trailing_field;
 use super::tls_listener::ConnectionCounter;
 use crate::GatewayCore;
 use crate::gateway::saved_state::SavedState;
@@ -36,8 +37,8 @@ use crate::gateway::saved_state::SavedState;
 const STATE_VARIABLE: &str = "TERVOL_RESTART_STATE";
 /// If set, the program only checks its configuration and the state on its standard input.
 const CHECK_VARIABLE: &str = "TERVOL_RESTART_CHECK";
-/// Increment with every change of [`InheritedState`] or of a type in it, except for [`decode_trailing_field`].
-const FORMAT_VERSION: u32 = 4;
+/// The first byte of the state, in every version. Increment it for a field of [`InheritedState`] that an older program must not skip.
+const FORMAT_VERSION: u8 = 5;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time that guests wait for the requests of other guests to complete.
 const PAUSE_DURATION: Duration = Duration::from_millis(150);
@@ -46,10 +47,12 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestartError {
-    #[error("the running gateway saves format_version={format_version}, but this program expects {FORMAT_VERSION}")]
-    FormatVersion { format_version: u32 },
+    #[error(
+        "the running gateway saves format_version={format_version}, but this program expects {FORMAT_VERSION}: restart the gateway instead of reloading it"
+    )]
+    FormatVersion { format_version: u8 },
     #[error("the running gateway's state is not valid for this program: {0}")]
-    Encoding(#[from] postcard::Error),
+    Encoding(#[from] minicbor::decode::Error),
     #[error("name and socket_path must stay {previous:?} in a graceful restart, but are now {configured:?}")]
     ConfigChanged { previous: (String, PathBuf), configured: (String, PathBuf) },
     #[error("program={program:?} refuses to take over: {message}")]
@@ -64,20 +67,22 @@ pub enum RestartError {
     Io(#[from] io::Error),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct InheritedState {
+    #[n(0)]
     identity: (String, PathBuf),
+    #[n(1)]
     core: SavedState,
     /// The successor serves the attached volumes without a controller, so it cannot wait for the list from one.
+    #[n(2)]
     revocations: (Vec<Revocation>, u64),
+    #[n(3)]
     tls_connection_count: usize,
+    #[n(4)]
     servers: SavedServers,
-    /// The TCP addresses that become free at the `exec`. `None` in format 1.
-    #[serde(deserialize_with = "tervol_protocol::decode_since_version_3")]
-    listen_addresses: Option<Vec<SocketAddr>>,
-    /// [`GatewayCore::is_established_writer`] for each connection of `servers`.
-    #[serde(deserialize_with = "decode_trailing_field")]
-    established_flags: Vec<bool>,
+    /// The TCP addresses that become free at the `exec`.
+    #[n(5)]
+    listen_addresses: Vec<SocketAddr>,
 }
 
 pub struct Restarter {
@@ -101,7 +106,7 @@ impl Restarter {
             config.tls.iter().map(|tls| tls.listen_address).chain(config.metrics_address).collect();
         if std::env::var_os(CHECK_VARIABLE).is_some() {
             let state = read_state(io::stdin(), &identity)?;
-            check_addresses(&listen_addresses, state.listen_addresses.unwrap_or_else(|| listen_addresses.clone()))?;
+            check_addresses(&listen_addresses, state.listen_addresses)?;
             let connection_count = state.tls_connection_count;
             if connection_count > 0 && !config.is_tls_closed_by_reload {
                 return Err(RestartError::TlsConnections { connection_count });
@@ -136,6 +141,11 @@ impl Restarter {
         self.inherited_state.is_some()
     }
 
+    /// Returns the entries of the predecessor's read-only connections.
+    pub(super) fn list_reader_entries(&self) -> Vec<ReaderEntry> {
+        self.inherited_state.as_ref().map(|state| state.servers.list_reader_entries()).unwrap_or_default()
+    }
+
     /// Returns the predecessor's servers, if there was a predecessor.
     pub(super) fn restore_servers(
         &mut self,
@@ -148,13 +158,7 @@ impl Restarter {
         let clients = GatewayCore::restore_state(&mut cores, Default::default(), state.core);
         drop(shards);
         let connection_count = clients.len();
-        let servers = Servers::restore_state(state.servers, clients.clone(), config, backend)?;
-        for ((shard_index, client_id), is_established) in clients.into_iter().zip(state.established_flags) {
-            let mut shard = backend.shards.get_all()[shard_index].lock_state();
-            if is_established && let Some(volume) = shard.core.find_client_volume(client_id) {
-                volume.write_access.record_request(client_id);
-            }
-        }
+        let servers = Servers::restore_state(state.servers, clients, config, backend)?;
         tracing::info!(connection_count, "graceful restart completed");
         Ok(Some(servers))
     }
@@ -245,14 +249,10 @@ impl Restarter {
             revocations: self.credentials.list_revocations(),
             tls_connection_count,
             servers: servers.save_state(descriptors),
-            listen_addresses: Some(self.listen_addresses.clone()),
-            established_flags: client_ids
-                .iter()
-                .map(|id| cores.iter().any(|core| core.is_established_writer(*id)))
-                .collect(),
+            listen_addresses: self.listen_addresses.clone(),
         };
         let mut file = File::from(memfd_create("restart-state", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
-        postcard::to_io(&(FORMAT_VERSION, state), BufWriter::new(&file))?.flush()?;
+        write_state(BufWriter::new(&file), &state)?;
         file.rewind()?;
         Ok(file)
     }
@@ -311,14 +311,20 @@ fn check_addresses(addresses: &[SocketAddr], mut released_addresses: Vec<SocketA
     Ok(())
 }
 
+fn write_state(mut destination: impl Write, state: &InheritedState) -> io::Result<()> {
+    destination.write_all(&[FORMAT_VERSION])?;
+    minicbor::encode(state, minicbor::encode::write::Writer::new(&mut destination)).map_err(io::Error::other)?;
+    destination.flush()
+}
+
 fn read_state(mut source: impl Read, identity: &(String, PathBuf)) -> Result<InheritedState, RestartError> {
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes)?;
     // The file is in memory, and decoding makes another copy.
     drop(source);
-    let state: InheritedState = match postcard::take_from_bytes(&bytes)? {
-        (FORMAT_VERSION, remainder) => postcard::from_bytes(remainder)?,
-        (format_version, _) => return Err(RestartError::FormatVersion { format_version }),
+    let state: InheritedState = match bytes.split_first().ok_or_else(minicbor::decode::Error::end_of_input)? {
+        (&FORMAT_VERSION, remainder) => decode_tagged(remainder)?,
+        (&format_version, _) => return Err(RestartError::FormatVersion { format_version }),
     };
     if state.identity != *identity {
         return Err(RestartError::ConfigChanged { previous: state.identity, configured: identity.clone() });
@@ -350,5 +356,44 @@ fn set_signal_mask(operation: libc::c_int) {
         libc::sigaddset(&mut signals, libc::SIGHUP);
         libc::sigaddset(&mut signals, libc::SIGUSR2);
         libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_identity() -> (String, PathBuf) {
+        ("g".into(), "/s".into())
+    }
+
+    #[test]
+    fn keep_bytes_of_inherited_state() {
+        let parts: [&[u8]; _] = [
+            b"\x05\x86\x82\x61g\x62/s",
+            // The core: no attachment, and one detach.
+            b"\x85\x80\x81\x84\x01\x62db\x02\x03",
+            // Clients with a process and its parent, with a token, with a lock, and with an error.
+            b"\x84\x82\x00\x82\x01\x82\x01\x81\x82\x85\x01\x02\x03\x04\x05\x85\x01\x02\x06\x07\x08",
+            b"\x82\x00\x82\x01\x82\x00\x82\x83\x01\x02\x03\x82\x04\x05",
+            b"\x82\x00\x82\x01\x82\x02\x80\x82\x02\x81\x82\x04\x80",
+            // One attach, and the cluster ID.
+            b"\x81\x84\x62db\x07\x83\x01\x02\x03\x04\x09",
+            // The revocations, and the number of TLS connections.
+            b"\x82\x80\x01\x00",
+            // The listener, and one connection with two contexts, input and output.
+            b"\x82\x03\x81\x83\x04\x10\x83\x84\x10\xf4\xf5\x82\x82\x00\x80\x82\x01\x81\x06\x41i\x41o",
+            // The listen addresses.
+            b"\x80",
+        ];
+        let (expected, mut bytes) = (parts.concat(), Vec::new());
+        write_state(&mut bytes, &read_state(expected.as_slice(), &build_identity()).unwrap()).unwrap();
+        assert_eq!(bytes, expected);
+    }
+
+    #[test]
+    fn refuse_state_of_earlier_format() {
+        let message = read_state([4, 1, b'g'].as_slice(), &build_identity()).map(drop).unwrap_err().to_string();
+        assert!(message.contains("format_version=4") && message.contains("restart the gateway"), "message={message}");
     }
 }

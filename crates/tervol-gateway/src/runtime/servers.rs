@@ -5,22 +5,40 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tervol_nbd::{ConnectionState, IdleConnection, ListenError, Listener, Server};
-use tervol_protocol::NbdPeer;
 
 use super::RuntimeConfig;
 use super::backend::{VolumeBackend, VolumeExport};
-use super::reader_file::ReadingClient;
+use super::reader_file::ReaderEntry;
 use super::restart::adopt_descriptor;
-use super::socket_peer::identify_process;
 use crate::ClientId;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(super) struct SavedServers {
+    #[n(0)]
     listener: RawFd,
-    /// With the size of each export.
-    nbd_connections: Vec<(RawFd, u64, ConnectionState)>,
+    #[n(1)]
+    nbd_connections: Vec<SavedConnection>,
+}
+
+#[derive(Encode, Decode)]
+struct SavedConnection {
+    #[n(0)]
+    socket: RawFd,
+    #[n(1)]
+    size_bytes: u64,
+    #[n(2)]
+    state: ConnectionState,
+    /// `None` if the connection is writable.
+    #[n(3)]
+    reader_entry: Option<ReaderEntry>,
+}
+
+impl SavedServers {
+    pub fn list_reader_entries(&self) -> Vec<ReaderEntry> {
+        self.nbd_connections.iter().filter_map(|connection| connection.reader_entry.clone()).collect()
+    }
 }
 
 pub(super) struct Servers {
@@ -49,8 +67,11 @@ impl Servers {
         let listener = self.nbd.get_listener().get_socket();
         let nbd_connections = self.nbd.get_idle_connections();
         descriptors.extend(nbd_connections.iter().map(IdleConnection::get_socket).chain([listener]));
-        let save_nbd_connection = |connection: &IdleConnection<VolumeExport>| {
-            (connection.get_socket().as_raw_fd(), connection.get_export().size_bytes, connection.save_state())
+        let save_nbd_connection = |connection: &IdleConnection<VolumeExport>| SavedConnection {
+            socket: connection.get_socket().as_raw_fd(),
+            size_bytes: connection.get_export().size_bytes,
+            state: connection.save_state(),
+            reader_entry: connection.get_export().find_reader_entry(),
         };
         SavedServers {
             listener: listener.as_raw_fd(),
@@ -67,30 +88,14 @@ impl Servers {
     ) -> io::Result<Self> {
         let shards = backend.shards.get_all();
         let mut nbd_connections = Vec::new();
-        let mut failed_readers = Vec::new();
-        for (&(shard_index, client_id), (socket, size_bytes, saved)) in clients.iter().zip(state.nbd_connections) {
+        for ((shard_index, client_id), saved) in clients.into_iter().zip(state.nbd_connections) {
+            let SavedConnection { socket, size_bytes, state, reader_entry } = saved;
             let export =
-                VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, saved.is_read_only());
-            let connection = IdleConnection::restore(adopt_descriptor(socket)?, export, saved)?;
-            // An error must not drop the inherited guests.
-            let result = identify_process(connection.get_socket(), connection.get_peer_credentials());
-            let client = result.unwrap_or(NbdPeer::Unknown.into());
-            let is_read_only = connection.find_writer().is_none();
-            let mut state = shards[shard_index].lock_state();
-            let peer = client.worker.unwrap_or(client.peer);
-            if !is_read_only {
-                state.core.add_writer(client_id, client);
-            } else if let Some(name) = state.core.find_read_only_name(client_id)
-                && let Some(reader) = ReadingClient::describe_client(&state.core, client_id, &name, peer, None)
-            {
-                backend.reader_file.restore_client(client_id, reader);
-            } else {
-                failed_readers.push((client_id, peer));
+                VolumeExport::restore(backend, &shards[shard_index], client_id, size_bytes, state.is_read_only());
+            if let Some(entry) = reader_entry {
+                backend.reader_file.insert_client(client_id, entry);
             }
-            nbd_connections.push(connection);
-        }
-        for (client_id, peer) in failed_readers {
-            backend.reader_file.restore_failed_client(client_id, peer);
+            nbd_connections.push(IdleConnection::restore(adopt_descriptor(socket)?, export, state)?);
         }
         let listener = Listener::restore(adopt_descriptor(state.listener)?, &config.socket_path)?;
         Ok(Self { nbd: Server::new(listener, backend.clone(), nbd_connections) })

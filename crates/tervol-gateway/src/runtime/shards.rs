@@ -8,7 +8,7 @@ use tervol_nbd::MemoryPool;
 use tervol_protocol::{Message, ShardIndex};
 use tervol_transport::Network;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::RuntimeConfig;
@@ -21,8 +21,6 @@ pub struct Shards {
     memory_pool: Arc<MemoryPool>,
     /// Held from the selection of a shard until it has started its attach.
     selection_lock: Mutex<()>,
-    /// Notified when a volume may have lost a writer.
-    pub(super) writer_changes: Arc<Notify>,
     _stop_senders: Vec<oneshot::Sender<Infallible>>,
 }
 
@@ -36,13 +34,7 @@ impl Shards {
             shards.push(Arc::new(SharedCore::new(core, runtime, memory_pool.clone())));
             stop_senders.push(stop_sender);
         }
-        Ok(Arc::new(Self {
-            shards,
-            memory_pool,
-            selection_lock: Mutex::default(),
-            writer_changes: Arc::default(),
-            _stop_senders: stop_senders,
-        }))
+        Ok(Arc::new(Self { shards, memory_pool, selection_lock: Mutex::default(), _stop_senders: stop_senders }))
     }
 
     /// The drivers send their messages for the controller to `control_sender`.
@@ -59,10 +51,9 @@ impl Shards {
             let mut network = network.start_gateway_shard(shard_index);
             let shard = shard.clone();
             let control_sender = control_sender.clone();
-            let writer_changes = self.writer_changes.clone();
             drivers.spawn(async move {
                 network.enable_polling(poll_duration);
-                drive_core(shard, network, control_sender, writer_changes).await;
+                drive_core(shard, network, control_sender).await;
             });
         }
         drivers
@@ -87,7 +78,7 @@ impl Shards {
         self.shards.iter().map(|shard| shard.lock_state()).collect()
     }
 
-    /// Calls `use_shard` with the shard for the export `name`.
+    /// Calls `use_shard` with the shard for the volume `name`.
     pub(super) fn select_shard<T>(&self, name: &str, use_shard: impl FnOnce(&Arc<SharedCore>) -> T) -> T {
         let _guard = self.selection_lock.lock().expect("no holder of the lock panics");
         use_shard(&self.shards[select_shard(self.shards.iter().map(|shard| shard.lock_state()), name)])

@@ -9,14 +9,14 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use minicbor::{Decode, Encode};
 use tervol_protocol::compute_checksum;
+use tervol_protocol::encoding::{decode_tagged, encode_tagged};
 
-use super::socket_peer::{can_detect_reboot, get_verified_boot_id, is_other_boot};
+use super::processes::{find_verified_boot_id, is_other_boot};
 
-/// Increment with every change of a type that is saved in a [`StateFile`], except for [`decode_trailing_field`].
-const FORMAT_VERSION: u32 = 1;
+/// The file's first byte. The kernel's boot ID and the state follow in the tagged encoding, and then the CRC32C of all that.
+const FORMAT_VERSION: u8 = 2;
 
 pub(super) struct StateFile {
     path: PathBuf,
@@ -36,7 +36,7 @@ impl StateFile {
     pub fn new(socket_path: &Path, extension: &str) -> Self {
         Self {
             path: socket_path.with_added_extension(extension),
-            is_durable: !can_detect_reboot(),
+            is_durable: find_verified_boot_id().is_none(),
             saved_bytes: Mutex::default(),
         }
     }
@@ -47,7 +47,7 @@ impl StateFile {
     }
 
     /// Returns `None` unless the file has a valid state.
-    pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
+    pub fn load_state<T: for<'b> Decode<'b, ()>>(&self) -> Option<T> {
         let read_state = || -> Result<_, Box<dyn std::error::Error>> {
             let bytes = match fs::read(&self.path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -57,23 +57,21 @@ impl StateFile {
             if compute_checksum(bytes) != u32::from_le_bytes(*checksum) {
                 return Err("its checksum is wrong".into());
             }
-            match postcard::take_from_bytes::<(u32, u64)>(bytes)? {
-                ((_, kernel_boot_id), _) if !self.is_durable && is_other_boot(kernel_boot_id) => Ok(None),
-                ((FORMAT_VERSION, _), remainder) => Ok(Some(postcard::from_bytes(remainder)?)),
-                ((version, _), _) => Err(format!("format_version={version} is not {FORMAT_VERSION}").into()),
+            let (&version, remainder) = bytes.split_first().ok_or("it has no format version")?;
+            if version != FORMAT_VERSION {
+                return Err(format!("format_version={version} is not {FORMAT_VERSION}").into());
             }
+            let (kernel_boot_id, state) = decode_tagged(remainder)?;
+            Ok((self.is_durable || !is_other_boot(kernel_boot_id)).then_some(state))
         };
         // A power loss can leave any content.
         read_state().inspect_err(|error| tracing::warn!(path = ?self.path, %error, "ignoring a state file")).ok()?
     }
 
-    /// Replaces the file atomically, unless `build_state` returns `None`. Concurrent calls save their states in the order in
-    /// which they have built them.
-    pub fn save_state<T: Serialize>(&self, build_state: impl FnOnce() -> Option<T>) -> Result<(), SaveError> {
+    /// Replaces the file atomically. Concurrent calls save their states in the order in which they have built them.
+    pub fn save_state<T: Encode<()>>(&self, build_state: impl FnOnce() -> T) -> Result<(), SaveError> {
         let mut saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
-        let Some(state) = build_state() else { return Ok(()) };
-        let mut bytes =
-            postcard::to_stdvec(&(FORMAT_VERSION, get_verified_boot_id(), state)).expect("the state is encodable");
+        let mut bytes = [vec![FORMAT_VERSION], encode_tagged(&(find_verified_boot_id(), build_state()))].concat();
         bytes.extend(compute_checksum(&bytes).to_le_bytes());
         if bytes != *saved_bytes {
             saved_bytes.clear();
@@ -81,12 +79,6 @@ impl StateFile {
             *saved_bytes = bytes;
         }
         Ok(())
-    }
-
-    /// Removes the file if the last attempt to save has failed. Returns whether the next process will find no outdated state.
-    pub fn remove_outdated_state(&self) -> bool {
-        let saved_bytes = self.saved_bytes.lock().expect("no holder of the lock panics");
-        !saved_bytes.is_empty() || fs::remove_file(&self.path).is_ok() || !self.path.is_file()
     }
 
     fn replace_file(&self, bytes: &[u8]) -> io::Result<()> {
@@ -104,15 +96,6 @@ impl StateFile {
     }
 }
 
-/// For the last field of a saved state: earlier versions omit it, and ignore its bytes.
-pub(super) fn decode_trailing_field<'de, D, T>(deserializer: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Default,
-{
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
 pub(super) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(function).await {
         Ok(result) => result,
@@ -127,26 +110,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn load_state_with_or_without_trailing_field() {
-        #[derive(Debug, PartialEq, Deserialize)]
-        struct State(u64, #[serde(deserialize_with = "decode_trailing_field")] Vec<u64>);
-        let directory = tempfile::tempdir().unwrap();
-        let file = StateFile::new(&directory.path().join("nbd.sock"), "test");
-        file.save_state(|| Some(7u64)).unwrap();
-        assert_eq!(file.load_state(), Some(State(7, Vec::new())));
-        file.save_state(|| Some((7u64, vec![8u64]))).unwrap();
-        assert_eq!((file.load_state(), file.load_state()), (Some(State(7, vec![8])), Some(7u64)));
-    }
-
-    #[test]
     fn load_only_intact_state_of_this_kernel_boot() {
         let directory = tempfile::tempdir().unwrap();
         let file = StateFile::new(&directory.path().join("nbd.sock"), "test");
         assert_eq!(file.load_state::<u64>(), None);
-        file.save_state(|| Some(7u64)).unwrap();
-        file.save_state(|| None::<u64>).unwrap();
+        file.save_state(|| 7u64).unwrap();
         assert_eq!(file.load_state(), Some(7u64));
-        let mut bytes_of_other_boot = postcard::to_stdvec(&(FORMAT_VERSION, !get_verified_boot_id(), 7u64)).unwrap();
+        let mut bytes_of_other_boot = vec![2, 0x82, 1, 7];
         bytes_of_other_boot.extend(compute_checksum(&bytes_of_other_boot).to_le_bytes());
         let durable_file = StateFile::create_durable(directory.path().join("durable"));
         fs::write(&durable_file.path, &bytes_of_other_boot).unwrap();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tervol_nbd::{ConnectionError, Export, OpenExport, await_starttls, cancel_at_hangup};
-use tervol_protocol::{GatewayId, NbdPeer};
+use tervol_protocol::GatewayId;
 use tervol_transport::{CertificateInfo, Credentials, Role, serve_tcp_connections};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -21,12 +21,12 @@ use tokio_rustls::server::TlsStream;
 use super::RuntimeError;
 use super::backend::{VolumeBackend, VolumeExport};
 use super::export_filter::ExportFilter;
+use super::tcp_liveness::wait_for_acknowledgment_timeout;
+use crate::TlsConnection;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
 /// Bounds how long a peer without credentials occupies a connection.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Keepalive probes are not sent while a reply is unacknowledged, and TCP would retransmit it for about 15 minutes.
-const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -70,8 +70,11 @@ impl TlsListener {
     pub async fn serve_connections(self, backend: Arc<VolumeBackend>, counter: ConnectionCounter) -> Infallible {
         let Some((listener, config)) = self.0 else { return std::future::pending().await };
         let acceptor = TlsAcceptor::from(Arc::new(config.credentials.build_nbd_server_config()));
+        let mut sequence = 0;
         let serve_connection = |socket, address| {
-            let connection = serve_socket(socket, acceptor.clone(), config.clone(), backend.clone(), counter.clone());
+            sequence += 1;
+            let connection =
+                serve_socket(socket, sequence, acceptor.clone(), config.clone(), backend.clone(), counter.clone());
             async move {
                 connection.await.unwrap_or_else(|error| tracing::warn!(%address, error, "closed an NBD connection"))
             }
@@ -82,19 +85,15 @@ impl TlsListener {
 
 type ConnectionResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
-fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
-    rustix::net::sockopt::set_tcp_user_timeout(socket, ACKNOWLEDGMENT_TIMEOUT.as_millis() as u32)?;
-    socket.set_nodelay(true)
-}
-
 async fn serve_socket(
     mut socket: TcpStream,
+    sequence: u64,
     acceptor: TlsAcceptor,
     config: Arc<TlsConfig>,
     backend: Arc<VolumeBackend>,
     counter: ConnectionCounter,
 ) -> ConnectionResult<()> {
-    configure_socket(&socket)?;
+    socket.set_nodelay(true)?;
     let authentication = async {
         let Some(handshake) = await_starttls(&mut socket).await? else { return ConnectionResult::Ok(None) };
         Ok(Some((handshake, acceptor.accept(socket).await?)))
@@ -106,21 +105,15 @@ async fn serve_socket(
         tracing::warn!(client = %peer.identity, "refusing all exports to a client that is not a configured nbd-client");
     }
     let _registration = patterns.map(|_| counter.register_connection());
-    // Clients run on different machines, so they exclude each other as gateways do.
-    let lock_token = GatewayId::from_name(&peer.identity.name).0;
+    let credentials_id = GatewayId::from_name(&peer.identity.name).0;
     let filter = ExportFilter::new(peer.identity.to_string(), patterns.cloned().unwrap_or_default());
-    let backend =
-        backend.bind_tls_peer(NbdPeer::Host(stream.get_ref().0.peer_addr()?.ip().to_canonical()), lock_token, filter);
+    let backend = backend.bind_tls_peer(TlsConnection { credentials_id, sequence }, filter);
+    let monitored_socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
     let serve_stream = async {
         let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
         let result = cancel_at_hangup(socket, true, handshake.negotiate_export(&mut stream, &backend)).await;
         match result.transpose()?.flatten() {
-            Some(export) if export.get_export().is_read_only() => serve_on_shard(stream, export).await,
-            Some(export) => {
-                let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
-                let _socket = backend.tls_writers.register_socket(export.get_export().client_id, socket);
-                serve_on_shard(stream, export).await
-            }
+            Some(export) => serve_on_shard(stream, export).await,
             None => Ok(stream),
         }
     };
@@ -128,14 +121,15 @@ async fn serve_socket(
         biased;
         error = config.credentials.wait_for_revocation(&peer) => {
             // Also after a revocation, the client may return with later credentials.
-            backend.mark_peer_unreachable();
+            backend.mark_connection_lost();
             return Err(error.into());
         }
         result = serve_stream => result,
+        error = wait_for_acknowledgment_timeout(monitored_socket) => Err(error.into()),
     };
     // Only NBD_CMD_DISC or a close_notify proves that the client has left. A firewall or proxy can send a reset or a FIN.
     if result.is_err() {
-        backend.mark_peer_unreachable();
+        backend.mark_connection_lost();
     }
     drop(backend);
     // The client may have closed its end already.
@@ -158,17 +152,4 @@ async fn serve_on_shard(
     let mut task = JoinSet::new();
     task.spawn_on(serve_requests, &runtime);
     task.join_next().await.expect("the set has a task").map_err(std::io::Error::from)?
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn bound_the_time_of_unacknowledged_replies() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        configure_socket(&socket).unwrap();
-        assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket), Ok(30_000));
-    }
 }

@@ -64,7 +64,7 @@ fn detach_waits_for_the_last_client_and_its_requests() {
 #[test]
 fn attachment_granted_after_its_client_left_is_detached() {
     let mut scenario = Scenario::new();
-    let client_id = scenario.gateway.attach_volume(scenario.now, "db", false);
+    let client_id = scenario.open_export("db", false);
     let _lost_replies = scenario.take_replies();
     assert!(scenario.cluster.config.attachment.is_some());
     scenario.gateway.release_client(client_id);
@@ -157,7 +157,7 @@ fn share_a_volume_only_between_equal_lock_tokens() {
 fn lock_a_volume_from_the_request_on_and_without_fencing() {
     let mut scenario = Scenario::new();
     scenario.cluster.attach_gateway("other");
-    let client_id = scenario.gateway.attach_volume(scenario.now, "db+1", true);
+    let client_id = scenario.open_export("db+1", true);
     assert_eq!(scenario.attach_volume("db", true), Err(ControlError::Locked { name: "db".into() }));
     let result = Err(AttachError::AttachedElsewhere { name: "db".into() }.into());
     assert_eq!(scenario.wait_for_event(), GuestEvent::Attached { client_id, result });
@@ -167,7 +167,7 @@ fn lock_a_volume_from_the_request_on_and_without_fencing() {
 fn keep_newest_clients_waiting_while_controller_delays_attach() {
     let mut scenario = Scenario::new();
     scenario.unreachable_nodes.push(NodeId::Controller);
-    let client_ids: Vec<_> = (0..17).map(|_| scenario.gateway.attach_volume(scenario.now, "db", false)).collect();
+    let client_ids: Vec<_> = (0..17).map(|_| scenario.open_export("db", false)).collect();
     for _ in 0..30 {
         scenario.deliver_command(ControlCommand::VolumeList { request_id: client_ids[0].0, volumes: Vec::new() });
         scenario.run_for(FAILURE_TIMEOUT);
@@ -176,30 +176,5 @@ fn keep_newest_clients_waiting_while_controller_delays_attach() {
     for (index, expected_id) in client_ids.into_iter().enumerate() {
         let GuestEvent::Attached { client_id, result } = scenario.wait_for_event() else { panic!("unexpected event") };
         assert_eq!((client_id, result.is_ok()), (expected_id, index > 0));
-    }
-}
-
-#[test]
-fn keep_absent_writer_if_attachment_ends_before_its_replacement_is_granted() {
-    for is_stopping in [false, true] {
-        let mut scenario = Scenario::new();
-        let writer = Writer { peer: NbdPeer::Process { pid: 1, start_id: 1 }, lock_token: None };
-        let build_record = |boot_id| Some(WriterRecord { writers: vec![writer], boot_id: BootId(boot_id) });
-        scenario.cluster.config.writer = build_record(6);
-        let client_id = scenario.attach_volume("db", false).unwrap();
-        scenario.gateway.release_client(client_id);
-        scenario.cluster.config.writer = build_record(7);
-
-        let client_id = scenario.gateway.attach_volume(scenario.now, "db+1", false);
-        let replies = scenario.take_replies();
-        if is_stopping {
-            scenario.gateway.abandon_clients();
-        } else {
-            scenario.deliver_command(ControlCommand::Volume(scenario.cluster.config.clone()));
-        }
-        scenario.deliver_replies(replies);
-        scenario.gateway.release_client(client_id);
-        scenario.run_for(FAILURE_TIMEOUT);
-        assert!(scenario.cluster.config.attachment.is_some(), "is_stopping={is_stopping}");
     }
 }

@@ -70,7 +70,7 @@ fn request_config_after_controller_disconnects() {
 #[test]
 fn detach_attachment_that_was_unanswered_at_reload() {
     let mut scenario = Scenario::new();
-    let client_id = scenario.gateway.attach_volume(scenario.now, "db", false);
+    let client_id = scenario.open_export("db", false);
     let _lost_replies = scenario.take_replies();
     scenario.gateway.release_client(client_id);
     let state = GatewayCore::save_state(&[&scenario.gateway], &[]);

@@ -9,4 +9,4 @@ mod random_faults;
 mod requests;
 mod runtime;
 mod scenario;
-mod unrecorded_writers;
+mod writers;

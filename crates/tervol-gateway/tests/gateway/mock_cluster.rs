@@ -47,6 +47,9 @@ impl MockCluster {
     }
 
     pub fn attach_gateway(&mut self, name: &str) {
+        if self.config.attachment.is_none_or(|holder| holder.gateway_id != GatewayId::from_name(name)) {
+            self.config.writer.processes.clear();
+        }
         self.config.revision.0 += 1;
         let generation = AttachmentGeneration(self.config.revision.0);
         self.config.attachment = Some(Attachment { gateway_id: GatewayId::from_name(name), generation });
@@ -76,7 +79,7 @@ impl MockCluster {
                 let volumes = name.is_none_or(|name| name == "db").then_some(volume).into_iter().collect();
                 return Some(ControlCommand::VolumeList { request_id, volumes });
             }
-            ControlRequest::Attach { boot_id, request_id, name, is_forced, .. } => {
+            ControlRequest::Attach { boot_id, request_id, name, is_forced, released_generation, .. } => {
                 let result = if name != "db" {
                     Err(AttachError::UnknownVolume { name })
                 } else if !is_forced
@@ -86,6 +89,9 @@ impl MockCluster {
                 } else {
                     if request_id > self.last_attach_id {
                         self.last_attach_id = request_id;
+                        if released_generation == holder.map(|holder| holder.generation) {
+                            self.config.writer.processes.clear();
+                        }
                         self.attach_gateway("gateway");
                     }
                     Ok(self.config.clone())
@@ -97,6 +103,12 @@ impl MockCluster {
             {
                 self.config.revision.0 += 1;
                 self.config.attachment = None;
+                self.config.writer.processes.clear();
+            }
+            ControlRequest::UpdateWriter { generation, update, .. }
+                if holder.is_some_and(|holder| holder.generation == generation) =>
+            {
+                self.config.revision.0 += u64::from(self.config.apply_writer_update(false, &update));
             }
             ControlRequest::GatewayReport(_) => return None,
             ControlRequest::SuspectPrimary { epoch, .. } if epoch == self.config.epoch => return None,

@@ -22,6 +22,10 @@ pub struct Scenario {
     deadline: Timestamp,
 }
 
+pub fn build_process(pid: i32) -> ProcessId {
+    ProcessId { kernel_boot_id: None, namespace_inode: 1, pid, start_ticks: Some(1), pidfd_inode: None }
+}
+
 pub fn build_write(offset: u64, length: u64, byte: u8) -> IoRequest {
     IoRequest::Write { offset, data: vec![byte; length as usize].into() }
 }
@@ -66,8 +70,13 @@ impl Scenario {
         (scenario, client_id)
     }
 
+    pub fn open_export(&mut self, name: &str, is_forced: bool) -> ClientId {
+        let peer = ClientPeer::Process(ClientProcess { id: build_process(1), parent_id: None });
+        self.gateway.open_export(self.now, ExportRequest { name: name.parse().unwrap(), peer, is_forced })
+    }
+
     pub fn attach_volume(&mut self, name: &str, is_forced: bool) -> Result<ClientId, ControlError> {
-        self.gateway.attach_volume(self.now, name, is_forced);
+        self.open_export(name, is_forced);
         match self.wait_for_event() {
             GuestEvent::Attached { client_id, result } => result.map(|_| client_id),
             event => panic!("unexpected event={event:?}"),
@@ -78,7 +87,7 @@ impl Scenario {
     pub fn attach_neighbor(&mut self, index: u64) {
         let config =
             VolumeConfig { volume_id: VolumeId(index), name: index.to_string(), ..self.cluster.config.clone() };
-        let ClientId(request_id) = self.gateway.attach_volume(self.now, &config.name, false);
+        let ClientId(request_id) = self.open_export(&config.name, false);
         self.deliver_command(ControlCommand::AttachResult { boot_id: BootId(7), request_id, result: Ok(config) });
         assert!(matches!(self.wait_for_event(), GuestEvent::Attached { result: Ok(_), .. }));
     }

@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 
@@ -31,29 +31,37 @@ pub(crate) enum Phase {
 }
 
 /// What a process needs besides the socket and the export to continue a connection.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct ConnectionState {
+    #[n(0)]
     negotiated: Negotiated,
     /// Received, but not started.
-    input: Bytes,
+    #[n(1)]
+    input: SavedBytes,
     /// Replies, or the remainder of one, that the socket has not taken.
-    output: SavedOutput,
+    #[n(2)]
+    output: SavedBytes,
 }
 
-/// Encoded as one byte string. The segments are joined only then, so one connection's copy exists at a time.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Bytes", into = "Bytes")]
-struct SavedOutput(Vec<Bytes>);
+/// Segments that are encoded as one byte string, without a copy.
+struct SavedBytes(Vec<Bytes>);
 
-impl From<Bytes> for SavedOutput {
-    fn from(output: Bytes) -> Self {
-        Self(vec![output])
+impl<C> Encode<C> for SavedBytes {
+    fn encode<W: encode::Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+        let writer = encoder.bytes_len(self.0.iter().map(|segment| segment.len() as u64).sum())?.writer_mut();
+        self.0.iter().try_for_each(|segment| writer.write_all(segment)).map_err(encode::Error::write)
     }
 }
 
-impl From<SavedOutput> for Bytes {
-    fn from(output: SavedOutput) -> Self {
-        match output.0.as_slice() {
+impl<C> Decode<'_, C> for SavedBytes {
+    fn decode(decoder: &mut Decoder, _: &mut C) -> Result<Self, decode::Error> {
+        Ok(Self(vec![Bytes::copy_from_slice(decoder.bytes()?)]))
+    }
+}
+
+impl From<SavedBytes> for Bytes {
+    fn from(saved: SavedBytes) -> Self {
+        match saved.0.as_slice() {
             [segment] => segment.clone(),
             segments => segments.concat().into(),
         }
@@ -77,7 +85,7 @@ impl<E: Export> IdleConnection<E> {
         let memory = export.get_memory();
         memory.set_read_only(state.is_read_only());
         let output = memory.reserve_existing_data(state.output.into());
-        let export = OpenExport { export, negotiated: state.negotiated, input: state.input.into() };
+        let export = OpenExport { export, negotiated: state.negotiated, input: Bytes::from(state.input).into() };
         let mut connection = Self::new(socket, export)?;
         connection.transmission.replies.push_encoded_replies(output);
         Ok(connection)
@@ -94,16 +102,6 @@ impl<E: Export> IdleConnection<E> {
         self.transmission.stream.as_fd()
     }
 
-    /// Returns the client's credentials, unless the connection is read-only.
-    pub fn find_writer(&self) -> Option<tokio::net::unix::UCred> {
-        let Transmission { stream, parser, .. } = &self.transmission;
-        (!parser.get_negotiated().is_read_only).then(|| stream.get_peer_credentials())
-    }
-
-    pub fn get_peer_credentials(&self) -> tokio::net::unix::UCred {
-        self.transmission.stream.get_peer_credentials()
-    }
-
     pub fn get_export(&self) -> &E {
         &self.transmission.export
     }
@@ -112,8 +110,8 @@ impl<E: Export> IdleConnection<E> {
         let Transmission { parser, replies, .. } = &self.transmission;
         ConnectionState {
             negotiated: parser.get_negotiated().clone(),
-            input: parser.copy_input(),
-            output: SavedOutput(replies.copy_output()),
+            input: SavedBytes(vec![parser.copy_input()]),
+            output: SavedBytes(replies.copy_output()),
         }
     }
 

@@ -51,10 +51,10 @@ async fn continue_connection_from_saved_state() {
         server.suspend_connections(PAUSE_DURATION).await;
         let mut connections = Vec::new();
         for connection in server.get_idle_connections() {
-            let state = postcard::to_stdvec(&connection.save_state()).unwrap();
+            let state = minicbor::to_vec(connection.save_state()).unwrap();
             let socket: OwnedFd = connection.get_socket().try_clone_to_owned().unwrap();
             let export = backend.open_export("db").await.unwrap();
-            connections.push(IdleConnection::restore(socket, export, postcard::from_bytes(&state).unwrap()).unwrap());
+            connections.push(IdleConnection::restore(socket, export, minicbor::decode(&state).unwrap()).unwrap());
             restored_count += 1;
         }
         let socket = server.get_listener().get_socket().try_clone_to_owned().unwrap();

@@ -39,11 +39,6 @@ impl SizeQueries {
         confirmed_probe_sequence: u64,
     ) {
         while let Some(query) = self.0.pop_front_if(|query| query.probe_sequence <= confirmed_probe_sequence) {
-            // The source of a handoff admits a client after this reply, and may be cut off from the controllers.
-            if local.config.standby_writer.is_some() {
-                let reply = GuestReplyBody::Redirect(Box::new(local.config.clone()));
-                stream::send_reply(context, query.gateway, local.config.volume_id, query.stream_id, reply);
-            }
             // Without a reply, the gateway repeats its query and asks the controllers, which decide on a pending resize.
             if let Some(size_bytes) = committed_size_bytes {
                 let reply = GuestReplyBody::Size { query_id: query.query_id, size_bytes };

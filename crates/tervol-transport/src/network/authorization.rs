@@ -4,7 +4,7 @@ use tervol_protocol::{ControlRequest, Message, NodeId, ServerId};
 
 pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
     use ControlRequest::{
-        Attach, Detach, GetVolume, ListSnapshots, ListVolumes, RecordWriter, Register, SuspectPrimary, TakeOver,
+        Attach, Detach, GetVolume, ListSnapshots, ListVolumes, Register, SuspectPrimary, TakeOver, UpdateWriter,
     };
     match (source, message) {
         (_, Message::Ping) | (NodeId::Server(_) | NodeId::Gateway(_) | NodeId::Controller, Message::Pong) => true,
@@ -21,7 +21,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
                     | Attach { .. }
                     | Detach { .. }
                     | TakeOver { .. }
-                    | RecordWriter { .. }
+                    | UpdateWriter { .. }
                     | ControlRequest::GatewayReport(_)
                     | ControlRequest::Release(_)
                     | GetVolume { .. }
@@ -38,7 +38,7 @@ pub(crate) fn is_authorized(source: NodeId, message: &Message) -> bool {
                     | Attach { .. }
                     | Detach { .. }
                     | TakeOver { .. }
-                    | RecordWriter { .. }
+                    | UpdateWriter { .. }
                     | ControlRequest::GatewayReport(_)
                     | ControlRequest::Release(_)
             ),

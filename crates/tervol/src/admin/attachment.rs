@@ -1,14 +1,15 @@
 //! `tervol volume attach`, `detach`, `handoff` and `multi-writer`
 
-use anyhow::Result;
-use tervol_controller::api::VolumeStatus;
+use anyhow::{Context, Result};
+use tervol_controller::api::{AttachRequest, TokenStatus, VolumeStatus};
 
 use super::Client;
+use super::uri::UriFormat;
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum AttachmentCommand {
-    /// Reserve a volume for one gateway, also while no client is connected, and lift its fence
+    /// Reserve a volume for one gateway, and print a URI with a new token. Every earlier token is then refused
     Attach {
         name: String,
         /// [default: the first gateway of the client configuration]
@@ -17,8 +18,13 @@ pub enum AttachmentCommand {
         /// Take the volume from another gateway, whose requests then fail
         #[arg(long)]
         force: bool,
+        /// Let only the token write. Without it, a local process may use the plain name instead, so the gateway's fence is lifted
+        #[arg(long)]
+        token_only: bool,
+        #[command(flatten)]
+        format: UriFormat,
     },
-    /// End a volume's reservation and any handoff
+    /// End a volume's reservation, its token and any handoff
     Detach {
         name: String,
         /// Also fence a gateway that has clients or is gone
@@ -29,11 +35,16 @@ pub enum AttachmentCommand {
     Handoff {
         name: String,
         /// The gateway of the destination host
-        #[arg(long, value_name = "GATEWAY", required_unless_present = "cancel")]
+        #[arg(long, value_name = "GATEWAY", required_unless_present_any = ["cancel", "complete"])]
         to: Option<String>,
         /// Fence the destination after a failed migration. Fails if it has already taken over
-        #[arg(long, conflicts_with = "to")]
+        #[arg(long, conflicts_with_all = ["to", "tls", "qemu", "json"])]
         cancel: bool,
+        /// Give the volume to the destination after a successful migration, even if it has not written yet
+        #[arg(long, conflicts_with_all = ["to", "cancel", "tls", "qemu", "json"])]
+        complete: bool,
+        #[command(flatten)]
+        format: UriFormat,
     },
     /// Set whether several processes on one gateway may write to a volume at once
     MultiWriter {
@@ -49,10 +60,13 @@ impl AttachmentCommand {
     pub async fn run_command(self, client: &Client) -> Result<()> {
         let api = &client.api;
         match self {
-            Self::Attach { name, gateway, force } => {
+            Self::Attach { name, gateway, force, token_only, format } => {
                 let gateway = gateway.map_or_else(|| client.get_default_gateway().map(str::to_owned), Ok)?;
-                api.attach_volume(&name, &gateway, force).await?;
-                print_line(format_args!("Attached {name} to {gateway}{}", format_uri_suffix(client, &name, &gateway)))
+                format.check_gateway(client, &gateway)?;
+                let request = AttachRequest { gateway: gateway.clone(), is_forced: force, is_token_only: token_only };
+                let export_name = get_export_name(api.attach_volume(&name, &request).await?.token)?;
+                eprintln!("Attached {name} to {gateway}");
+                format.print_uri_or_name(client, &export_name, &gateway)
             }
             Self::Detach { name, force } => {
                 let volume = api.detach_volume(&name, force).await?;
@@ -62,10 +76,15 @@ impl AttachmentCommand {
                 api.set_multi_writer(&name, is_enabled).await?;
                 print_line(format_args!("{name} admits {}", if is_enabled { "several writers" } else { "one writer" }))
             }
-            Self::Handoff { name, to: Some(gateway), .. } => {
-                api.start_handoff(&name, &gateway).await?;
-                let suffix = format_uri_suffix(client, &name, &gateway);
-                print_line(format_args!("{gateway} may open {name}, and takes it over with its first write{suffix}"))
+            Self::Handoff { name, to: Some(gateway), format, .. } => {
+                format.check_gateway(client, &gateway)?;
+                let export_name = get_export_name(api.start_handoff(&name, &gateway).await?.handoff_token)?;
+                eprintln!("{gateway} may open {name}, and takes it over with its first write");
+                format.print_uri_or_name(client, &export_name, &gateway)
+            }
+            Self::Handoff { name, complete: true, .. } => {
+                api.complete_handoff(&name).await?;
+                print_line(format_args!("Completed the handoff of {name}; the source can no longer write"))
             }
             Self::Handoff { name, to: None, .. } => {
                 api.cancel_handoff(&name).await?;
@@ -84,7 +103,6 @@ pub fn format_fence_suffix(volume: &VolumeStatus) -> String {
     volume.fenced_gateways.iter().map(format_line).collect()
 }
 
-/// Only the socket of a gateway on this machine is known.
-fn format_uri_suffix(client: &Client, name: &str, gateway: &str) -> String {
-    client.format_volume_uri(name, Some(gateway)).map(|uri| format!(": {uri}")).unwrap_or_default()
+fn get_export_name(token: Option<TokenStatus>) -> Result<String> {
+    Ok(token.context("another command has already ended the new token")?.export_name)
 }

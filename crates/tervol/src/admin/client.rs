@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tervol_controller::api::VolumeIdentity;
 use tervol_controller::client::ApiClient;
-use tervol_gateway::format_pinned_name;
-use tervol_protocol::format_snapshot_name;
+use tervol_protocol::{ClusterId, ExportIds, ExportMode, ExportName};
 use tervol_transport::{Credentials, RevocationStore};
 
 use super::TlsGateway;
@@ -79,9 +79,12 @@ impl Client {
     }
 
     pub async fn pin_snapshot_name(&self, volume: &str, snapshot: &str, snapshot_id: Option<u64>) -> Result<String> {
-        let identity = self.api.get_volume_identity(volume, None).await?;
-        let name = format_snapshot_name(volume, snapshot);
-        Ok(format_pinned_name(&name, &identity.cluster_id, identity.volume_id, snapshot_id))
+        self.add_export_ids(ExportName::new(volume, ExportMode::Snapshot(snapshot.to_owned())), snapshot_id).await
+    }
+
+    pub async fn add_export_ids(&self, name: ExportName, instance_id: Option<u64>) -> Result<String> {
+        let identity = self.api.get_volume_identity(&name.volume, None).await?;
+        Ok(name.with_ids(build_export_ids(&identity, instance_id)?).to_string())
     }
 
     pub fn get_socket_path(&self, gateway: Option<&str>) -> Result<&Path> {
@@ -91,4 +94,10 @@ impl Client {
         });
         Ok(socket_path?)
     }
+}
+
+pub fn build_export_ids(identity: &VolumeIdentity, instance_id: Option<u64>) -> Result<ExportIds> {
+    let cluster_id = &identity.cluster_id;
+    let cluster_id = cluster_id.parse().with_context(|| format!("cluster_id={cluster_id:?} is not a 64-bit number"))?;
+    Ok(ExportIds { cluster_id: ClusterId(cluster_id), volume_id: identity.volume_id, instance_id })
 }

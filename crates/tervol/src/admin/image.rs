@@ -16,8 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use tervol_gateway::{READ_ONLY_SUFFIX, format_pinned_name};
-use tervol_protocol::{BLOCK_BYTES, SNAPSHOT_SEPARATOR};
+use tervol_protocol::{BLOCK_BYTES, ExportMode, ExportName, SNAPSHOT_SEPARATOR};
 
 use self::import::Import;
 use self::lock::VolumeLock;
@@ -100,9 +99,7 @@ impl ExportCommand {
         );
         let file = open_output(&self.output)?;
         let (uri, lock) = if self.allow_attached {
-            let identity = client.api.get_volume_identity(name, None).await?;
-            let read_only_name = format!("{name}{READ_ONLY_SUFFIX}");
-            let pinned_name = format_pinned_name(&read_only_name, &identity.cluster_id, identity.volume_id, None);
+            let pinned_name = client.add_export_ids(ExportName::new(name, ExportMode::ReadOnly), None).await?;
             (client.format_volume_uri(&pinned_name, gateway)?, None)
         } else {
             let lock = VolumeLock::acquire(client, name, gateway, None).await?;

@@ -147,6 +147,8 @@ pub fn format_volume(volume: &VolumeStatus) -> String {
     lines.extend((!volume.children.is_empty()).then(|| format!("Children:\t{}", volume.children.join(", "))));
     let writer = volume.attachment.as_ref().and_then(|attachment| attachment.writer.as_ref());
     lines.extend(writer.map(|writer| format!("Writer:\t{writer}")));
+    let required_token = volume.token.as_ref().filter(|token| token.is_required);
+    lines.extend(required_token.map(|token| format!("Required token:\t{}", token.export_name)));
     lines.extend(volume.is_protected.then(|| "Protected:\tyes".into()));
     lines.extend(volume.is_multi_writer.then(|| "Multi-writer:\ton".into()));
     lines.extend(volume.fenced_gateways.iter().map(|gateway| format!("Fenced:\t{gateway}")));

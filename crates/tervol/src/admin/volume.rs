@@ -66,6 +66,9 @@ pub enum VolumeCommand {
     /// Print the NBD URI; connecting to it attaches the volume
     Uri {
         name: String,
+        /// Include the token of the last `volume attach` or `volume handoff`. Every client with that URI may write
+        #[arg(long)]
+        with_token: bool,
         #[command(flatten)]
         arguments: super::uri::UriArguments,
     },
@@ -141,12 +144,12 @@ impl VolumeCommand {
                 api.set_protection(&name, false).await?;
                 print_line(format_args!("{name} is not protected"))
             }
-            Self::Uri { ref name, arguments }
+            Self::Uri { ref name, with_token: false, arguments }
                 if let Some((volume, snapshot)) = name.split_once(tervol_protocol::SNAPSHOT_SEPARATOR) =>
             {
                 arguments.print_snapshot_uri(client, volume, snapshot).await
             }
-            Self::Uri { name, arguments } => arguments.print_uri(client, &api.get_volume(&name).await?.name),
+            Self::Uri { name, with_token, arguments } => arguments.print_volume_uri(client, &name, with_token).await,
             Self::Show { name, format } => format.print_value(&api.get_volume(&name).await?, format_volume),
             Self::SetPrimary { name, server } => {
                 let spinner = create_spinner(format!("Handing {name} over to {server}"));

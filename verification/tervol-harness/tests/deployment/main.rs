@@ -23,6 +23,7 @@ mod snapshot_issues;
 mod stored_data;
 mod stored_revocations;
 mod support;
+mod tokens;
 mod transfers;
 mod unreachable_controllers;
 mod versions;

@@ -24,6 +24,21 @@ fn run_tool(cluster: &LocalCluster, line: &str) -> Result<String> {
     run_command(command.args(words).current_dir(cluster.get_scratch_directory()))
 }
 
+#[track_caller]
+fn assert_read_only(cluster: &LocalCluster, uri: &str) {
+    assert_error(run_tool(cluster, &format!("qemu-io -f raw {uri} -c flush")), "Permission denied");
+}
+
+/// Returns a read-only `qemu-io` that has opened the plain name over TLS.
+fn start_reader(cluster: &LocalCluster) -> Result<ChildGuard> {
+    let mut command = cluster.get_network().create_command("qemu-io");
+    command.arg("-r").args(build_tls_arguments(cluster, "db")?.split(' '));
+    let mut reader = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+    // The first prompt follows the handshake.
+    reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
+    Ok(reader)
+}
+
 #[test]
 fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
     let cluster = start_cluster()?;
@@ -31,13 +46,13 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
     let mut expected = vec![0; 32 * MIB as usize];
     StdRng::seed_from_u64(1).fill_bytes(&mut expected);
     fs::write(cluster.get_scratch_directory().join("in.raw"), &expected)?;
-    let uri = run_line(&cluster, "volume uri db --tls")?;
+    let uri = run_line(&cluster, "volume attach db --tls")?;
     assert!(run_tool(&cluster, &format!("nbdinfo {uri}"))?.contains("with TLS"));
     run_tool(&cluster, &format!("nbdcopy in.raw {uri}"))?;
     assert!(volume.connect()?.read_at(0, 32 << 20)? == expected);
     for options in ["--tls --qemu", "--qemu"] {
         // One large read fills the socket, so its reply ends in the buffer of the TLS layer.
-        let arguments = run_line(&cluster, &format!("volume uri db {options}"))?;
+        let arguments = run_line(&cluster, &format!("volume uri db --with-token {options}"))?;
         let mut command = cluster.get_network().create_command("qemu-io");
         run_command(command.args(arguments.split(' ')).args(["-c", "read 0 32M", "-c", "write -P 7 513 1000"]))?;
         expected[513..1513].fill(7);
@@ -45,7 +60,8 @@ fn transfer_data_with_libnbd_and_qemu() -> Result<()> {
         assert!(fs::read(cluster.get_scratch_directory().join("out.raw"))? == expected);
     }
     run_line(&cluster, "snapshot create db first")?;
-    volume.connect()?.write_at(8192, b"change")?;
+    tervol_nbd::client::NbdClient::connect(&run_line(&cluster, "volume uri db --with-token")?)?
+        .write_at(8192, b"change")?;
     run_line(&cluster, "snapshot create db second")?;
     let uri = run_line(&cluster, "snapshot uri db second --tls")?;
     let totals = run_tool(&cluster, &format!("nbdinfo --map=qemu:dirty-bitmap:first --totals {uri}"))?;
@@ -136,14 +152,12 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
         wait_for_log(&cluster, "gateway-1", expected)?;
     }
 
+    let token: serde_json::Value = serde_json::from_str(&run_line(&cluster, "volume attach web-1 --json")?)?;
+    let uri = format_uri("web", token["export_name"].as_str().context("the output has no export_name")?);
     // nbdcopy keeps its connection while it waits for input.
     let mut command = cluster.get_network().create_command("nbdcopy");
-    let mut copy = ChildGuard::spawn(command.args(["-", &format_uri("web", "web-1")]).stdin(Stdio::piped()))?;
-    wait_until(TIMEOUT, || {
-        let events: Vec<serde_json::Value> =
-            serde_json::from_str(&run_line(&cluster, "events --volume web-1 --json")?)?;
-        events.last().filter(|event| event["kind"] == "attached").map(drop).context("web-1 is not attached")
-    })?;
+    let mut copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;
+    wait_for_recorded_writer(&cluster, "web-1")?;
     run_line(&cluster, "credentials revoke web --role nbd-client --force")?;
     wait_for_log(&cluster, "gateway-1", "are revoked")?;
     copy.stdin.take().context("no stdin")?.write_all(&[1; 4096])?;
@@ -166,13 +180,9 @@ fn refuse_credentials_on_nbd_port() -> Result<()> {
 #[test]
 fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
     let cluster = start_cluster()?;
-    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
-    cluster.restart_node("gateway-1")?;
-    issue_credentials(&cluster, "other", Role::NbdClient)?;
-    run_line(&cluster, "credentials export other.pem --output-directory other")?;
     let volume = cluster.create_volume("db", MIB)?;
-    let uri = run_line(&cluster, "volume uri db --tls")?;
-    let copy_volume = |uri: &str| run_tool(&cluster, &format!("nbdcopy {uri} null:"));
+    let uri = run_line(&cluster, "volume attach db --tls")?;
+    let copy_volume = || run_tool(&cluster, &format!("nbdcopy {} null:", run_line(&cluster, "volume uri db --tls")?));
     // nbdcopy keeps its connection while it waits for input.
     let start_copy = || -> Result<ChildGuard> {
         let mut command = cluster.get_network().create_command("nbdcopy");
@@ -186,9 +196,8 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
     };
 
     let copy = start_copy()?;
-    copy_volume(&uri)?;
-    assert_error(copy_volume(&uri.replace("credentials/nbd-client", "credentials/other")), "policy");
-    assert_error(volume.connect().map(drop), "locked");
+    copy_volume()?;
+    assert_read_only(&cluster, &volume.uri);
     cluster.signal_node("gateway-1", Signal::USR2)?;
     wait_for_log(&cluster, "gateway-1", "or set reload_closes_tls = true")?;
     assert!(finish_copy(copy)?);
@@ -198,17 +207,8 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
     cluster.signal_node("gateway-1", Signal::USR2)?;
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
     assert!(!finish_copy(copy)?);
-    assert_error(volume.connect().map(drop), "may reconnect");
-    wait_until(TIMEOUT, || copy_volume(&uri))?;
-    // Only a write shows that the writer has returned.
-    wait_until(TIMEOUT, || {
-        let result = format!("{:?}", volume.connect().map(drop));
-        result.contains("may reconnect").then_some(()).with_context(|| format!("the connection has result={result}"))
-    })?;
-    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
-    run_command(
-        cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 4k 4k"]),
-    )?;
+    assert_read_only(&cluster, &volume.uri);
+    wait_until(TIMEOUT, copy_volume)?;
     wait_until_detached(&cluster, "db")?;
     assert_eq!(volume.connect()?.read_at(0, 4096)?, [1; 4096].as_slice());
     cluster.close();
@@ -216,13 +216,43 @@ fn protect_connected_client_from_other_writers_and_from_reload() -> Result<()> {
 }
 
 #[test]
-fn refuse_second_writing_connection_of_one_host_on_multi_writer_volume() -> Result<()> {
+fn fail_earlier_connection_with_same_token_and_credentials() -> Result<()> {
     let cluster = start_cluster()?;
-    cluster.create_volume("db", MIB)?;
-    run_line(&cluster, "volume multi-writer db on")?;
-    let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
-    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
-    assert_error(run_tool(&cluster, &format!("qemu-io {arguments} -c flush")), "Permission denied");
+    let volume = cluster.create_volume("db", MIB)?;
+    for setting in ["off", "on"] {
+        run_line(&cluster, &format!("volume multi-writer db {setting}"))?;
+        let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
+        let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
+        run_tool(&cluster, &format!("qemu-io {arguments} -c flush"))?;
+        qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
+        assert!(!qemu.wait()?.success(), "setting={setting}");
+        assert_eq!(volume.connect()?.read_at(0, 1)?, [0].as_slice());
+    }
+    cluster.close();
+    Ok(())
+}
+
+#[test]
+fn keep_connection_of_client_that_pauses_during_large_reply() -> Result<()> {
+    const SCRIPT: &str = "import os, time; h.set_uri_allow_local_file(True); h.connect_uri(os.environ['URI']); \
+        h.aio_pread(nbd.Buffer(16 << 20), 0); print(flush=True); time.sleep(40); assert h.pread(1, 0) == b'\\x07'";
+    let cluster = start_with_gateways(2)?;
+    cluster.create_volume("db", 16 * MIB)?.connect()?.write_at(0, &vec![7; 16 << 20])?;
+    run_line(&cluster, "snapshot create db first")?;
+    let start_client = |gateway: &str| -> Result<ChildGuard> {
+        let uri = run_line(&cluster, &format!("snapshot uri db first --tls --gateway {gateway}"))?;
+        let mut command = cluster.get_network().create_command("/usr/bin/python3");
+        let mut client =
+            ChildGuard::spawn(command.args(["-m", "nbd", "-c", SCRIPT]).env("URI", uri).stdout(Stdio::piped()))?;
+        client.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
+        Ok(client)
+    };
+    let (mut live_client, _unreachable_client) = (start_client("gateway-1")?, start_client("gateway-2")?);
+    // Until then the window may still be open, which would test a retransmission instead of its probes.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.get_network().drop_packets(&[cluster.get_node("gateway-2")?.ip], &[Ipv4Addr::LOCALHOST], 0)?;
+    wait_for_log(&cluster, "gateway-2", "the client acknowledged nothing")?;
+    assert!(live_client.wait()?.success());
     cluster.close();
     Ok(())
 }
@@ -239,7 +269,7 @@ fn keep_volume_for_writer_after_connection_reset() -> Result<()> {
     run_command(cluster.get_network().create_command("nft").arg(rules))?;
     qemu.stdin.as_mut().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
     wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
-    assert_error(volume.connect().map(drop), "may reconnect");
+    assert_read_only(&cluster, &volume.uri);
     cluster.close();
     Ok(())
 }
@@ -248,9 +278,10 @@ fn keep_volume_for_writer_after_connection_reset() -> Result<()> {
 fn release_volume_of_killed_reader_over_tls() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
-    drop(start_qemu_writer(&cluster, "--tls --qemu")?);
+    drop(start_reader(&cluster)?);
     wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
-    tervol_harness::known_issue::expect_known_failure("is locked", || volume.connect().map(drop))?;
+    wait_until_detached(&cluster, "db")?;
+    volume.connect()?.write_at(0, &[1])?;
     cluster.close();
     Ok(())
 }
@@ -263,7 +294,7 @@ fn keep_volume_for_unreachable_writer_until_it_reconnects() -> Result<()> {
     let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
     cluster.get_network().drop_packets(&[cluster.get_node("gateway-1")?.ip], &[Ipv4Addr::LOCALHOST], 0)?;
     wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
-    assert_error(volume.connect().map(drop), "locked");
+    assert_read_only(&cluster, &volume.uri);
     assert_error(run_line(&cluster, "snapshot rollback db first"), "attached");
 
     cluster.get_network().heal_partitions()?;
@@ -279,12 +310,8 @@ fn keep_volume_for_unreachable_writer_until_it_reconnects() -> Result<()> {
 fn refuse_writer_over_tls_until_controllers_have_recorded_it() -> Result<()> {
     let cluster = start_cluster()?;
     cluster.create_volume("db", MIB)?;
-    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
-    let mut command = cluster.get_network().create_command("qemu-io");
-    command.arg("-r").args(arguments.replace("export=db", "export=db+read-only").split(' '));
-    let mut reader = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
-    // The first prompt follows the handshake.
-    reader.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
+    let arguments = run_line(&cluster, "volume attach db --tls --qemu")?;
+    let _reader = start_reader(&cluster)?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
     let open_writer = || run_tool(&cluster, &format!("qemu-io {arguments} -c flush"));
     assert_error(open_writer(), "no controller answered");
@@ -335,7 +362,7 @@ fn keep_volume_for_writer_with_revoked_credentials() -> Result<()> {
     let _qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
     run_line(&cluster, "credentials revoke nbd-client --role nbd-client --force")?;
     wait_for_log(&cluster, "gateway-1", "closed an NBD connection")?;
-    assert_error(volume.connect().map(drop), "may reconnect");
+    assert_read_only(&cluster, &volume.uri);
     cluster.close();
     Ok(())
 }
@@ -361,14 +388,9 @@ fn admit_second_tls_client_beside_throttled_writer_with_queued_input() -> Result
     run_line(&cluster, "volume limits db --max-rate 1MB")?;
     let mut writer = start_qemu_writer(&cluster, "--tls --qemu")?;
     writer.stdin.take().context("no stdin")?.write_all(&b"aio_write 0 32M\n".repeat(5))?;
-    // A reply to the first write during the second handshake would show that the writer is alive.
+    // By then the gateway has stopped reading the writer's socket.
     std::thread::sleep(Duration::from_secs(3));
-    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
-    let mut command = cluster.get_network().create_command("qemu-io");
-    command.args(arguments.split(' ')).args(["-r", "-c", "length"]);
-    tervol_harness::known_issue::expect_known_failure("may not be the writer's", || {
-        tervol_harness::process::run_command(&mut command).map(drop)
-    })?;
+    start_reader(&cluster)?;
     cluster.close();
     Ok(())
 }

@@ -165,6 +165,8 @@ fn serve_only_granted_gateway_at_server() -> Result<()> {
         is_forced: true,
         instance: Default::default(),
         lock_token: None,
+        token: None,
+        released_generation: None,
     };
     let reply = open_connection(&find_leader(&cluster)?, Role::Controller)?
         .exchange_message(&Message::ControlRequest(request.into()))?;

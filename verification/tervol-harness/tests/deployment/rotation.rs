@@ -107,7 +107,7 @@ fn rotate_credentials_and_authority_under_load() -> Result<()> {
 /// Returns an `nbdcopy` that has connected before the rotation.
 fn rotate_authority_with_nbd_connection(cluster: &LocalCluster) -> Result<ChildGuard> {
     cluster.create_volume("db", MIB)?;
-    let uri = run_line(cluster, "volume uri db --tls")?;
+    let uri = run_line(cluster, "volume attach db --tls")?;
     // nbdcopy keeps its connection while it waits for input.
     let mut command = cluster.get_network().create_command("nbdcopy");
     let copy = ChildGuard::spawn(command.args(["-", &uri]).stdin(Stdio::piped()))?;

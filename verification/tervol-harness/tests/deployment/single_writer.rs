@@ -21,9 +21,10 @@ fn write_block(uri: &str) -> Result<()> {
 }
 
 /// The lock is refused for another cause while the volume has a connection.
-fn wait_for_absent_writer(uri: &str) -> Result<()> {
+fn wait_for_disconnected_writer(uri: &str) -> Result<()> {
     wait_until(TIMEOUT, || {
-        let result = format!("{:?}", NbdClient::connect(&uri.replace("/db?", "/db+5?")).map(drop));
+        let arguments = ["-f", "raw", &uri.replace("/db?", "/db+5?"), "-c", "flush"];
+        let result = format!("{:?}", run_command(Command::new("qemu-io").args(arguments)));
         result.contains("may reconnect").then_some(()).with_context(|| format!("the lock has result={result}"))
     })
 }
@@ -75,9 +76,9 @@ fn keep_volume_for_writer_whose_stalled_connection_was_closed() -> Result<()> {
     }
     wait_for_log(&cluster, "gateway-1", "no byte of a write's payload")?;
     drop(readers);
-    wait_for_absent_writer(&uri)?;
+    wait_for_disconnected_writer(&uri)?;
     write_block(&uri)?;
-    wait_until_detached(&cluster, "db")?;
+    wait_for_disconnected_writer(&uri)?;
     cluster.close();
     Ok(())
 }
@@ -110,7 +111,7 @@ fn keep_multi_writer_volume_for_each_writer_across_restart() -> Result<()> {
     cluster.kill_node("gateway-1")?;
     drop(qemu);
     cluster.start_node("gateway-1")?;
-    wait_for_absent_writer(&volume.uri)?;
+    wait_for_disconnected_writer(&volume.uri)?;
     cluster.close();
     Ok(())
 }
@@ -147,40 +148,33 @@ fn let_one_process_write() -> Result<()> {
 #[test]
 fn keep_write_access_for_writer_across_gateway_restarts() -> Result<()> {
     let cluster = start_cluster()?;
-    cluster.set_config_value("gateway-1", "tls_clients", toml::toml! { nbd-client = ["*"] other = ["*"] })?;
-    issue_credentials(&cluster, "other", tervol_transport::Role::NbdClient)?;
-    run_line(&cluster, "credentials export other.pem --output-directory other")?;
     let restart_gateway = || {
         cluster.restart_node("gateway-1")?;
         wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect((cluster.get_node("gateway-1")?.ip, NBD_PORT))?))
     };
-    restart_gateway()?;
     let volume = cluster.create_volume("db", MIB)?;
-    let tls_client = run_line(&cluster, "volume uri db --tls --qemu")?;
-    let other_tls_client = tls_client.replace("credentials/nbd-client", "credentials/other");
-    let clients = [run_line(&cluster, "volume uri db --qemu")?, other_tls_client, tls_client];
-    let assert_no_other_writer = |clients: &[String]| -> Result<()> {
-        for arguments in clients {
+    let clients = [run_line(&cluster, "volume uri db --qemu")?, build_tls_arguments(&cluster, "db")?];
+    let assert_no_other_writer = || -> Result<()> {
+        for arguments in &clients {
             let mut command = cluster.get_network().create_command("qemu-io");
             let result = run_command(command.args(arguments.split(' ')).args(["-c", "write -P 9 4k 4k"]));
-            let message = format!("{:#}", result.expect_err("a second process has written"));
-            assert!(message.contains("locked") || message.contains("Permission denied"), "{message}");
+            assert_error(result, "Permission denied");
         }
-        assert_error(run_line(&cluster, "volume detach db"), "a gateway holds");
+        assert_error(run_line(&cluster, "volume delete db"), "is attached");
         Ok(())
     };
-    // While the writer over TLS is disconnected, a client with its name and address cannot be told from it.
-    for (options, distinguishable_clients) in [("--qemu", &clients[..]), ("--tls --qemu", &clients[..2])] {
+    for options in ["--qemu", "--tls --qemu"] {
         let mut qemu = start_qemu_writer(&cluster, options)?;
-        assert_no_other_writer(&clients)?;
+        assert_no_other_writer()?;
         for _ in 0..2 {
             restart_gateway()?;
-            assert_no_other_writer(distinguishable_clients)?;
+            assert_no_other_writer()?;
         }
         qemu.stdin.take().context("no stdin")?.write_all(b"write -P 7 0 4k\n")?;
         assert!(qemu.wait()?.success());
         wait_until_detached(&cluster, "db")?;
     }
+    run_line(&cluster, "volume detach db")?;
 
     // A process that has exited cannot reconnect.
     let qemu = start_qemu_writer(&cluster, "--qemu")?;
@@ -267,6 +261,27 @@ fn release_only_the_volumes_of_exited_writers_after_a_restart() -> Result<()> {
     cluster.start_node("gateway-1")?;
     wait_for_row("gateway-1 online 0 - running")?;
     write_block(&uri)?;
+    cluster.close();
+    Ok(())
+}
+
+/// The daemon has not executed a program since its fork, so the gateway compares its command line with that of its parent.
+#[test]
+fn admit_daemonized_qemu_with_argument_that_is_not_utf8() -> Result<()> {
+    use std::os::unix::ffi::OsStrExt;
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let pid_path = cluster.get_scratch_directory().join("qemu.pid");
+    let mut command = Command::new("qemu-system-x86_64");
+    command.args(["-machine", "none", "-display", "none", "-daemonize", "-pidfile"]).arg(&pid_path);
+    command
+        .args(["-drive", &format!("file={uri},format=raw,if=none"), "-name"])
+        .arg(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    run_command(&mut command)?;
+    let pid: i32 = fs::read_to_string(pid_path)?.trim().parse()?;
+    let volume = show_volume(&cluster, "db");
+    rustix::process::kill_process(rustix::process::Pid::from_raw(pid).context("the PID is 0")?, Signal::KILL)?;
+    assert!(volume?["attachment"]["writer"].to_string().contains(&format!("process {pid}")));
     cluster.close();
     Ok(())
 }

@@ -108,9 +108,17 @@ pub fn wait_for_recorded_writer(cluster: &LocalCluster, name: &str) -> Result<()
     })
 }
 
-/// Returns a `qemu-io` that has opened the volume `db`, reconnects by itself, and waits for commands.
+/// Returns the arguments with which `qemu-io` opens `export_name` over TLS.
+pub fn build_tls_arguments(cluster: &LocalCluster, export_name: &str) -> Result<String> {
+    let arguments = run_line(cluster, "volume uri db --tls --qemu")?;
+    let (prefix, remainder) = arguments.split_once("export=").context("the options have no export")?;
+    Ok(format!("{prefix}export={export_name}{}", remainder.trim_start_matches(|character| character != ',')))
+}
+
+/// Returns a `qemu-io` that has opened the volume `db`, reconnects by itself, and waits for commands. Over TLS, it has a new token.
 pub fn start_qemu_writer(cluster: &LocalCluster, uri_options: &str) -> Result<ChildGuard> {
-    let mut arguments = run_line(cluster, &format!("volume uri db {uri_options}"))?;
+    let command = if uri_options.contains("--tls") { "attach" } else { "uri" };
+    let mut arguments = run_line(cluster, &format!("volume {command} db {uri_options}"))?;
     // A URI has no parameter for reconnecting.
     if let Some((_, path)) = arguments.split_once("?socket=") {
         arguments = format!("--image-opts driver=raw,file.driver=nbd,file.export=db,file.path={path}");

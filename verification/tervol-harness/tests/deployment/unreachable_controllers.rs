@@ -109,24 +109,6 @@ fn refuse_restored_controllers_that_lack_a_grant_removal() -> Result<()> {
 }
 
 #[test]
-fn keep_write_access_for_unrecorded_writer_after_gateway_crash() -> Result<()> {
-    let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
-    // The reader holds the attachment, so the writer needs no controller.
-    let mut reader = NbdClient::connect(&volume.uri.replace("/db?", "/db+read-only?"))?;
-    reader.read_at(0, 4096)?;
-    cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
-    let mut writer = volume.connect()?;
-    writer.write_at(0, &[1; 4096])?;
-    cluster.kill_node("gateway-1")?;
-    cluster.start_all_nodes()?;
-    let result = run_command(Command::new("qemu-io").args(["-f", "raw", &volume.uri, "-c", "write -P 2 0 4k"]));
-    result.err().map(drop).context("a second process has written")?;
-    cluster.close();
-    Ok(())
-}
-
-#[test]
 fn detach_volume_of_revoked_gateway() -> Result<()> {
     let cluster = start_cluster()?;
     let _client = cluster.create_volume("db", MIB)?.connect()?;

@@ -5,9 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use tervol_gateway::{ClientId, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput, IoRequest};
-use tervol_protocol::{AttachmentGeneration, BootId, ShardIndex, Timestamp};
+use tervol_gateway::{
+    ClientId, ClientPeer, ClientProcess, ExportRequest, GatewayCore, GatewayOptions, GuestEvent, IoError, IoOutput,
+    IoRequest,
+};
+use tervol_protocol::{AttachmentGeneration, BootId, ExportMode, ExportName, ShardIndex, Timestamp};
 
+use super::guests::build_default_process;
 use super::{Input, Simulation, advance_node, get_volume_name};
 use crate::content::{find_cell, generate_content, get_cell_bytes};
 use crate::history::OperationKind;
@@ -17,7 +21,7 @@ use crate::{Address, Client, CrashKind, OperationId, Violation, WriteId};
 pub(super) enum ClientState {
     Attaching,
     Attached,
-    /// Refused, fenced, released, or lost with its gateway.
+    /// Refused, read-only, fenced, released, or lost with its gateway.
     Closed,
 }
 
@@ -69,14 +73,24 @@ impl Simulation {
 
     /// Starts to attach a volume. The gateway must be running.
     pub fn request_attachment(&mut self, gateway: usize, volume: usize, is_forced: bool) -> Client {
-        trace!(self, "GUEST gateway-{gateway} attaches volume={volume} is_forced={is_forced}");
+        let process =
+            ClientProcess { id: build_default_process(gateway, self.gateways[gateway].boot_id), parent_id: None };
+        let name = ExportName::new(&get_volume_name(volume), ExportMode::Plain);
+        self.open_export(gateway, volume, ExportRequest { name, peer: ClientPeer::Process(process), is_forced })
+    }
+
+    pub(super) fn open_export(&mut self, gateway: usize, volume: usize, request: ExportRequest) -> Client {
+        trace!(
+            self,
+            "GUEST gateway-{gateway} opens {} for {} is_forced={}", request.name, request.peer, request.is_forced
+        );
         let now = self.get_local_time(Address::Gateway(gateway));
         self.schedule_batch(Address::Gateway(gateway));
         let state = &mut self.gateways[gateway];
         let shard_index = tervol_gateway::select_shard(&state.shards, &get_volume_name(volume));
-        let id = state.shards[shard_index].attach_volume(now, &get_volume_name(volume), is_forced);
+        let id = state.shards[shard_index].open_export(now, request);
         state.clients.insert(id, ClientState::Attaching);
-        Client { gateway, volume, shard_index, boot_id: state.boot_id, id }
+        Client { gateway, volume, shard_index, boot_id: state.boot_id, id, guest_id: None, tls_sequence: None }
     }
 
     /// Waits until the controller has granted the attachment.
@@ -86,6 +100,10 @@ impl Simulation {
             simulation.is_attached(client)
         })?;
         Ok(client)
+    }
+
+    pub fn is_attaching(&self, client: Client) -> bool {
+        self.get_client_state(client) == ClientState::Attaching
     }
 
     pub fn is_attached(&self, client: Client) -> bool {
@@ -226,7 +244,7 @@ impl Simulation {
                 let is_current = config
                     .is_some_and(|config| config.iter_attachments().any(|holder| holder.generation == generation));
                 self.gateways[client.gateway].clients.remove(&client.id);
-                (!is_current, "fenced_operations")
+                (!is_current || self.has_later_tls_connection(client), "fenced_operations")
             }
             IoError::VolumeDeleted => {
                 (self.find_volume_config(client.volume).is_none(), "operations_on_deleted_volumes")
@@ -278,7 +296,12 @@ impl Simulation {
                 }
                 GuestEvent::Attached { client_id, result } => {
                     trace!(self, "GUEST gateway-{gateway} attach result: {result:?}");
-                    let state = if result.is_ok() { ClientState::Attached } else { ClientState::Closed };
+                    let may_write = result.is_ok_and(|export| !export.is_read_only);
+                    let state = if may_write { ClientState::Attached } else { ClientState::Closed };
+                    if !may_write {
+                        self.gateways[gateway].shards[index].release_client(client_id);
+                        self.schedule_batch(Address::Gateway(gateway));
+                    }
                     let generation = self.gateways[gateway].shards[index].find_generation(client_id);
                     self.gateways[gateway].generations.extend(generation.map(|generation| (client_id, generation)));
                     self.gateways[gateway].clients.entry(client_id).and_modify(|client| *client = state);
@@ -288,6 +311,11 @@ impl Simulation {
                         self.check_guest_error(OperationId(tag), error);
                     }
                     self.complete_operation(OperationId(tag), result);
+                }
+                GuestEvent::ProbeRequested { client_id, mut processes } => {
+                    processes.retain(|process| self.has_process_exited(*process, self.gateways[gateway].boot_id));
+                    self.gateways[gateway].shards[index].finish_probe(client_id, &processes);
+                    self.schedule_batch(Address::Gateway(gateway));
                 }
                 GuestEvent::Listed { .. } => {}
             }

@@ -13,6 +13,7 @@ mod checks;
 mod checksums;
 mod controllers;
 mod gateways;
+mod guests;
 mod healing;
 mod messages;
 mod queues;
@@ -38,6 +39,8 @@ use self::checks::Checker;
 use self::controllers::ControllerGroup;
 
 use self::gateways::Gateway;
+use self::guests::Guest;
+pub use self::guests::GuestKind;
 use self::messages::{MessagePredicate, Rule};
 pub use self::messages::{RuleAction, RuleId};
 pub use self::servers::CrashKind;
@@ -104,6 +107,7 @@ pub struct Simulation {
     processes: BTreeMap<Address, Process>,
     servers: Vec<Server>,
     gateways: Vec<Gateway>,
+    guests: Vec<Guest>,
     controllers: ControllerGroup,
     workload: Workload,
     history: History,
@@ -146,6 +150,7 @@ impl Simulation {
                 .map(|server| Server::new(config.get_shard_options(server).count))
                 .collect(),
             gateways: (0..config.gateway_count).map(|_| Gateway::default()).collect(),
+            guests: Vec::new(),
             controllers: ControllerGroup::default(),
             workload: Workload::new(&config, &mut random),
             history: History::default(),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tervol_gateway::{ClientId, ControlError, Extent, IoError, IoOutput, IoRequest};
-use tervol_protocol::{BLOCK_BYTES, SnapshotId, VolumeId, format_snapshot_name};
+use tervol_gateway::{ClientId, ClientPeer, ControlError, ExportRequest, Extent, IoError, IoOutput, IoRequest};
+use tervol_protocol::{BLOCK_BYTES, ExportMode, ExportName, SnapshotId, VolumeId};
 
 use super::{Simulation, get_volume_name};
 use crate::ledger::{Image, get_image_bytes};
@@ -41,13 +41,14 @@ pub(super) type Readers = BTreeMap<ClientId, Reader>;
 impl Simulation {
     /// The gateway must be running. The ranges are in blocks.
     pub fn start_reader(&mut self, gateway: usize, volume: usize, snapshot_name: &str, queries: Vec<SnapshotQuery>) {
-        let name = format_snapshot_name(&get_volume_name(volume), snapshot_name);
+        let name = ExportName::new(&get_volume_name(volume), ExportMode::Snapshot(snapshot_name.to_owned()));
         trace!(self, "GUEST gateway-{gateway} opens {name} for {queries:?}");
         let now = self.get_local_time(Address::Gateway(gateway));
         self.schedule_batch(Address::Gateway(gateway));
         let state = &mut self.gateways[gateway];
-        let shard_index = tervol_gateway::select_shard(&state.shards, &name);
-        let client_id = state.shards[shard_index].attach_volume(now, &name, false);
+        let shard_index = tervol_gateway::select_shard(&state.shards, "");
+        let client_id = state.shards[shard_index]
+            .open_export(now, ExportRequest { name, peer: ClientPeer::Unidentified, is_forced: false });
         let snapshot_name = snapshot_name.to_owned();
         let pending_count = queries.len();
         state

@@ -27,7 +27,7 @@ impl FaultInjector<'_> {
                 max_bytes_per_second: choose(&mut self.random, &[None, Some(2 << 20)]),
                 is_sharing_disabled: self.random.random(),
             }),
-            4 => VolumeUpdate::Attach { gateway: gateway_name, is_forced: self.random.random() },
+            4 => VolumeUpdate::Attach { gateway: gateway_name, is_forced: self.random.random(), is_token_only: false },
             _ => {
                 self.schedule_action(self.failure_timeout / 10, Action::ConnectGuest(volume, gateway));
                 self.schedule_action(

@@ -53,4 +53,5 @@ mod small_disks;
 mod snapshots;
 mod stale_sessions;
 mod support;
+mod writers;
 mod writes;

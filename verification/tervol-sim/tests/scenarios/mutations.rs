@@ -4,7 +4,9 @@ use tervol_protocol::mutation::{Mutation, set_mutations};
 use tervol_sim::Violation::*;
 
 use crate::support::{Outcome, list_seeds};
-use crate::{checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writes};
+use crate::{
+    checksums, elections, fencing, old_disks, proof, read_probes, repairs, snapshots, stale_sessions, writers, writes,
+};
 
 /// Asserts, for every seed, that `scenario` passes without `mutation` and reports `violation` with it. The mutations
 /// after `besides` are enabled in both runs.
@@ -86,6 +88,30 @@ define_mutation_tests! {
     }
     remove_attachment_fencing: SkipAttachmentFencing {
         (fencing::refuse_write_of_replaced_gateway, FencedOperationSucceeded { .. });
+    }
+    remove_token_check: AcceptEndedToken {
+        (writers::refuse_replaced_token, SupersededWriter { .. });
+    }
+    admit_process_beside_token: WriteBesideToken {
+        (writers::keep_volume_for_disconnected_token, SupersededWriter { .. });
+    }
+    keep_earlier_tls_connection: KeepEarlierTlsConnection {
+        (writers::fail_earlier_tls_connection, SupersededWriter { .. });
+    }
+    admit_unrecorded_writer: AdmitUnrecordedWriter {
+        (writers::admit_no_process_before_its_record, SupersededWriter { .. });
+    }
+    forget_disconnected_writer: ForgetDisconnectedWriter {
+        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. });
+    }
+    release_reconnected_writer: ReleaseReconnectedWriter {
+        (writers::keep_volume_for_process_with_lost_connection, SupersededWriter { .. });
+    }
+    remove_writer_version_check: SkipWriterVersionCheck {
+        (writers::ignore_late_writer_update, SupersededWriter { .. });
+    }
+    admit_writer_on_handoff_source: AdmitWriterOnHandoffSource {
+        (writers::refuse_new_writer_on_partitioned_handoff_source, SupersededWriter { .. });
     }
     remove_old_disk_check: SkipOldDiskCheck {
         besides SkipVoterWait:

@@ -40,6 +40,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
         .routes(routes!(start_handoff))
+        .routes(routes!(complete_handoff))
         .routes(routes!(cancel_handoff))
         .routes(routes!(plan_recovery))
         .routes(routes!(get_recovery_plan))
@@ -59,20 +60,31 @@ async fn update_volume(
     update: VolumeUpdate,
     query: TokenQuery,
 ) -> ApiResult {
-    let token = bind_token(query.idempotency_token, &update);
-    let is_forced =
-        matches!(update, VolumeUpdate::Attach { is_forced: true, .. } | VolumeUpdate::Detach { is_forced: true });
+    let is_attach = matches!(update, VolumeUpdate::Attach { .. });
+    let issues_token = is_attach || matches!(update, VolumeUpdate::SetHandoff { .. });
+    let token = bind_token(query.idempotency_token, &update).or(issues_token.then(rand::random));
+    let is_forced = matches!(
+        update,
+        VolumeUpdate::Attach { is_forced: true, .. }
+            | VolumeUpdate::Detach { is_forced: true }
+            | VolumeUpdate::CompleteHandoff
+    );
     let request = build_update_request(&name, update, token);
     let response =
         execute_checked_request(&context, request, |state| check_volume_id(state, &name, query.volume_id)).await?;
     // An import loses its attachment without a fence.
-    let has_former_holder =
-        |record: &VolumeRecord| record.fences.iter_gateways().next().is_some() || record.import_token.is_some();
-    if is_forced && context.shared.lock().0.core.get_state().find_volume(&name).is_some_and(has_former_holder) {
-        let volumes = AffectedVolumes { attached: vec![name], ..AffectedVolumes::default() };
+    let has_former_holder = |record: &VolumeRecord| {
+        is_forced && (record.fences.iter_gateways().next().is_some() || record.import_token.is_some())
+            || (is_attach || is_forced) && record.fences.has_replaced_writer
+    };
+    if context.shared.lock().0.core.get_state().find_volume(&name).is_some_and(has_former_holder) {
+        let volumes = AffectedVolumes { attached: vec![name.clone()], ..AffectedVolumes::default() };
         volumes.wait_for_enforcement(&context, "fence").await?;
     }
-    Ok(response)
+    match token.filter(|_| issues_token) {
+        Some(token) => read_status(&context, |reader| reader.get_volume_with_own_token(&name, token)).await,
+        None => Ok(response),
+    }
 }
 
 /// Grows a volume, and returns once the new size is saved. After a timeout, the resize stays pending.
@@ -158,7 +170,8 @@ async fn flatten_volume(context: SharedContext, name: Path<String>, Query(query)
     update_volume(context, name, VolumeUpdate::Flatten, query).await
 }
 
-/// Reserves a volume for one gateway until it is detached, and lifts the fence of that gateway.
+/// Reserves a volume for one gateway until it is detached, and issues a token that ends all earlier ones. The response has no `token`
+/// if a later request has already ended the new one.
 #[utoipa::path(
     put, path = "/v1/volumes/{name}/attachment", params(TokenQuery), responses((status = OK, body = VolumeStatus))
 )]
@@ -168,11 +181,15 @@ async fn attach_volume(
     Query(query): Query<TokenQuery>,
     Json(request): Json<AttachRequest>,
 ) -> ApiResult {
-    let update = VolumeUpdate::Attach { gateway: request.gateway, is_forced: request.is_forced };
+    let update = VolumeUpdate::Attach {
+        gateway: request.gateway,
+        is_forced: request.is_forced,
+        is_token_only: request.is_token_only,
+    };
     update_volume(context, name, update, query).await
 }
 
-/// Ends a volume's reservation and handoff. Refused while a gateway holds the volume, unless forced.
+/// Ends a volume's reservation, token and handoff. Refused while a gateway holds the volume, unless forced.
 #[utoipa::path(
     delete, path = "/v1/volumes/{name}/attachment", params(DetachQuery), responses((status = OK, body = VolumeStatus))
 )]
@@ -182,7 +199,7 @@ async fn detach_volume(context: SharedContext, name: Path<String>, Query(query):
     update_volume(context, name, update, query).await
 }
 
-/// Lets a second gateway read a volume, and take it over with its first write.
+/// Lets a second gateway read a volume, and take it over with its first write. Issues its `handoff_token`.
 #[utoipa::path(
     put, path = "/v1/volumes/{name}/handoff", params(TokenQuery), responses((status = OK, body = VolumeStatus))
 )]
@@ -194,6 +211,14 @@ async fn start_handoff(
 ) -> ApiResult {
     let update = VolumeUpdate::SetHandoff { gateway: Some(request.gateway) };
     update_volume(context, name, update, query).await
+}
+
+/// Gives the volume to the second gateway and fences the first, as the first write of the second does.
+#[utoipa::path(
+    post, path = "/v1/volumes/{name}/handoff/completion", params(TokenQuery), responses((status = OK, body = VolumeStatus))
+)]
+async fn complete_handoff(context: SharedContext, name: Path<String>, Query(query): Query<TokenQuery>) -> ApiResult {
+    update_volume(context, name, VolumeUpdate::CompleteHandoff, query).await
 }
 
 /// Fences the second gateway. Refused once it has taken over.

@@ -63,7 +63,7 @@ macro_rules! convert_unchanged {
     )*};
 }
 
-convert_unchanged!(bool, i32, u32, u64, usize, [u8; 32], Range<u64>, String, std::net::IpAddr, std::time::Duration);
+convert_unchanged!(bool, u32, u64, usize, [u8; 32], Range<u64>, String, std::time::Duration);
 
 macro_rules! convert_collections {
     ($($name:ident $(: $bound:ident)?),*) => {$(

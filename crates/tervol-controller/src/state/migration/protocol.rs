@@ -69,19 +69,10 @@ convert_structs! {
         readers, origin, ancestor_ids, sharing, has_failed_proof, is_multi_writer, has_rebuild_priority, writer,
         standby_writer, timeline_id, has_unfinished_import, disputes,
     } added { lineage_id: tervol_protocol::LineageId::MIGRATED };
-
-    Writer { peer, lock_token };
-
-    WriterRecord { writers, boot_id };
 }
 
 convert_enums! {
     DelayCause { DiskWrite, DiskRead, Link, PacketLoss, Processor };
-
-    NbdPeer {
-        Process { pid, start_id }, Host(value), Unknown, Unrecorded, ForeignProcess { kernel_boot_id, pidfd_inode },
-        LocalProcess { kernel_boot_id, namespace_inode, pid, start_id }, UnidentifiedProcess { kernel_boot_id },
-    };
 
     Sharing { Image, OrphanedImage, NoImage, Flattened };
 

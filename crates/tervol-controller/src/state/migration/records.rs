@@ -43,7 +43,7 @@ convert_structs! {
 
     EventLog { recent_events, archived_events };
 
-    Fences { fenced_gateways, cleared_gateways, instances, displaced_instances };
+    Fences { fenced_gateways, cleared_gateways, instances, displaced_instances } added { has_replaced_writer: false };
 
     GatewayGrants { gateway, names, wildcards };
 

@@ -42,7 +42,11 @@ fn set_handoff(fixture: &mut Fixture, index: Option<u64>) -> Result<(), ApiError
 }
 
 fn reserve_volume(fixture: &mut Fixture, index: u64, is_forced: bool) {
-    update_volume(fixture, VolumeUpdate::Attach { gateway: format_gateway_name(index), is_forced }).unwrap();
+    update_volume(
+        fixture,
+        VolumeUpdate::Attach { gateway: format_gateway_name(index), is_forced, is_token_only: false },
+    )
+    .unwrap();
 }
 
 fn create_pending_handoff() -> Fixture {
@@ -142,19 +146,53 @@ fn accept_repeated_cancellation_until_destination_attaches() {
     assert_destination_is_holder(&mut fixture);
 }
 
+const PROCESS: ProcessId =
+    ProcessId { kernel_boot_id: None, namespace_inode: 1, pid: 1, start_ticks: Some(1), pidfd_inode: None };
+
+fn attach_process(fixture: &mut Fixture, index: u64) -> AttachmentGeneration {
+    attach_gateway(fixture, index).unwrap();
+    let Attachment { gateway_id, generation } = fixture.get_config().iter_attachments().last().unwrap();
+    let update = WriterUpdate { version: 1, processes: vec![PROCESS], used_token: None };
+    let request = ControlRequest::UpdateWriter { volume_id: fixture.get_config().volume_id, generation, update };
+    fixture.deliver(NodeId::Gateway(gateway_id), request);
+    fixture.run_until_idle();
+    generation
+}
+
 #[test]
 fn keep_writer_of_standby_at_its_promotion() {
     let mut fixture = create_pending_handoff();
-    attach_gateway(&mut fixture, 2).unwrap();
-    let VolumeConfig { volume_id, standby, .. } = fixture.get_config();
-    let writers = vec![Writer { peer: NbdPeer::Process { pid: 1, start_id: 1 }, lock_token: None }];
-    let writer = Some(WriterRecord { writers, boot_id: BootId(1) });
-    let request =
-        ControlRequest::RecordWriter { volume_id, generation: standby.unwrap().generation, writer: writer.clone() };
-    fixture.deliver(NodeId::Gateway(get_gateway_id(2)), request);
-    fixture.run_until_idle();
+    attach_process(&mut fixture, 2);
     detach_holder(&mut fixture);
-    assert_eq!(fixture.get_config().writer, writer);
+    assert_eq!(fixture.get_config().writer.processes, [PROCESS]);
+    // The destination has not used its token, so that reserves nothing.
+    detach_holder(&mut fixture);
+    attach_gateway(&mut fixture, 3).unwrap();
+}
+
+#[test]
+fn ignore_release_that_omits_a_recorded_process() {
+    let mut fixture = create_fixture();
+    let (generation, volume_id) = (attach_process(&mut fixture, 1), fixture.get_config().volume_id);
+    for (exited_processes, is_released) in [(Vec::new(), false), (vec![PROCESS], true)] {
+        let release = Release { volume_id, generation, instance: Default::default(), exited_processes };
+        fixture.commit(Command::Release { gateway_id: get_gateway_id(1), release });
+        assert_eq!(fixture.get_config().attachment.is_none(), is_released);
+    }
+}
+
+#[test]
+fn end_token_with_grant_of_its_gateway() {
+    for is_connected in [false, true] {
+        let mut fixture = create_fixture();
+        reserve_volume(&mut fixture, 1, false);
+        if is_connected {
+            attach_gateway(&mut fixture, 1).unwrap();
+        }
+        assert!(fixture.get_status().token.is_some());
+        remove_grant(&mut fixture, 1);
+        assert_eq!(fixture.get_status().token, None);
+    }
 }
 
 #[test]
@@ -175,25 +213,10 @@ fn release_standby_of_restarted_gateway() {
     attach_gateway(&mut fixture, 2).unwrap();
     let VolumeConfig { volume_id, standby, .. } = fixture.get_config();
     let generation = standby.unwrap().generation;
-    let release = Release { volume_id, generation, instance: Default::default(), has_writer_exited: true };
+    let release = Release { volume_id, generation, instance: Default::default(), exited_processes: Vec::new() };
     fixture.commit(Command::Release { gateway_id: get_gateway_id(2), release });
     detach_holder(&mut fixture);
     attach_gateway(&mut fixture, 1).unwrap();
-}
-
-fn attach_in_format_2(fixture: &mut Fixture, index: u64) {
-    let command = serde_json::json!({
-        "gateway_id": get_gateway_id(index), "boot_id": BootId(1), "request_id": 1, "name": "db", "is_forced": false,
-    });
-    fixture.commit(Command::Attach(serde_json::from_value(command).unwrap()));
-}
-
-#[test]
-fn record_writer_when_attachment_of_format_2_is_replaced() {
-    let mut fixture = create_fixture();
-    attach_in_format_2(&mut fixture, 1);
-    attach_gateway(&mut fixture, 1).unwrap();
-    assert_eq!(fixture.get_config().writer.map(|record| record.writers), Some(vec![Writer::UNRECORDED]));
 }
 
 #[test]

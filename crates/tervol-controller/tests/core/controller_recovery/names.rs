@@ -53,8 +53,10 @@ fn attach_volume(state: &mut ClusterState) -> Result<VolumeConfig, AttachError> 
         request_id: state.get_revision().0,
         name: "db".into(),
         is_forced: false,
-        instance: None,
+        instance: Default::default(),
         lock_token: None,
+        token: None,
+        released_generation: None,
     };
     state.apply(&Command::Attach(command)).attach_result.unwrap()
 }

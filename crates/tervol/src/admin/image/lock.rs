@@ -1,12 +1,12 @@
 //! Keeps guests off a volume while an import or export uses it.
 
 use anyhow::{Context, Result, ensure};
-use tervol_gateway::{format_locked_name, format_pinned_name};
 use tervol_nbd::client::NbdClient;
-use tervol_protocol::AttachmentGeneration;
+use tervol_protocol::{AttachmentGeneration, ExportMode, ExportName};
 
 use super::progress::run_interruptibly;
 use crate::admin::Client;
+use crate::admin::client::build_export_ids;
 
 /// The gateway refuses all connections but those with the same token, and its attachment excludes other gateways.
 pub struct VolumeLock {
@@ -24,9 +24,9 @@ impl VolumeLock {
         gateway: Option<&str>,
         import_token: Option<u64>,
     ) -> Result<Self> {
-        let name = format_locked_name(volume, import_token.unwrap_or_else(rand::random));
+        let name = ExportName::new(volume, ExportMode::Lock(import_token.unwrap_or_else(rand::random)));
         let connect = |uri: String| run_interruptibly(move || Ok(NbdClient::connect(&uri)?));
-        let _attaching_connection = connect(client.format_volume_uri(&name, gateway)?).await?;
+        let _attaching_connection = connect(client.format_volume_uri(&name.to_string(), gateway)?).await?;
         let identity = client.api.get_volume_identity(volume, import_token).await?;
         let generation = identity.attachment_generation.with_context(|| {
             format!(
@@ -34,8 +34,8 @@ impl VolumeLock {
                  the gateway belongs to another cluster"
             )
         })?;
-        let name = format_pinned_name(&name, &identity.cluster_id, identity.volume_id, Some(generation.0));
-        let uri = client.format_volume_uri(&name, gateway)?;
+        let name = name.with_ids(build_export_ids(&identity, Some(generation.0))?);
+        let uri = client.format_volume_uri(&name.to_string(), gateway)?;
         let connection = connect(uri.clone()).await?;
         let (size_bytes, expected_bytes) = (connection.get_size_bytes(), identity.size_bytes);
         ensure!(size_bytes == expected_bytes, "the gateway has size_bytes={size_bytes}, expected {expected_bytes}");

@@ -4,7 +4,6 @@ use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use tervol_harness::known_issue::expect_known_failure;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
@@ -34,11 +33,9 @@ fn refuse_second_writer_after_gateway_leaves_initial_pid_namespace() -> Result<(
 
 /// Returns a `qemu-io` command that opens `export_name` over TLS, without IDs.
 fn create_tls_command(cluster: &LocalCluster, export_name: &str) -> Result<Command> {
-    let arguments = run_line(cluster, "volume uri db --tls --qemu")?;
-    let (prefix, remainder) = arguments.split_once("export=").context("the options have no export")?;
-    let suffix = remainder.trim_start_matches(|character| character != ',');
+    let arguments = build_tls_arguments(cluster, export_name)?;
     let mut command = cluster.get_network().create_command("qemu-io");
-    command.args(format!("{prefix}export={export_name}{suffix},file.reconnect-delay=10").split(' '));
+    command.args(format!("{arguments},file.reconnect-delay=10").split(' '));
     Ok(command)
 }
 
@@ -83,14 +80,20 @@ fn admit_new_tls_client_to_replaced_volume_after_reader_has_exited() -> Result<(
     cluster.kill_node("gateway-1")?;
     drop(reader);
     cluster.start_all_nodes()?;
-    let write_over_tls = || run_command(create_tls_command(&cluster, "db")?.args(["-c", "write 0 4k"])).map(drop);
-    wait_until(TIMEOUT, write_over_tls)?;
+    let read_over_tls = || {
+        let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+        run_command(cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args([
+            "-r",
+            "-c",
+            "read 0 4k",
+        ]))
+    };
+    wait_until(TIMEOUT, read_over_tls)?;
     wait_until_detached(&cluster, "db")?;
     run_line(&cluster, "volume delete db")?;
     run_line(&cluster, "volume create db --size 1MiB")?;
-    expect_known_failure("was replaced", || {
-        run_command(create_tls_command(&cluster, "db+read-only")?.args(["-r", "-c", "read 0 4k"])).map(drop)
-    })?;
+    read_over_tls()?;
+    start_qemu_writer(&cluster, "--tls --qemu")?;
     cluster.close();
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tervol_harness::known_issue::expect_intermittent_failure;
 use tervol_harness::process::{ChildGuard, run_command};
 use tervol_harness::{LocalCluster, wait_until};
@@ -24,13 +24,12 @@ pub(super) fn connect_reader(uri: &str) -> Result<NbdClient> {
     wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri.replace("/db?", "/db+read-only?"))?))
 }
 
-/// This process becomes the writer of `db` while the controllers are down, and the gateway crashes. Returns the volume's URI.
-fn crash_gateway_with_unrecorded_writer(cluster: &LocalCluster) -> Result<String> {
+/// This process is the writer of `db` when the controllers and the gateway crash. Returns the volume's URI.
+fn crash_gateway_without_controllers(cluster: &LocalCluster) -> Result<String> {
     let volume = cluster.create_volume("db", MIB)?;
-    // The reader holds the attachment, so the writer needs no controller.
-    let mut reader = connect_reader(&volume.uri)?;
-    reader.read_at(0, 4096)?;
+    let _first_connection = volume.connect()?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
+    // The writer's further connections need no controller.
     let mut writer = volume.connect()?;
     writer.write_at(0, &[1; 4096])?;
     cluster.kill_node("gateway-1")?;
@@ -38,17 +37,15 @@ fn crash_gateway_with_unrecorded_writer(cluster: &LocalCluster) -> Result<String
 }
 
 #[test]
-fn readmit_unrecorded_writer_after_two_gateway_crashes() -> Result<()> {
+fn readmit_writer_after_two_gateway_crashes() -> Result<()> {
     let cluster = start_cluster()?;
-    let uri = crash_gateway_with_unrecorded_writer(&cluster)?;
+    let uri = crash_gateway_without_controllers(&cluster)?;
     cluster.start_node("gateway-1")?;
     cluster.kill_node("gateway-1")?;
     cluster.start_all_nodes()?;
     connect_reader(&uri)?;
     assert_error(write_from_other_process(&uri), "Permission denied");
     NbdClient::connect(&uri)?.write_at(0, &[3; 4096])?;
-    wait_until_detached(&cluster, "db")?;
-    write_from_other_process(&uri)?;
     cluster.close();
     Ok(())
 }
@@ -56,7 +53,7 @@ fn readmit_unrecorded_writer_after_two_gateway_crashes() -> Result<()> {
 #[test]
 fn discard_saved_writer_after_forced_detach() -> Result<()> {
     let cluster = start_cluster()?;
-    let uri = crash_gateway_with_unrecorded_writer(&cluster)?;
+    let uri = crash_gateway_without_controllers(&cluster)?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.start_node(name))?;
     wait_until(TIMEOUT, || run_line(&cluster, "volume detach db --force"))?;
     run_line(&cluster, "volume attach db --gateway gateway-1")?;
@@ -103,10 +100,8 @@ fn refuse_replaced_snapshot_only_to_process_that_lost_its_connection() -> Result
     let reader = wait_until(TIMEOUT, read_snapshot)?;
     cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
     wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+    // This connection need not be the one that has replaced the lost one.
     drop(reader);
-    replace_snapshot(&cluster)?;
-
-    let _lost_reader = read_snapshot()?;
     cluster.signal_node("gateway-1", rustix::process::Signal::TERM)?;
     wait_until(TIMEOUT, || {
         anyhow::ensure!(cluster.find_running_pid("gateway-1")?.is_none(), "the gateway is running");
@@ -135,8 +130,7 @@ fn keep_volume_after_abandoned_reconnection() -> Result<()> {
     let uri = restart_gateway_under_writer(&cluster)?;
     drop(wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri)?))?);
     assert_error(write_from_other_process(&uri), "Permission denied");
-    NbdClient::connect(&uri)?.read_at(0, 1)?;
-    wait_until_detached(&cluster, "db")?;
+    NbdClient::connect(&uri)?.write_at(0, &[1])?;
     cluster.close();
     Ok(())
 }
@@ -153,46 +147,6 @@ fn keep_absent_writer_while_gateway_has_no_descriptor() -> Result<()> {
     std::thread::sleep(2 * tervol_protocol::GATEWAY_REPORT_INTERVAL);
     prlimit(Some(pid), Resource::Nofile, limit)?;
     assert_error(write_from_other_process(&uri), "Permission denied");
-    cluster.close();
-    Ok(())
-}
-
-#[test]
-fn refuse_second_process_of_another_pid_namespace() -> Result<()> {
-    let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
-    cluster.kill_node("gateway-1")?;
-    let socket_path = volume.uri.split_once("?socket=").context("the URI has no socket")?.1;
-    let start_gateway = || {
-        wait_until(TIMEOUT, || UnixStream::connect(socket_path).err().context("the old gateway is listening"))?;
-        let mut command = cluster.get_network().create_command("unshare");
-        command
-            .args(["--pid", "--fork", "--kill-child"])
-            .arg(cluster.get_cluster_directory().with_file_name("tervol"))
-            .args(["gateway", "--config"]);
-        ChildGuard::spawn(
-            command.arg(cluster.get_cluster_directory().join("config/container.toml")).stderr(Stdio::null()),
-        )
-    };
-    // Without TCP ports, the socket is all that the old process must have closed.
-    let config_directory = cluster.get_cluster_directory().join("config");
-    let mut config: toml::Table = std::fs::read_to_string(config_directory.join("gateway-1.toml"))?.parse()?;
-    config.retain(|key, _| !key.ends_with("_address"));
-    std::fs::write(config_directory.join("container.toml"), config.to_string())?;
-    let gateway = start_gateway()?;
-    let find_inode = |pid| Some(rustix::fs::fstat(pidfd_open(pid, PidfdFlags::empty()).ok()?).ok()?.st_ino);
-    let has_unique_inodes = find_inode(Pid::from_child(&gateway)) != find_inode(rustix::process::getpid());
-    let _lost_writer = wait_until(TIMEOUT, || volume.connect())?;
-    wait_for_recorded_writer(&cluster, "db")?;
-    drop(gateway);
-    let _gateway = start_gateway()?;
-    let _reader = connect_reader(&volume.uri)?;
-    if has_unique_inodes {
-        assert_error(write_from_other_process(&volume.uri), "Permission denied");
-        volume.connect()?.write_at(0, &[1; 4096])?;
-    } else {
-        assert_error(write_from_other_process(&volume.uri), "cannot identify");
-    }
     cluster.close();
     Ok(())
 }
@@ -256,7 +210,7 @@ fn give_write_access_to_guest_whose_end_of_the_connection_was_reset() -> Result<
     run_command(cluster.get_network().create_command("nft").arg(rules))?;
     drop(qemu);
     run_command(cluster.get_network().create_command("nft").arg("delete table ip reset_client"))?;
-    let arguments = run_line(&cluster, "volume uri db --tls --qemu")?;
+    let arguments = run_line(&cluster, "volume uri db --with-token --tls --qemu")?;
     run_command(cluster.get_network().create_command("qemu-io").args(arguments.split(' ')).args(["-c", "write 0 4k"]))?;
     cluster.close();
     Ok(())
@@ -297,18 +251,13 @@ fn refuse_replaced_snapshot_after_abandoned_reconnection() -> Result<()> {
 }
 
 #[test]
-fn finish_pending_detach_after_gateway_restart() -> Result<()> {
+fn release_volume_of_token_after_gateway_restart() -> Result<()> {
     let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
+    cluster.create_volume("db", MIB)?;
     let mut qemu = start_qemu_writer(&cluster, "--tls --qemu")?;
     cluster.list_node_names("controller")?.iter().try_for_each(|name| cluster.kill_node(name))?;
     drop(qemu.stdin.take());
     assert!(qemu.wait()?.success());
-    // This attach ends after the controllers' timeout, by which the gateway has saved the detach.
-    wait_until(TIMEOUT, || {
-        let error = format!("{:#}", volume.connect().err().context("the volume is still attached")?);
-        error.contains("no controller answered").then_some(()).context(error)
-    })?;
     cluster.kill_node("gateway-1")?;
     cluster.start_all_nodes()?;
     wait_until_detached(&cluster, "db")?;
@@ -337,55 +286,23 @@ fn lock_volume_beside_pending_attach_that_is_refused() -> Result<()> {
     Ok(())
 }
 
+/// The process resends a write of its lost connection only after it has opened and closed other connections.
 #[test]
-fn keep_volume_until_each_lost_connection_has_returned() -> Result<()> {
+fn refuse_second_writer_after_other_connections_of_disconnected_process() -> Result<()> {
     let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
-    let mut lost_writers = [volume.connect()?, volume.connect()?];
-    lost_writers.iter_mut().try_for_each(|writer| writer.write_at(0, &[1]))?;
-    cluster.restart_node("gateway-1")?;
-    wait_until(TIMEOUT, || volume.connect())?.write_at(0, &[1])?;
-    assert_error(write_from_other_process(&volume.uri), "Permission denied");
-    volume.connect()?.write_at(0, &[1])?;
-    wait_until_detached(&cluster, "db")?;
-    cluster.close();
-    Ok(())
-}
-
-#[test]
-fn release_volume_after_reload_between_two_reconnections() -> Result<()> {
-    let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
-    let _lost_writers = [volume.connect()?, volume.connect()?];
-    cluster.restart_node("gateway-1")?;
-    let mut writer = wait_until(TIMEOUT, || volume.connect())?;
-    writer.write_at(0, &[1])?;
-    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
-    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
-    drop(writer);
-    volume.connect()?.write_at(0, &[1])?;
-    wait_until_detached(&cluster, "db")?;
-    write_from_other_process(&volume.uri)?;
-    cluster.close();
-    Ok(())
-}
-
-#[test]
-fn keep_volume_for_second_lost_connection_across_reload() -> Result<()> {
-    let cluster = start_cluster()?;
-    let volume = cluster.create_volume("db", MIB)?;
-    let _lost_writers = [volume.connect()?, volume.connect()?];
-    cluster.restart_node("gateway-1")?;
-    let mut writer = wait_until(TIMEOUT, || volume.connect())?;
-    writer.write_at(0, &[1])?;
-    let abandoned_connection = volume.connect()?;
-    cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
-    wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
-    writer.write_at(0, &[1])?;
-    drop((writer, abandoned_connection));
-    assert_error(write_from_other_process(&volume.uri), "Permission denied");
-    volume.connect()?.write_at(0, &[1])?;
-    wait_until_detached(&cluster, "db")?;
+    let uri = restart_gateway_under_writer(&cluster)?;
+    for is_reloaded in [false, true] {
+        let mut other_connection = wait_until(TIMEOUT, || Ok(NbdClient::connect(&uri)?))?;
+        other_connection.write_at(4096, &[1])?;
+        if is_reloaded {
+            cluster.signal_node("gateway-1", rustix::process::Signal::USR2)?;
+            wait_for_log(&cluster, "gateway-1", "graceful restart completed")?;
+        }
+        other_connection.write_at(4096, &[1])?;
+        drop(other_connection);
+        assert_error(write_from_other_process(&uri), "Permission denied");
+    }
+    NbdClient::connect(&uri)?.write_at(0, &[1; 4096])?;
     cluster.close();
     Ok(())
 }

@@ -8,13 +8,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
-use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
-};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tervol_harness::process::ChildGuard;
 use tervol_harness::{LocalCluster, wait_until};
 use tervol_nbd::client::NbdClient;
-use tervol_protocol::{Attachment, ClusterId, NbdPeer, VolumeId, WriterRecord, compute_checksum};
 
 use super::gateway_restarts::{connect_reader, replace_snapshot, write_from_other_process};
 use crate::support::*;
@@ -35,14 +32,11 @@ pub(super) fn create_gateway_command(cluster: &LocalCluster, socket_path: &str, 
     Ok(command)
 }
 
-/// Makes `SO_PEERPIDFD` fail as it does before Linux 6.5.
-fn disable_peer_pidfd(command: &mut Command) -> Result<()> {
-    const GETSOCKOPT_SYSCALL: i64 = if cfg!(target_arch = "x86_64") { 55 } else { 209 };
-    const SO_PEERPIDFD: u64 = 77;
-    let rule =
-        SeccompRule::new(vec![SeccompCondition::new(2, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, SO_PEERPIDFD)?])?;
-    let refusal = SeccompAction::Errno(Errno::NOPROTOOPT.raw_os_error() as u32);
-    let rules = [(GETSOCKOPT_SYSCALL, vec![rule])].into();
+/// Leaves the gateway without unique pidfd inodes, as before Linux 6.9.
+fn disable_pidfds(command: &mut Command) -> Result<()> {
+    const PIDFD_OPEN_SYSCALL: i64 = 434;
+    let refusal = SeccompAction::Errno(Errno::NOSYS.raw_os_error() as u32);
+    let rules = [(PIDFD_OPEN_SYSCALL, Vec::new())].into();
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, std::env::consts::ARCH.try_into()?)?;
     let program = BpfProgram::try_from(filter)?;
     // SAFETY: the closure makes only system calls, which is allowed between fork and exec.
@@ -57,78 +51,96 @@ pub(super) fn find_socket_path(uri: &str) -> Result<&str> {
 }
 
 #[test]
-fn refuse_second_process_without_pidfd_until_forced_detach() -> Result<()> {
+fn identify_processes_without_pidfds() -> Result<()> {
     let cluster = start_cluster()?;
     let volume = cluster.create_volume("db", MIB)?;
     cluster.kill_node("gateway-1")?;
     let start_gateway = || {
-        let mut command = create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &UNSHARE_COMMAND)?;
-        disable_peer_pidfd(&mut command)?;
+        let mut command = create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &["env"])?;
+        disable_pidfds(&mut command)?;
         ChildGuard::spawn(&mut command)
     };
     let gateway = start_gateway()?;
-    let _lost_writer = wait_until(TIMEOUT, || volume.connect())?;
+    connect_reader(&volume.uri)?;
+    let qemu = start_qemu_writer(&cluster, "--qemu")?;
     drop(gateway);
     let _gateway = start_gateway()?;
     connect_reader(&volume.uri)?;
-    assert_error(write_from_other_process(&volume.uri), "volume detach --force");
-    run_line(&cluster, "volume detach db --force")?;
-    run_line(&cluster, "volume attach db --gateway gateway-1")?;
-    wait_until(TIMEOUT, || write_from_other_process(&volume.uri))?;
+    assert_error(write_from_other_process(&volume.uri), "Permission denied");
+    drop(qemu);
+    write_from_other_process(&volume.uri)?;
     cluster.close();
     Ok(())
 }
 
-/// Runs the gateway and the writer of `db` in one container, and kills the gateway. Returns the container and the URI.
-fn crash_gateway_in_container(cluster: &LocalCluster) -> Result<(ChildGuard, String)> {
-    // `qemu-io` becomes the container's first process, so it outlives the gateway.
-    crash_gateway_beside_writer(cluster, r#"exec qemu-io -f raw "$URI""#)
+#[test]
+fn require_token_of_process_outside_namespace_of_gateway() -> Result<()> {
+    let cluster = start_cluster()?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    cluster.kill_node("gateway-1")?;
+    let start_gateway =
+        || ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&uri)?, &UNSHARE_COMMAND)?);
+    let gateway = start_gateway()?;
+    connect_reader(&uri)?;
+    assert_error(write_from_other_process(&uri), "Permission denied");
+    let token_uri = run_line(&cluster, "volume attach db")?;
+    let _lost_writer = NbdClient::connect(&token_uri)?;
+    drop(gateway);
+    let _gateway = start_gateway()?;
+    connect_reader(&uri)?;
+    NbdClient::connect(&token_uri)?.write_at(0, &[1])?;
+
+    let image_path = cluster.get_scratch_directory().join("image.raw");
+    std::fs::write(&image_path, [7; MIB as usize])?;
+    run_line(&cluster, &format!("volume import image {}", image_path.display()))?;
+    cluster.check_export("image", &[7; MIB as usize])?;
+    cluster.close();
+    Ok(())
 }
 
-fn crash_gateway_beside_writer(cluster: &LocalCluster, writer_script: &str) -> Result<(ChildGuard, String)> {
-    let uri = cluster.create_volume("db", MIB)?.uri;
-    let socket_path = find_socket_path(&uri)?;
+/// Runs the gateway and the writer of `db` in one container, and kills the gateway. `uri` has the plain name. `qemu-io` becomes the
+/// container's first process, so it outlives the gateway.
+fn crash_gateway_in_container(cluster: &LocalCluster, uri: &str, writer_uri: &str) -> Result<ChildGuard> {
+    let socket_path = find_socket_path(uri)?;
     cluster.kill_node("gateway-1")?;
-    let script = format!(
-        r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; {writer_script}"#
-    );
-    let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", &script, "sh"]].concat();
+    let script = r#""$@" >/dev/null & until nbdinfo --size "$READER_URI" >/dev/null; do sleep 0.1; done; exec qemu-io -f raw "$URI""#;
+    let wrapper = [UNSHARE_COMMAND.as_slice(), &["--mount-proc", "sh", "-c", script, "sh"]].concat();
     let mut command = create_gateway_command(cluster, socket_path, &wrapper)?;
-    command.env("URI", &uri).env("READER_URI", uri.replace("/db?", "/db+read-only?"));
+    command.env("URI", writer_uri).env("READER_URI", uri.replace("/db?", "/db+read-only?"));
     let mut container = ChildGuard::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
     // The first prompt follows the handshake.
     container.stdout.as_mut().context("no stdout")?.read_exact(&mut [0])?;
     wait_for_recorded_writer(cluster, "db")?;
     let gateway_pid: Pid = rustix::net::sockopt::socket_peercred(UnixStream::connect(socket_path)?)?.pid;
     kill_process(gateway_pid, Signal::KILL)?;
-    Ok((container, uri))
+    Ok(container)
 }
 
 #[test]
-fn release_volume_after_restart_of_container_with_gateway_and_writer() -> Result<()> {
+fn write_after_restart_of_container_with_gateway_and_writer() -> Result<()> {
     let cluster = start_cluster()?;
-    let (container, uri) = crash_gateway_in_container(&cluster)?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let old_uri = run_line(&cluster, "volume attach db")?;
+    let container = crash_gateway_in_container(&cluster, &uri, &old_uri)?;
     // Keeps the next namespace from reusing the inode, which would prove the exit.
     let _namespace = std::fs::File::open(format!("/proc/{}/ns/pid_for_children", container.id()))?;
     drop(container);
     let _gateway =
         ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&uri)?, &UNSHARE_COMMAND)?)?;
     let _reader = connect_reader(&uri)?;
-    tervol_harness::known_issue::expect_known_failure("Permission denied", || {
-        write_from_other_process(&uri).map(drop)
-    })?;
+    write_from_other_process(&old_uri)?;
+    write_from_other_process(&run_line(&cluster, "volume attach db")?)?;
+    assert_error(write_from_other_process(&old_uri), "has ended");
     cluster.close();
     Ok(())
 }
 
 #[test]
-fn refuse_second_writer_after_gateway_leaves_container_without_its_state_files() -> Result<()> {
+fn refuse_second_writer_after_gateway_leaves_container() -> Result<()> {
     let cluster = start_cluster()?;
-    let (_container, uri) = crash_gateway_in_container(&cluster)?;
-    let socket_path = find_socket_path(&uri)?;
-    let mut command = create_gateway_command(&cluster, socket_path, &["env"])?;
-    std::fs::remove_file(format!("{socket_path}.writers"))?;
-    let _gateway = ChildGuard::spawn(&mut command)?;
+    let uri = cluster.create_volume("db", MIB)?.uri;
+    let _container = crash_gateway_in_container(&cluster, &uri, &uri)?;
+    let _gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&uri)?, &["env"])?)?;
     let _reader = connect_reader(&uri)?;
     assert_error(write_from_other_process(&uri), "Permission denied");
     cluster.close();
@@ -166,7 +178,6 @@ fn keep_writer_across_restarts_of_container_with_own_boot_id() -> Result<()> {
     drop(gateway);
     let _gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &["env"])?)?;
     reconnect_only_writer(&volume.uri)?;
-    wait_until_detached(&cluster, "db")?;
     cluster.close();
     Ok(())
 }
@@ -180,39 +191,6 @@ fn keep_writer_after_gateway_enters_time_namespace() -> Result<()> {
     let wrapper = ["unshare", "--time", "--boottime", "1000", "--fork", "--kill-child"];
     let _gateway = ChildGuard::spawn(&mut create_gateway_command(&cluster, find_socket_path(&volume.uri)?, &wrapper)?)?;
     reconnect_only_writer(&volume.uri)?;
-    cluster.close();
-    Ok(())
-}
-
-/// Gives each saved writer the record that a version before node protocol 4 saves under `hidepid`.
-fn downgrade_writer_file(path: &str) -> Result<()> {
-    type SavedAttachment = (ClusterId, VolumeId, Attachment, Option<WriterRecord>);
-    type FileContent = (u32, u64, u64, Vec<(ClusterId, VolumeId)>, Vec<SavedAttachment>);
-    let mut content: FileContent = postcard::from_bytes(&std::fs::read(path)?)?;
-    for writer in content.4.iter_mut().flat_map(|attachment| &mut attachment.3).flat_map(|record| &mut record.writers) {
-        let NbdPeer::LocalProcess { pid, .. } = writer.peer else { anyhow::bail!("writer={writer:?} is not local") };
-        writer.peer = NbdPeer::Process { pid, start_id: 0 };
-    }
-    let mut bytes = postcard::to_stdvec(&content)?;
-    bytes.extend(compute_checksum(&bytes).to_le_bytes());
-    Ok(std::fs::write(path, bytes)?)
-}
-
-#[test]
-fn refuse_second_writer_after_upgrade_moves_gateway_with_hidepid_out_of_container() -> Result<()> {
-    let cluster = start_cluster()?;
-    // The writer's PID in the container is one that the initial namespace has just freed.
-    let mut exited_process = Command::new("true").spawn()?;
-    exited_process.wait()?;
-    let last_pid = exited_process.id() - 1;
-    let writer_script = format!(r#"echo {last_pid} >/proc/sys/kernel/ns_last_pid; qemu-io -f raw "$URI"; exit"#);
-    let (_container, uri) = crash_gateway_beside_writer(&cluster, &writer_script)?;
-    let socket_path = find_socket_path(&uri)?;
-    let mut command = create_gateway_command(&cluster, socket_path, &["env"])?;
-    downgrade_writer_file(&format!("{socket_path}.writers"))?;
-    let _gateway = ChildGuard::spawn(&mut command)?;
-    let _reader = connect_reader(&uri)?;
-    assert_error(write_from_other_process(&uri), "Permission denied");
     cluster.close();
     Ok(())
 }

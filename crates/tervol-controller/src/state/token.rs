@@ -1,0 +1,51 @@
+//! Issues attachment tokens.
+
+use tervol_protocol::{AttachmentToken, GatewayId, IssuedToken, Revision};
+
+use super::{Transaction, VolumeRecord};
+
+impl Transaction<'_> {
+    fn issue_token(&mut self, record: &VolumeRecord, gateway_id: GatewayId, is_required: bool) -> IssuedToken {
+        let (cluster_id, volume_id) = (record.config.cluster_id, record.config.volume_id);
+        let token = AttachmentToken { cluster_id, volume_id, revision: Revision(self.allocate_global_id()) };
+        IssuedToken { token, gateway_id, is_required, update_token: record.update_token }
+    }
+
+    /// Executes `VolumeUpdate::Attach`. The caller must publish `record` with fences.
+    pub(super) fn reserve_volume(
+        &mut self,
+        record: &mut VolumeRecord,
+        gateway: &str,
+        is_forced: bool,
+        is_token_only: bool,
+    ) {
+        let gateway_id = GatewayId::from_name(gateway);
+        if record.is_handoff_destination(gateway_id) {
+            self.complete_handoff(record);
+        }
+        if record.is_held_by_other(gateway_id) || is_forced {
+            record.revoke_gateways(Some(gateway_id));
+        }
+        let writer = &mut record.config.writer;
+        // The primary then refuses the old writer, also if its gateway does not learn of the new token.
+        if writer.is_token_required() || is_token_only && !writer.processes.is_empty() {
+            record.fences.has_replaced_writer |= record.config.attachment.take().is_some();
+            writer.processes.clear();
+        }
+        record.config.writer.token = Some(self.issue_token(record, gateway_id, is_token_only));
+        if !is_token_only {
+            record.fences.lift_fence(gateway_id);
+        }
+        record.fences.readmit_displaced_machines();
+        record.reserved_gateway = Some(gateway.to_owned());
+    }
+
+    /// A repeated handoff keeps its token. The destination needs a token if the source does.
+    pub(super) fn issue_handoff_token(&mut self, record: &mut VolumeRecord, gateway_id: GatewayId) {
+        let issued = match record.config.standby_writer.token {
+            Some(issued) => IssuedToken { update_token: record.update_token, ..issued },
+            None => self.issue_token(record, gateway_id, record.config.writer.is_token_required()),
+        };
+        record.config.standby_writer.token = Some(issued);
+    }
+}

@@ -1,0 +1,166 @@
+use tervol_gateway::*;
+use tervol_protocol::encoding::{decode_tagged, encode_tagged};
+use tervol_protocol::*;
+
+use crate::scenario::*;
+
+/// Returns the client, and whether it may write.
+fn open_export(scenario: &mut Scenario, name: &str, peer: ClientPeer) -> Result<(ClientId, bool), ControlError> {
+    scenario.gateway.open_export(scenario.now, ExportRequest { name: name.parse().unwrap(), peer, is_forced: false });
+    loop {
+        match scenario.wait_for_event() {
+            GuestEvent::ProbeRequested { client_id, .. } => scenario.gateway.finish_probe(client_id, &[]),
+            GuestEvent::Attached { client_id, result } => {
+                return result.map(|export| (client_id, !export.is_read_only));
+            }
+            event => panic!("unexpected event={event:?}"),
+        }
+    }
+}
+
+fn build_peer(pid: i32, parent_pid: Option<i32>) -> ClientPeer {
+    ClientPeer::Process(ClientProcess { id: build_process(pid), parent_id: parent_pid.map(build_process) })
+}
+
+fn build_tls_peer(credentials_id: u64, sequence: u64) -> ClientPeer {
+    ClientPeer::Tls(TlsConnection { credentials_id, sequence })
+}
+
+/// Returns the export name with the new token.
+fn issue_token(scenario: &mut Scenario) -> String {
+    let config = &mut scenario.cluster.config;
+    config.revision.0 += 2;
+    let revision = Revision(config.revision.0 - 1);
+    let token = AttachmentToken { cluster_id: config.cluster_id, volume_id: config.volume_id, revision };
+    let gateway_id = GatewayId::from_name("gateway");
+    config.writer.token = Some(IssuedToken { token, gateway_id, is_required: false, update_token: 0 });
+    ExportName::from_token("db", token).to_string()
+}
+
+fn reload_gateway(scenario: &mut Scenario, client_ids: &[ClientId]) -> Vec<ClientId> {
+    let bytes = encode_tagged(&GatewayCore::save_state(&[&scenario.gateway], client_ids));
+    scenario.gateway = Scenario::new().gateway;
+    let clients =
+        GatewayCore::restore_state(&mut [&mut scenario.gateway], scenario.now, decode_tagged(&bytes).unwrap());
+    clients.into_iter().map(|(_, client_id)| client_id).collect()
+}
+
+#[test]
+fn refuse_writes_of_clients_without_identity_or_token() {
+    let mut scenario = Scenario::new();
+    for peer in [ClientPeer::Unidentified, build_tls_peer(1, 1)] {
+        let (client_id, may_write) = open_export(&mut scenario, "db", peer).unwrap();
+        assert_eq!(
+            (may_write, scenario.execute_request(client_id, build_write(0, 1, 1))),
+            (false, Err(IoError::ReadOnly))
+        );
+    }
+    assert!(open_export(&mut scenario, "db", build_peer(1, None)).unwrap().1);
+}
+
+#[test]
+fn admit_unidentified_import_only_with_its_generation() {
+    let mut scenario = Scenario::new();
+    let (client_id, may_write) = open_export(&mut scenario, "db+7", ClientPeer::Unidentified).unwrap();
+    let generation = scenario.gateway.find_generation(client_id).unwrap().0;
+    assert!(
+        !may_write
+            && open_export(&mut scenario, &format!("db+7:0.1.{generation}"), ClientPeer::Unidentified).unwrap().1
+    );
+    let result = open_export(&mut scenario, &format!("db+7:0.1.{}", generation - 1), ClientPeer::Unidentified);
+    assert!(matches!(result, Err(ControlError::OtherIds { .. })), "result={result:?}");
+}
+
+#[test]
+fn refuse_new_process_that_no_controller_records() {
+    let mut scenario = Scenario::new();
+    open_export(&mut scenario, "db+read-only", build_peer(1, None)).unwrap();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    let expected = Err(ControlError::ControllerUnavailable { timeout: FAILURE_TIMEOUT * 10 });
+    assert_eq!(open_export(&mut scenario, "db", build_peer(1, None)), expected);
+    scenario.unreachable_nodes.clear();
+    assert!(open_export(&mut scenario, "db", build_peer(2, None)).unwrap().1);
+    assert_eq!(scenario.cluster.config.writer.processes, [build_process(2)]);
+}
+
+#[test]
+fn admit_next_process_if_its_attach_overtakes_the_detach() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.gateway.release_client(client_id);
+    let _lost_detach = scenario.take_requests();
+    assert!(open_export(&mut scenario, "db", build_peer(2, None)).unwrap().1);
+}
+
+#[test]
+fn keep_volume_for_worker_whose_parent_has_exited() {
+    let mut scenario = Scenario::new();
+    for pid in [2, 3] {
+        let (client_id, may_write) = open_export(&mut scenario, "db", build_peer(pid, Some(1))).unwrap();
+        assert!(may_write, "pid={pid}");
+        scenario.gateway.mark_connection_lost(client_id);
+        scenario.gateway.release_client(client_id);
+    }
+    scenario.gateway.remove_exited_processes(&[1, 2].map(build_process));
+    assert!(!open_export(&mut scenario, "db", build_peer(4, None)).unwrap().1);
+    assert!(open_export(&mut scenario, "db", build_peer(3, None)).unwrap().1);
+}
+
+#[test]
+fn keep_disconnected_process_across_reload_and_refused_lock() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.gateway.mark_connection_lost(client_id);
+    scenario.gateway.release_client(client_id);
+    reload_gateway(&mut scenario, &[]);
+    let token_name = issue_token(&mut scenario);
+    for name in [&token_name, "db+1"] {
+        let conflict = WriterConflict::OtherProcess(build_process(1));
+        let expected = Err(ControlError::OtherWriter { name: "db".into(), conflict });
+        assert_eq!(open_export(&mut scenario, name, build_peer(2, None)), expected);
+    }
+    scenario.gateway.abandon_clients();
+    scenario.run_for(FAILURE_TIMEOUT);
+    assert_eq!(scenario.cluster.config.writer.processes, [build_process(1)]);
+}
+
+/// `nbd-client` exits and leaves its connection to the kernel, so the successor could not identify it again.
+#[test]
+fn keep_process_of_open_connection_across_reload() {
+    let (mut scenario, client_id) = Scenario::create_attached();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    let client_id = reload_gateway(&mut scenario, &[client_id])[0];
+    scenario.gateway.remove_exited_processes(&[build_process(1)]);
+    assert_eq!(scenario.execute_request(client_id, build_write(0, 1, 1)), Ok(IoOutput::Done));
+    let (reader_id, may_write) = open_export(&mut scenario, "db", build_peer(2, None)).unwrap();
+    assert!(!may_write);
+    scenario.unreachable_nodes.clear();
+    [client_id, reader_id].into_iter().for_each(|client_id| scenario.gateway.release_client(client_id));
+    scenario.run_for(FAILURE_TIMEOUT);
+    assert_eq!(scenario.cluster.config.attachment, None);
+}
+
+#[test]
+fn order_tls_connections_by_their_acceptance() {
+    for is_multi_writer in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.cluster.config.is_multi_writer = is_multi_writer;
+        let name = issue_token(&mut scenario);
+        let client_ids = [(1, 2), (2, 3), (2, 4)]
+            .map(|(id, sequence)| open_export(&mut scenario, &name, build_tls_peer(id, sequence)).unwrap().0);
+        let expected = Err(ControlError::ConnectionSuperseded { name: "db".into() });
+        assert_eq!(open_export(&mut scenario, &name, build_tls_peer(2, 1)), expected);
+        let results = client_ids.map(|client_id| scenario.execute_request(client_id, build_write(0, 1, 1)).is_ok());
+        assert_eq!(results, [is_multi_writer, false, true]);
+    }
+}
+
+#[test]
+fn readmit_token_while_controllers_are_down() {
+    let mut scenario = Scenario::new();
+    let name = issue_token(&mut scenario);
+    let (client_id, _) = open_export(&mut scenario, &name, build_tls_peer(1, 1)).unwrap();
+    scenario.unreachable_nodes.push(NodeId::Controller);
+    scenario.gateway.handle_disconnect(scenario.now, NodeId::Controller);
+    scenario.gateway.release_client(client_id);
+    scenario.run_for(FAILURE_TIMEOUT * 20);
+    assert!(open_export(&mut scenario, &name, build_tls_peer(1, 2)).unwrap().1);
+}

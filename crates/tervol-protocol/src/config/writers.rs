@@ -1,0 +1,62 @@
+//! The rule for changing a volume's writer.
+
+use super::VolumeConfig;
+use crate::mutation::{self, Mutation};
+use crate::{MAX_WRITER_PROCESS_COUNT, WriterConflict, WriterRecord, WriterUpdate};
+
+impl VolumeConfig {
+    pub fn get_writer_record(&self, is_standby: bool) -> &WriterRecord {
+        if is_standby { &self.standby_writer } else { &self.writer }
+    }
+
+    /// The gateway and the controllers both apply this rule. It ignores `update.version`.
+    pub fn check_writer_update(&self, is_standby: bool, update: &WriterUpdate) -> Result<(), WriterConflict> {
+        let record = self.get_writer_record(is_standby);
+        let is_new_writer = match (update.used_token, update.processes.first()) {
+            (Some(token), _) if !record.has_token(token) => return Err(WriterConflict::TokenEnded),
+            (Some(_), Some(process)) => return Err(WriterConflict::OtherProcess(*process)),
+            (Some(_), None) => !record.is_token_required(),
+            (None, Some(_)) if record.is_token_required() && !mutation::is_enabled(Mutation::WriteBesideToken) => {
+                return Err(WriterConflict::TokenRequired);
+            }
+            (None, Some(_)) if update.processes.len() > MAX_WRITER_PROCESS_COUNT => {
+                return Err(WriterConflict::TooManyProcesses);
+            }
+            (None, Some(_)) => !record
+                .processes
+                .iter()
+                .any(|recorded| update.processes.iter().any(|process| process.is_same_process(*recorded))),
+            (None, None) => false,
+        };
+        // The guest may have migrated, and only read since.
+        if is_new_writer
+            && !is_standby
+            && !self.is_multi_writer
+            && self.standby_writer.has_writer()
+            && !mutation::is_enabled(Mutation::AdmitWriterOnHandoffSource)
+        {
+            return Err(WriterConflict::StandbyWriter);
+        }
+        Ok(())
+    }
+
+    pub fn accepts_writer_update(&self, is_standby: bool, update: &WriterUpdate) -> bool {
+        let is_newer = update.version > self.get_writer_record(is_standby).version;
+        (is_newer || mutation::is_enabled(Mutation::SkipWriterVersionCheck))
+            && self.check_writer_update(is_standby, update).is_ok()
+    }
+
+    /// Returns false, and changes nothing, unless [`Self::accepts_writer_update`].
+    pub fn apply_writer_update(&mut self, is_standby: bool, update: &WriterUpdate) -> bool {
+        if !self.accepts_writer_update(is_standby, update) {
+            return false;
+        }
+        let record = if is_standby { &mut self.standby_writer } else { &mut self.writer };
+        record.version = update.version;
+        record.processes.clone_from(&update.processes);
+        if let Some(issued) = &mut record.token {
+            issued.is_required |= update.used_token.is_some();
+        }
+        true
+    }
+}
