@@ -1,10 +1,13 @@
 //! The cluster as a whole.
 
+mod description;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::description::{describe_usage, format_seconds};
 use super::{EventKind, Health, VolumeStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -93,10 +93,61 @@ pub struct ServerStatus {
     pub free_bytes: u64,
     /// The part of `free_bytes` that rebuilds and moves will take.
     pub reserved_bytes: u64,
-    pub space_level: super::SpaceLevel,
+    pub space_level: SpaceLevel,
     pub usage: tervol_protocol::SpaceUsage,
     /// Sum of the sizes of the volumes that have a replica here.
     pub provisioned_bytes: u64,
     pub replica_count: usize,
     pub primary_count: usize,
+}
+
+impl ServerStatus {
+    pub fn describe_state(&self) -> String {
+        let state = match self {
+            Self { is_disk_stalled: true, .. } => "disk stalled",
+            Self { is_online: false, .. } => "offline",
+            Self { is_disk_full: true, .. } => "disk full",
+            Self { slow_cause: Some(cause), .. } => return format!("slow ({cause})"),
+            Self { space_level, .. } if *space_level > SpaceLevel::Normal => "disk filling",
+            _ => "online",
+        };
+        state.into()
+    }
+}
+
+/// How much of a server's space is used. A small disk reaches each level earlier.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    Encode,
+    Decode,
+)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum SpaceLevel {
+    #[default]
+    #[n(0)]
+    Normal,
+    /// Above 85%: replicas move to other servers.
+    #[n(1)]
+    Filling,
+    /// Above 90%: the server gets no new replica.
+    #[n(2)]
+    Low,
+    /// Above 95%: rebuilds onto the server stop.
+    #[n(3)]
+    Critical,
+    /// The server refuses writes.
+    #[n(4)]
+    Full,
 }

@@ -1,47 +1,9 @@
 //! Disk space: levels, totals and limits.
 
-use derive_more::Display;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tervol_protocol::SpaceUsage;
 use utoipa::ToSchema;
-
-/// How much of a server's space is used. A small disk reaches each level earlier.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    Display,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    Encode,
-    Decode,
-)]
-#[serde(rename_all = "snake_case")]
-#[display(rename_all = "snake_case")]
-pub enum SpaceLevel {
-    #[default]
-    #[n(0)]
-    Normal,
-    /// Above 85%: replicas move to other servers.
-    #[n(1)]
-    Filling,
-    /// Above 90%: the server gets no new replica.
-    #[n(2)]
-    Low,
-    /// Above 95%: rebuilds onto the server stop.
-    #[n(3)]
-    Critical,
-    /// The server refuses writes.
-    #[n(4)]
-    Full,
-}
 
 /// Sums over all servers, so each volume counts once per replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

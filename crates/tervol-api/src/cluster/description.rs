@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tervol_protocol::SpaceUsage;
 
-use super::{ClusterStatus, ExpiringCredentials, Health, ReplicaState, ServerStatus, SpaceLevel, VolumeStatus};
+use crate::{ClusterStatus, ExpiringCredentials, Health, ReplicaState, VolumeStatus};
 
 const MAX_ADVISED_SERVER_COUNT: usize = 12;
 const MAX_EXPIRY_WARNING_COUNT: usize = 4;
@@ -144,19 +144,5 @@ impl ClusterStatus {
             _ => format!("Restart {} and the other offline servers", names[..MAX_ADVISED_SERVER_COUNT].join(", ")),
         };
         Some(format!("{action}. Do not wipe or replace a disk. See {entry} in docs/runbook.md.{election_wait}"))
-    }
-}
-
-impl ServerStatus {
-    pub fn describe_state(&self) -> String {
-        let state = match self {
-            Self { is_disk_stalled: true, .. } => "disk stalled",
-            Self { is_online: false, .. } => "offline",
-            Self { is_disk_full: true, .. } => "disk full",
-            Self { slow_cause: Some(cause), .. } => return format!("slow ({cause})"),
-            Self { space_level, .. } if *space_level > SpaceLevel::Normal => "disk filling",
-            _ => "online",
-        };
-        state.into()
     }
 }
