@@ -105,6 +105,9 @@ impl Scrubber {
         for (volume_id, block) in damaged_blocks {
             self.schedule_rescan(set, volume_id, block);
         }
+        for (volume_id, region) in set.effects.store.take_repair_requests() {
+            self.schedule_rescan(set, volume_id, region * BLOCKS_PER_REGION);
+        }
         let now = set.server.now;
         if let Some((volume_id, deadline)) = self.repair_wait
             && now < deadline

@@ -54,8 +54,9 @@ impl ReplicaMetadata {
         self.volume_state.catalog.is_well_formed()
     }
 
-    pub(crate) fn is_member_of_at_most(&self, member_count: usize) -> bool {
+    /// Returns whether two other members have replaced this replica, so that it is not the last copy of any block.
+    pub(crate) fn is_replaced_by_two_members(&self) -> bool {
         let member_ids = self.header.membership.as_ref().map(|membership| &membership.member_ids);
-        !self.is_retired && member_ids.is_some_and(|ids| ids.len() <= member_count && ids.contains(&self.replica_id))
+        member_ids.is_some_and(|ids| ids.len() >= 2 && !ids.contains(&self.replica_id))
     }
 }

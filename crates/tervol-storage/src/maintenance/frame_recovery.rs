@@ -13,8 +13,9 @@ use crate::runtime::Runtime;
 
 /// The delay before a retry is this fraction of the time for which the frame has been unreadable.
 const RETRY_DELAY_DIVISOR: u32 = 4;
-/// Applies until the frame has timed out.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
+/// The delay is at least this fraction, so that a bad sector is read less and less often.
+const LATE_RETRY_DELAY_DIVISOR: u32 = 64;
 
 /// Requests the rewrite that removes the earlier index files, once none of them is needed.
 fn release_old_generations(state: &mut ReplicaState) {
@@ -60,8 +61,8 @@ impl FrameRecoverer {
 
     fn find_due_frame(&self, replica: &DiskReplica, first_index: GroupIndex) -> Option<(GroupIndex, ReplacedFrame)> {
         let is_due = |frame: &ReplacedFrame| {
-            let max_delay = if frame.is_timed_out() { Duration::MAX } else { MAX_RETRY_DELAY };
-            let delay = max_delay.min(frame.get_failure_duration() / RETRY_DELAY_DIVISOR);
+            let duration = frame.get_failure_duration();
+            let delay = (duration / RETRY_DELAY_DIVISOR).min(MAX_RETRY_DELAY).max(duration / LATE_RETRY_DELAY_DIVISOR);
             frame.failure_times.is_none_or(|(_, last_time)| self.runtime.get_time() - last_time >= delay)
         };
         replica.read_state(|state| {
@@ -116,11 +117,10 @@ impl FrameRecoverer {
     /// The failure counts for all replaced frames of the group `index`.
     fn record_failure(&self, replica: &DiskReplica, index: GroupIndex) {
         let now = self.runtime.get_time();
-        let is_pinned = self.replicas.has_degraded_dependent(replica);
         replica.modify_state(|state| {
             for frame in state.map.replaced_frames.get_mut(&index).into_iter().flatten() {
                 let first_time = frame.failure_times.map_or(now, |(first_time, _)| first_time);
-                *frame = ReplacedFrame { failure_times: Some((first_time, now)), is_pinned, ..*frame };
+                frame.failure_times = Some((first_time, now));
             }
         });
     }

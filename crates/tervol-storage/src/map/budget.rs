@@ -83,7 +83,7 @@ impl MapBudget {
         if !self.has_write_blocking_region.replace(region_count > 0) && region_count > 0 {
             tracing::warn!(
                 region_count,
-                "the only member of a volume may need an unreadable table page; writes are refused as on a full disk"
+                "a clone needs an unreadable table page until its repair; writes are refused as on a full disk"
             );
         }
     }

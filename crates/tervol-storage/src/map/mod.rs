@@ -21,7 +21,7 @@ pub(crate) use self::group::{
     DeltaCounts, END_GROUP, Group, GroupContent, GroupHistory, GroupIndex, GroupSummary, MapChange, REGIONS_PER_GROUP,
     RegionEntry, get_group, get_group_regions, get_groups, intersect_group,
 };
-pub(crate) use self::replaced_frames::{FrameReference, ReplacedFrame, UNREADABLE_METADATA_TIMEOUT};
+pub(crate) use self::replaced_frames::{FrameReference, ReplacedFrame};
 pub(crate) use self::summary::{MapSummary, MapUpdate, are_regions_valid};
 use crate::geometry::{END_ADDRESS, REGION_BLOCK_COUNT, Region};
 use crate::space::{Allocator, Gaps, MapCounts, SpaceCounters, UnitKind, estimate_bitmap_bytes};

@@ -3,7 +3,7 @@
 //! Only a new table page frees space of a region. So the frame stays valid for each region whose entry is still lost.
 //!
 //! A rewrite cannot copy such a frame, so the new generation refers to the old file. The group's new frame may be replaced too.
-//! Only that one tells which regions were still lost, so frames are recovered newest first, and discarded oldest first.
+//! Only that one tells which regions were still lost, so frames are recovered newest first. All stay until no region is lost.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use super::{BlockMap, GroupContent, GroupIndex, MapChange, RegionEntry, get_grou
 use crate::frame::{FrameChecksum, FrameLocation};
 use crate::geometry::Region;
 
-/// A frame or a table page that stays unreadable for this long may be discarded, unless a degraded volume may need it.
-pub(crate) const UNREADABLE_METADATA_TIMEOUT: Duration = Duration::from_secs(600);
+/// A rewrite waits this long for an unreadable frame, and then keeps its file.
+const MAX_REWRITE_DELAY: Duration = Duration::from_secs(600);
 
 /// The reference of an index log to a replaced frame in an earlier generation.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,21 +34,15 @@ pub(crate) struct ReplacedFrame {
     pub location: FrameLocation,
     /// Of the first and the last failed attempt to recover it.
     pub failure_times: Option<(Timestamp, Timestamp)>,
-    /// At the last attempt, it may have described the only copy of a block.
-    pub is_pinned: bool,
 }
 
 impl ReplacedFrame {
     fn new(generation: Option<u64>, location: FrameLocation) -> Self {
-        Self { generation, location, failure_times: None, is_pinned: false }
+        Self { generation, location, failure_times: None }
     }
 
     pub fn get_failure_duration(&self) -> Duration {
         self.failure_times.map_or(Duration::ZERO, |(first_time, last_time)| last_time - first_time)
-    }
-
-    pub fn is_timed_out(&self) -> bool {
-        !self.is_pinned && self.get_failure_duration() >= UNREADABLE_METADATA_TIMEOUT
     }
 }
 
@@ -64,17 +58,16 @@ impl BlockMap {
         }
     }
 
-    /// Returns whether the current generation has a replaced frame that may become readable.
+    /// Returns whether the current generation has a replaced frame that may soon become readable.
     pub fn has_recoverable_frame(&self) -> bool {
         let mut last_frames = self.replaced_frames.values().filter_map(|frames| frames.last());
-        last_frames.any(|frame| frame.generation.is_none() && !frame.is_timed_out())
+        last_frames.any(|frame| frame.generation.is_none() && frame.get_failure_duration() < MAX_REWRITE_DELAY)
     }
 
     /// Yields the frames that a rewrite of `current_generation` keeps, ascending by group and generation.
     pub fn iter_frame_references(&self, current_generation: u64) -> impl Iterator<Item = FrameReference> {
         self.replaced_frames.iter().flat_map(move |(&index, frames)| {
-            let discarded_count = frames.iter().rposition(ReplacedFrame::is_timed_out).map_or(0, |last| last + 1);
-            frames[discarded_count..].iter().map(move |&ReplacedFrame { generation, location, .. }| FrameReference {
+            frames.iter().map(move |&ReplacedFrame { generation, location, .. }| FrameReference {
                 index,
                 generation: generation.unwrap_or(current_generation),
                 location,

@@ -1,5 +1,6 @@
 //! The two merges: of deltas into table pages, and of versions from peers into a replica.
 
+mod page_demand;
 mod table;
 mod versions;
 

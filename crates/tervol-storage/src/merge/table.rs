@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
 use tervol_protocol::{DiskId, END_REGION, Lsn, ReplicaId, Timestamp};
 
+use super::page_demand::compute_page_demand;
 use crate::context::StoreContext;
 use crate::disk::{PAGE_BYTES, PAGE_SIZE, allocate_zeroed_buffer};
 use crate::file_name::FileName;
@@ -17,14 +17,11 @@ use crate::frame::{FrameChecksum, HEADER_SIZE, get_padded_size};
 use crate::geometry::{Extent, MAX_BACKGROUND_PAGE_COUNT, REGION_BLOCK_COUNT, Region};
 use crate::index::GroupCache;
 use crate::io::{Io, IoClass};
-use crate::map::{
-    END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, UNREADABLE_METADATA_TIMEOUT, get_group,
-    intersect_group,
-};
+use crate::map::{END_GROUP, Group, GroupIndex, MapBudget, MapChange, REGIONS_PER_GROUP, get_group, intersect_group};
 use crate::memory::{MemoryBudget, MemoryKind};
 use crate::options::StoreOptions;
 use crate::read::BlockReader;
-use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, ReplicaRegistry, ReplicaState};
+use crate::replica::{DiskReplica, GroupPin, MAX_STEP_GROUP_COUNT, PageDemand, ReplicaRegistry, ReplicaState};
 use crate::runtime::Runtime;
 use crate::space::{CompactionPlan, Pressure, SpaceAccount, UnitKind};
 use crate::table::{
@@ -45,11 +42,8 @@ const MIN_COLD_PERIOD_COUNT: u8 = 2;
 /// Cold deltas stay unless a replica has deltas in this many times more regions than a barrier would scan anyway.
 const COLD_MERGE_FACTOR: u64 = 16;
 
-/// An unreadable page is not kept for clones once its region has this many more deltas than live versions. If a sole
-/// member may need it, the store refuses writes instead.
+/// The store refuses writes once the region of a page that clones require has this many more deltas than live versions.
 const MAX_DEAD_DELTA_COUNT: usize = 16 * REGION_BLOCK_COUNT;
-/// The interval between the merges of a region that blocks writes.
-const BLOCKING_REGION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Each includes the previous one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,30 +131,16 @@ impl ReplicaState {
         !self.is_merging_table && !self.is_quarantined()
     }
 
-    /// Returns whether the merge of `content` must wait. A repair supplies only this replica's live versions, so a new page
-    /// would make a transient read error permanent for its clones. `is_pinned` restarts the timeout.
-    fn postpone_merge(&mut self, content: &StoredRegion, now: Timestamp, is_pinned: bool, is_only_copy: bool) -> bool {
-        let deadline = self.unreadable_page_deadlines.remove(&content.region);
-        let deadline = deadline.filter(|_| !is_pinned).unwrap_or(now + UNREADABLE_METADATA_TIMEOUT);
-        let has_capacity = |deltas: &VersionSet| {
+    fn is_at_dead_delta_limit(&self, content: &StoredRegion) -> bool {
+        content.deltas.as_deref().is_some_and(|deltas| {
             let catalog = &self.metadata.volume_state.catalog;
             let live_count = content.list_live_versions(catalog, Vec::new(), &ALL_INDEXES).len();
-            deltas.data_versions.len() + deltas.tombstones.len() < live_count + MAX_DEAD_DELTA_COUNT
-        };
-        let is_needed = !self.clones.is_empty() && now < deadline && content.may_hide_cloned_versions();
-        let has_capacity = content.deltas.as_deref().filter(|_| is_needed).map(has_capacity);
-        let blocks_writes = is_only_copy && has_capacity == Some(false);
-        self.write_blocking_regions.remove(&content.region);
-        self.write_blocking_regions.extend(blocks_writes.then_some(content.region));
-        let is_postponed = blocks_writes || has_capacity == Some(true);
-        let deadline = if blocks_writes { now + BLOCKING_REGION_RETRY_DELAY } else { deadline };
-        self.unreadable_page_deadlines.extend(is_postponed.then_some((content.region, deadline)));
-        is_postponed
+            deltas.data_versions.len() + deltas.tombstones.len() >= live_count + MAX_DEAD_DELTA_COUNT
+        })
     }
 
     fn queue_postponed_merges(&mut self, now: Timestamp) {
-        let due_regions = self.unreadable_page_deadlines.iter().filter(|(_, deadline)| now >= **deadline);
-        due_regions.for_each(|(region, _)| self.map.mark_garbage(*region));
+        self.kept_pages.iter_due_regions(now).for_each(|region| self.map.mark_garbage(region));
     }
 
     fn abandon_page(&mut self, merged: &MergedRegion) {
@@ -410,6 +390,20 @@ impl TableMerger {
         join_all(indexes.into_iter().map(|index| self.groups.load_group(replica, index, false))).await
     }
 
+    /// Returns whether the page of `content` stays, because clones need it.
+    async fn postpone_merge(&self, replica: &DiskReplica, content: &StoredRegion) -> bool {
+        let now = self.runtime.get_time();
+        let demand = match replica.read_state(|state| state.kept_pages.find_recent_demand(content.region, now)) {
+            _ if !content.may_hide_cloned_versions() || !replica.has_clones() => PageDemand::None,
+            Some(PageDemand::Required) => PageDemand::Required,
+            _ => compute_page_demand(&self.replicas, &self.reader, replica, content).await,
+        };
+        replica.modify_state(|state| {
+            let is_at_delta_limit = demand > PageDemand::None && state.is_at_dead_delta_limit(content);
+            state.kept_pages.update_page(content.region, now, demand, is_at_delta_limit)
+        })
+    }
+
     /// `converted_versions` is empty unless there is only one region.
     async fn merge_regions(
         &self,
@@ -422,18 +416,10 @@ impl TableMerger {
         let retention = replica.get_retention();
         let contents = self.reader.load_own_regions(replica, &regions, class).await;
         let min_fragment_count = self.options.min_fragment_count;
-        let is_pinned = replica.read_state(|state| !state.unreadable_page_deadlines.is_empty())
-            && self.replicas.has_degraded_dependent(replica);
-        let is_only_copy =
-            contents.iter().any(StoredRegion::is_page_lost) && self.replicas.has_dependent_member(replica, 1);
-        let postponed_regions: BTreeSet<_> = replica.modify_state(|state| {
-            let now = self.runtime.get_time();
-            contents
-                .iter()
-                .filter(|content| state.postpone_merge(content, now, is_pinned, is_only_copy))
-                .map(|content| content.region)
-                .collect()
-        });
+        let mut postponed_regions = BTreeSet::new();
+        for content in &contents {
+            postponed_regions.extend(self.postpone_merge(replica, content).await.then_some(content.region));
+        }
         let merge_region = move |(region, content)| match postponed_regions.contains(&region) {
             true => (region, (None, false)),
             false => {

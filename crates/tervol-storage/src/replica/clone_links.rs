@@ -63,19 +63,6 @@ impl ReplicaRegistry {
         self.iter_source_links(replica).map(|(source, _)| source)
     }
 
-    /// Returns whether `replica`, or a clone that reads its files, is a member of a volume that lacks one.
-    pub fn has_degraded_dependent(&self, replica: &DiskReplica) -> bool {
-        self.has_dependent_member(replica, tervol_protocol::REPLICA_COUNT - 1)
-    }
-
-    /// Like [`Self::has_degraded_dependent`], for a volume with at most `max_member_count` members.
-    pub fn has_dependent_member(&self, replica: &DiskReplica, max_member_count: usize) -> bool {
-        self.list_all().iter().any(|other| {
-            other.read_state(|state| state.metadata.is_member_of_at_most(max_member_count))
-                && (other.id == replica.id || self.iter_sources(other).any(|source| source.id == replica.id))
-        })
-    }
-
     /// Returns the clones with their stamps, or `None` while one is being deleted or linked to another source.
     pub fn list_clones(&self, source: &DiskReplica) -> Option<Vec<(Rc<DiskReplica>, Arc<StampSet>)>> {
         source.read_state(|state| {

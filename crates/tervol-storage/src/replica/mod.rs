@@ -7,6 +7,7 @@ mod covered_snapshots;
 mod dirty_blocks;
 mod group_locks;
 mod index_extent;
+mod kept_pages;
 mod operations;
 mod pending_record;
 mod queued_writes;
@@ -15,7 +16,7 @@ mod set;
 mod streams;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tervol_protocol::{
@@ -30,6 +31,7 @@ use self::dirty_blocks::DirtyBlocks;
 use self::group_locks::GroupLocks;
 pub(crate) use self::group_locks::GroupPin;
 pub(crate) use self::index_extent::IndexExtent;
+pub(crate) use self::kept_pages::{KeptPages, PageDemand};
 use self::operations::Operations;
 pub(crate) use self::operations::{Reader, ReaderGuard};
 pub(crate) use self::pending_record::{PendingRecord, Redirect};
@@ -103,10 +105,7 @@ pub(crate) struct ReplicaState {
     summary_bytes: Option<usize>,
     pub is_recovering_frames: bool,
     pub is_merging_table: bool,
-    /// Until these times, merges keep the unreadable table pages of these regions for the clones.
-    pub unreadable_page_deadlines: BTreeMap<Region, Timestamp>,
-    /// Those of its regions that have too many dead deltas. While there is one, the store reports a full disk.
-    pub write_blocking_regions: BTreeSet<Region>,
+    pub kept_pages: KeptPages,
     /// The proof since the last reset has started the digests of the regions before this one.
     pub first_undigested_region: u64,
     pub compaction: CompactionQueue,

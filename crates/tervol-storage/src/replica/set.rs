@@ -1,12 +1,13 @@
 //! All replicas of a store.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tervol_protocol::ReplicaId;
+use tervol_protocol::{ReplicaId, VolumeId};
 
 use super::{DiskReplica, ReplicaState};
+use crate::geometry::Region;
 use crate::map::MapBudget;
 use crate::runtime::{Runtime, Signal};
 use crate::space::SpaceAccount;
@@ -22,6 +23,8 @@ pub(crate) struct ReplicaRegistry {
     /// By the ID that callers use.
     by_public_id: RefCell<BTreeMap<ReplicaId, Rc<DiskReplica>>>,
     next_cache_key: Cell<u64>,
+    /// The regions in which clones need a kept page of a source, since the last poll.
+    pub repair_requests: RefCell<BTreeSet<(VolumeId, Region)>>,
 }
 
 impl ReplicaRegistry {
@@ -34,6 +37,7 @@ impl ReplicaRegistry {
             by_id: RefCell::default(),
             by_public_id: RefCell::default(),
             next_cache_key: Cell::default(),
+            repair_requests: RefCell::default(),
         }
     }
 

@@ -179,6 +179,12 @@ impl Store {
         async move { receiver?.await.map_err(|_| ReadError::Deleted) }
     }
 
+    /// Returns the volumes and regions of clones whose repair an unreadable table page waits for. They repeat every 5 s.
+    pub fn take_repair_requests(&self) -> impl Iterator<Item = (tervol_protocol::VolumeId, u64)> + use<> {
+        let requests = self.engine.context.replicas.repair_requests.take();
+        requests.into_iter().map(|(volume_id, region)| (volume_id, region.into()))
+    }
+
     /// Returns the first region at or after `first_region` that may have a live version.
     pub fn find_allocated_region(&self, id: ReplicaId, first_region: u64) -> Option<u64> {
         let replica = self.find_replica(id)?;

@@ -21,6 +21,14 @@ fn fail_metadata_reads(operation: &DiskOperation) -> Fault {
     }
 }
 
+thread_local! {
+    static UNREADABLE_FILE: std::cell::Cell<Option<FileName>> = const { std::cell::Cell::new(None) };
+}
+
+fn fail_reads_of_one_file(operation: &DiskOperation) -> Fault {
+    if operation.get_file() == UNREADABLE_FILE.get() { fail_metadata_reads(operation) } else { Fault::None }
+}
+
 /// A replica with its expected content.
 struct Fixture {
     driver: Driver,
@@ -148,7 +156,7 @@ fn make_the_recovered_frame_of_a_source_durable_with_the_checkpoint_of_its_clone
 }
 
 #[test]
-fn rewrite_the_index_after_a_replaced_frame_has_timed_out() {
+fn rewrite_the_index_after_ten_minutes_and_keep_its_replaced_frame() {
     let mut fixture = start_with_replaced_frame();
     let index_file = fixture.find_index_file();
     fixture.driver.run_for(590 * SECOND);
@@ -156,13 +164,12 @@ fn rewrite_the_index_after_a_replaced_frame_has_timed_out() {
     fixture.driver.run_for(40 * SECOND);
     assert_ne!(fixture.find_index_file(), index_file);
     fixture.end_read_errors();
-    (0..12).for_each(|region| fixture.repair_blocks(get_region_blocks(region..region + 1)));
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
 }
 
 #[test]
-fn keep_a_replaced_frame_while_its_volume_is_degraded() {
-    for (member_count, is_restarted) in [(1, false), (1, true), (2, false)] {
+fn keep_a_replaced_frame_whatever_the_member_count() {
+    for (member_count, is_restarted) in [(1, false), (1, true), (2, false), (3, false), (3, true)] {
         let mut fixture = start_with_replaced_frame();
         fixture.set_member_count(REPLICA, member_count);
         if is_restarted {
@@ -174,18 +181,6 @@ fn keep_a_replaced_frame_while_its_volume_is_degraded() {
         fixture.end_read_errors();
         verify_content(&mut fixture.driver, REPLICA, &fixture.content);
     }
-}
-
-#[test]
-fn rewrite_the_index_once_the_volume_of_a_replaced_frame_has_three_members() {
-    let mut fixture = start_with_replaced_frame();
-    let index_file = fixture.find_index_file();
-    fixture.set_member_count(REPLICA, 2);
-    fixture.driver.run_for(700 * SECOND);
-    assert_eq!(fixture.find_index_file(), index_file);
-    fixture.set_member_count(REPLICA, 3);
-    fixture.driver.run_for(20 * SECOND);
-    assert_ne!(fixture.find_index_file(), index_file);
 }
 
 #[test]
@@ -244,10 +239,10 @@ fn keep_an_unreadable_table_page_for_the_clone_of_a_deleted_snapshot() {
 }
 
 #[test]
-fn keep_an_unreadable_table_page_while_a_clone_is_degraded() {
+fn keep_an_unreadable_table_page_without_a_timeout() {
     let (mut fixture, clone_content) = start_with_repaired_source();
     fixture.set_member_count(REPLICA, 3);
-    fixture.set_member_count(CLONE, 1);
+    fixture.set_member_count(CLONE, 3);
     fixture.driver.run_for(1300 * SECOND);
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, CLONE, &clone_content);
@@ -264,16 +259,16 @@ fn keep_the_unreadable_metadata_of_a_degraded_clone_despite_writes_to_its_origin
 
 /// The origin's trims and writes have added over 4,096 dead deltas to the region of a table page that its clone needs. Also returns the
 /// content of the clone.
-fn start_with_dead_deltas(clone_member_count: u64) -> (Fixture, Content) {
+fn start_with_dead_deltas() -> (Fixture, Content) {
     let mut fixture = Fixture::new(3);
     fixture.write_blocks(0..40);
     fixture.commit_body(RecordBody::CreateSnapshot { id: SNAPSHOT });
     let clone_content = fixture.clone_snapshot(CLONE, SNAPSHOT).unwrap();
-    fixture.set_member_count(CLONE, clone_member_count);
+    fixture.set_member_count(CLONE, 3);
     fixture.commit_body(RecordBody::DeleteSnapshot { id: SNAPSHOT.into() });
     fixture.write_blocks(0..20);
     fixture.change_faults(|operation| match operation {
-        DiskOperation::Read { file: FileName::Table { .. }, .. } => Fault::Fail,
+        DiskOperation::Read { file: TABLE_FILE, .. } => Fault::Fail,
         _ => Fault::None,
     });
     fixture.repair_blocks(0..256);
@@ -287,8 +282,8 @@ fn start_with_dead_deltas(clone_member_count: u64) -> (Fixture, Content) {
 }
 
 #[test]
-fn refuse_writes_instead_of_discarding_the_table_page_of_a_sole_member() {
-    let (mut fixture, clone_content) = start_with_dead_deltas(1);
+fn refuse_writes_instead_of_discarding_the_table_page_of_a_member() {
+    let (mut fixture, clone_content) = start_with_dead_deltas();
     let was_disk_full = fixture.driver.store.get_status().is_disk_full;
     fixture.end_read_errors();
     verify_content(&mut fixture.driver, CLONE, &clone_content);
@@ -297,20 +292,34 @@ fn refuse_writes_instead_of_discarding_the_table_page_of_a_sole_member() {
 }
 
 #[test]
-fn accept_writes_once_no_sole_member_needs_an_unreadable_table_page() {
-    assert!(!start_with_dead_deltas(2).0.driver.store.get_status().is_disk_full);
+fn accept_writes_once_no_member_needs_an_unreadable_table_page() {
     for is_deleted in [false, true] {
-        let (mut fixture, _) = start_with_dead_deltas(1);
+        let (mut fixture, _) = start_with_dead_deltas();
         if is_deleted {
             fixture.driver.store.delete_replica(CLONE);
         } else {
-            fixture.set_member_count(CLONE, 2);
+            let member_ids = vec![ReplicaId(100), ReplicaId(200)];
+            let membership = Some(Box::new(StoredMembership { member_ids, ..StoredMembership::default() }));
+            fixture.driver.store.write_header(CLONE, ReplicaHeader { membership, ..create_header(0) });
         }
         fixture.driver.run_for(8 * SECOND);
         assert!(!fixture.driver.store.get_status().is_disk_full, "is_deleted={is_deleted}");
         fixture.end_read_errors();
         verify_content(&mut fixture.driver, REPLICA, &fixture.content);
     }
+}
+
+#[test]
+fn replace_an_unreadable_table_page_after_the_requested_repair_of_its_clone() {
+    let (mut fixture, clone_content) = start_with_dead_deltas();
+    let driver = &mut fixture.driver;
+    assert!(driver.store.get_status().is_disk_full);
+    assert_eq!(Vec::from_iter(driver.store.take_repair_requests()), [(create_header(0).volume_id, 0)]);
+    driver.resolve_future(driver.store.merge_versions(CLONE, clone_content.read_versions(0..256, ALL_STAMPS))).unwrap();
+    driver.run_for(16 * SECOND);
+    assert!(!driver.store.get_status().is_disk_full);
+    let mut driver = fixture.driver.restart_randomly();
+    verify_content(&mut driver, CLONE, &clone_content);
 }
 
 /// Each of three earlier index files has a replaced frame of group 0, with the only reference to some blocks.
@@ -344,24 +353,23 @@ fn recover_replaced_frames_from_earlier_index_files() {
 }
 
 #[test]
-fn remove_earlier_index_files_after_their_frames_have_timed_out() {
+fn remove_earlier_index_files_only_after_the_repair_of_their_regions() {
     let mut fixture = start_with_referenced_frames();
     let old_file = fixture.list_index_files()[0];
     fixture.set_member_count(REPLICA, 3);
     fixture.driver.run_for(700 * SECOND);
     (0..8).for_each(|_| fixture.write_blocks(0..20));
     fixture.driver.run_for(8 * SECOND);
-    assert!(!fixture.list_index_files().contains(&old_file));
-}
+    assert!(fixture.list_index_files().contains(&old_file));
 
-#[test]
-fn replace_the_table_page_of_a_source_after_it_has_timed_out() {
-    let (mut fixture, _) = start_with_repaired_source();
-    fixture.driver.run_for(610 * SECOND);
-    fixture.end_read_errors();
+    UNREADABLE_FILE.set(Some(old_file));
+    fixture.change_faults(fail_reads_of_one_file);
+    fixture.driver.run_for(60 * SECOND);
+    assert!(fixture.list_index_files().contains(&old_file));
+    (0..3).for_each(|region| fixture.repair_blocks(get_region_blocks(region..region + 1)));
+    fixture.driver.run_for(30 * SECOND);
+    assert!(!fixture.list_index_files().contains(&old_file));
     verify_content(&mut fixture.driver, REPLICA, &fixture.content);
-    let result = fixture.driver.resolve_future(fixture.driver.store.read_blocks(CLONE, 0..1));
-    assert_eq!(result.err(), Some(ReadError::Damaged { blocks: 0..1 }));
 }
 
 #[test]
